@@ -82,6 +82,7 @@ func (c consents) given(r *http.Request, ref string) freedom {
 func confine(header http.Header, r *http.Request) {
 	const (
 		sandbox = "sandbox allow-downloads allow-popups allow-popups-to-escape-sandbox"
+		home    = " http://127.0.0.1:*/files/ http://localhost:*/files/" // a form's next page too comes by way of its ticket
 		inline  = " data: blob: 'unsafe-inline'"
 	)
 	sources := ownFiles(r) + " https:"
@@ -89,7 +90,7 @@ func confine(header http.Header, r *http.Request) {
 	header.Set("Content-Security-Policy", [...]string{
 		noScripts: sandbox + "; default-src " + ownFiles(r) + inline + "; script-src 'none'; connect-src 'none'; form-action 'none'",
 		sandboxed: sandbox + " allow-scripts allow-forms allow-modals allow-pointer-lock; " + running,
-		ownOrigin: running + "; frame-ancestors 'self'",
+		ownOrigin: running + home + "; frame-ancestors 'self'",
 	}[freedomOf(r)])
 	if api.IsLink(r) { // by the next visit, the consent or the pass may have ended
 		header.Set("Cache-Control", "private, no-cache")

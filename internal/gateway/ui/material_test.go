@@ -35,7 +35,7 @@ func TestAnOrdinaryWebPageWorksOnceItsScriptsAreAllowed(t *testing.T) {
 		"assets/app.js":     "document.querySelector('h1').append(await (await fetch('questions.json')).json())",
 		"questions.json":    `" on tides"`,
 		"worker.js":         "postMessage(42)",
-		"week 2/index.html": "<body><script>document.body.append('score ' + localStorage.score + location.search + location.hash)</script>",
+		"week 2/index.html": "<form action=../index.html><button name=again>Again</button></form><script>document.body.append('score ' + localStorage.score + location.search + location.hash)</script>",
 	} {
 		write(t, filepath.Join(dir, name), text)
 	}
@@ -60,6 +60,8 @@ func TestAnOrdinaryWebPageWorksOnceItsScriptsAreAllowed(t *testing.T) {
 	page.await("fetch('questions.json').then(r => r.json()).then(text => text == ' on waves')")
 	page.click("Next")
 	page.awaitText("score 7?from=1#top")
+	page.click("Again")
+	page.awaitText("Quiz on waves")
 }
 
 func TestACourseAtItsOwnOriginReachesNeitherTheAPINorAnotherCourse(t *testing.T) {
