@@ -33,25 +33,36 @@ const (
 	behindBy = 512 << 10
 )
 
-// source returns nil if the reader is to cross.
+// source returns nil if the reader is to cross. One that is served stays where it is, unless that is slow or overloaded.
 func (c choice) source() *seat {
 	current := c.current()
-	if current != nil && !c.isBehind() {
+	behind := current != nil && c.isBehind()
+	if current != nil && !behind && !c.isFull(current) {
 		return current
 	}
-	best := c.cheapest(current != nil)
-	if helper := c.recruit(best); helper != nil {
-		return helper
+	best := c.cheapest(behind)
+	best = cmp.Or(c.recruit(best), best, current)
+	if current == nil {
+		return best
 	}
-	return cmp.Or(best, current)
+	// All who are behind the same node ask together, and would swamp the first that is ahead.
+	if behind && !c.isFull(best) || c.cost(best)+bodyCost/2 <= c.cost(current) {
+		return best
+	}
+	return current
 }
 
-// current is the source that a served reader was sent to, as far as that is still known.
+// current is the source that a served reader was sent to.
 func (c choice) current() *seat {
-	if !c.request.served || c.reader.source == 0 || !c.usable(c.reader.source) {
+	id := c.reader.source
+	switch {
+	case !c.request.served || id == 0 || !c.usable(id):
 		return nil
+	case id == c.Self.ID:
+		return c.own(c.hasWhole(c.request.key))
 	}
-	return &seat{Referral: fetch.Referral{Contact: peer.Contact{ID: c.reader.source}}}
+	forgotten := &seat{Referral: fetch.Referral{Contact: peer.Contact{ID: id}}, lender: lender{slots: maxSlots}}
+	return cmp.Or(c.hall.find(id), forgotten)
 }
 
 func (c choice) isBehind() bool {
@@ -101,7 +112,7 @@ func (c choice) mayNameLaptops() bool {
 }
 
 func (c choice) load(s *seat) int {
-	if s.ID == c.reader.source && !c.request.served {
+	if s.ID == c.reader.source {
 		return c.halls.load[s.ID] - 1
 	}
 	return c.halls.load[s.ID]
@@ -145,11 +156,11 @@ func (c choice) recruit(best *seat) *seat {
 	}
 	needy := !c.reader.named && (best == nil || c.load(best) >= 2*best.slots)
 	for _, s := range c.helpers(best != nil || needy) {
-		if (s.wired || needy) && !c.isFull(s) && c.usable(s.ID) && !c.hall.knows(s.ID) {
+		if (s.wired || needy) && !c.isFull(s) && c.usable(s.ID) && c.hall.find(s.ID) == nil {
 			return c.enlist(s)
 		}
 	}
-	if best == nil && needy && !c.hall.knows(c.Self.ID) {
+	if best == nil && needy && c.hall.find(c.Self.ID) == nil {
 		return c.enlist(c.own(false))
 	}
 	return nil

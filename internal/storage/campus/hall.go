@@ -128,8 +128,14 @@ func (h *hall) placeFor(id ring.ID) int {
 	return len(h.reading)
 }
 
-func (h *hall) knows(id ring.ID) bool {
-	return h.place(id) >= 0 || slices.ContainsFunc(h.having, func(s *seat) bool { return s.ID == id })
+// find returns a node's seat of either kind, or nil.
+func (h *hall) find(id ring.ID) *seat {
+	for _, seats := range [][]*seat{h.reading, h.having} {
+		if i := slices.IndexFunc(seats, func(s *seat) bool { return s.ID == id }); i >= 0 {
+			return seats[i]
+		}
+	}
+	return nil
 }
 
 // spurn sends nobody else to a node. A reader keeps its place, or it could come back behind those that it serves.

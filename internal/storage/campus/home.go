@@ -93,6 +93,9 @@ func (c *Campus) admit(now peer.Time, r request) {
 	}
 	reader := h.reading[h.place(r.from.ID)]
 	reader.Contact, reader.Pass, reader.lender, reader.named, reader.heard = r.from.Contact, r.pass, r.believed(r.from), r.pass != 0, now
+	if own := h.find(c.Self.ID); own != nil { // its link may have been measured since
+		own.lender = c.describe()
+	}
 
 	source := choice{c, now, h, r, reader}.source()
 	if r.served && source != nil && source.ID == reader.source {

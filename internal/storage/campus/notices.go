@@ -34,9 +34,12 @@ const (
 
 // Beat is the upkeep. It sends nothing unless a home has changed, or the node follows courses for its campus.
 func (c *Campus) Beat(now peer.Time) {
-	if !c.lends() {
-		return
-	}
+	c.followHomes(now)
+	c.announce(now, c.nextFollowed(now))
+}
+
+// followHomes tells of the last reads whose homes have changed.
+func (c *Campus) followHomes(now peer.Time) {
 	var keys []blob.Key
 	for i, r := range c.notices.reads {
 		if home, ok := c.homeOf(now, r.key); ok && home.ID != r.home {
@@ -44,7 +47,7 @@ func (c *Campus) Beat(now peer.Time) {
 			keys = append(keys, r.key)
 		}
 	}
-	c.announce(now, append(keys, c.nextFollowed(now)...))
+	c.announce(now, keys)
 }
 
 func (n *notices) noteRead(r read) {
@@ -90,7 +93,7 @@ func (c *Campus) announce(now peer.Time, keys []blob.Key) {
 	bodies := map[peer.Contact][]held{}
 	for _, key := range keys {
 		home, known := c.homeOf(now, key)
-		if !known || home.ID == c.Self.ID || !c.hasWhole(key) {
+		if !known || !c.lends() || home.ID == c.Self.ID || !c.hasWhole(key) {
 			continue
 		}
 		if bodies[home] == nil {

@@ -46,6 +46,7 @@ func (c *Campus) shun(now peer.Time, id ring.ID, s shunning) {
 	if len(c.shunned) < maxShunned && s.until > c.shunned[id].until {
 		c.shunned[id] = s
 	}
+	c.followHomes(now)
 }
 
 func (c *Campus) noteSilent(now peer.Time, id ring.ID) {

@@ -27,6 +27,8 @@ type Visit struct {
 	trusted     bool         // and may store
 	crawls      int          // steps in a row
 	served      bool         // the source that it named has made an offer
+	servedAt    peer.Time
+	retried     ring.ID // the last machine that was asked although it had been late
 	calling     bool
 	calls       int // made so far. Only the answer to the last counts
 	triedHolder bool
@@ -53,10 +55,10 @@ const (
 const (
 	// maxSetbacks is how often a get may be sent on or let down, before it turns to the ring.
 	maxSetbacks = 12
-	// A transfer that brings under leastStep bytes in a stepTime crawls. One that does not is reported every reportSteps.
-	leastStep, stepTime, reportSteps = 256 << 10, 400 * time.Millisecond, 3
+	// A transfer that brings under leastStep bytes in a stepTime crawls.
+	leastStep, stepTime = 256 << 10, 300 * time.Millisecond
 	// A reader cannot tell a full uplink from a home that drips on purpose. One that may only read is left after maxCrawls.
-	maxCrawls = 6
+	maxCrawls = 8
 )
 
 func (c *Campus) newVisit(key blob.Key) *Visit {
@@ -73,7 +75,7 @@ func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, crossed func
 	}
 	v.fetch, v.crossed, v.stage, v.miss = f, crossed, onCampus, missed
 	f.Began, f.Failed = v.began, v.failed
-	v.watch(now, 0, 1)
+	v.watch(now, 0)
 	return v
 }
 
@@ -151,6 +153,7 @@ func (v *Visit) failed(now peer.Time, id ring.ID, fault env.Fault) {
 	if fault == env.Lied {
 		v.shun(now, id, shunning{until: now + liarFor, liar: true})
 	}
+	v.calling = false // a report may be under way, to the very machine
 	switch {
 	case v.stage != onCampus:
 	case fault == env.Silent:
@@ -163,7 +166,7 @@ func (v *Visit) failed(now peer.Time, id ring.ID, fault env.Fault) {
 // noteLate gives a machine one more chance, if a home finds that it is there.
 func (v *Visit) noteLate(now peer.Time, id ring.ID) {
 	v.noteSilent(now, id)
-	if slices.Contains(v.late, id) {
+	if id == v.retried {
 		v.noteBad(id)
 		return
 	}
@@ -264,6 +267,9 @@ func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
 		v.cross(now)
 		return
 	}
+	if slices.Contains(v.late, to.ID) {
+		v.retried = to.ID
+	}
 	v.calls++
 	v.calling = true
 	number := v.calls
@@ -331,7 +337,7 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Duration) {
 	switch a.verdict {
 	case offered:
-		v.served = true
+		v.served, v.servedAt = true, now
 		rtt := min(took, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited
 		v.fetch.Borrow(now, env.Source{Contact: from, Offer: a.offer, RTT: rtt, Campus: v.Self.Campus, Near: true, Patience: v.patienceWith(now, from.ID)}, a.afar)
 	case referred:
@@ -366,17 +372,17 @@ func (v *Visit) cross(now peer.Time) {
 	v.crossed(now)
 }
 
-// watch keeps the reader's seat, and has the home reconsider a source that crawls. It also finds a dead home.
-func (v *Visit) watch(now peer.Time, had int64, step int) {
+// watch keeps the reader's seat, and has the home reconsider its source. It also finds a dead home.
+func (v *Visit) watch(now peer.Time, had int64) {
 	v.Alarms.SetUnless(now+stepTime, func() bool { return v.stage == ended }, func(now peer.Time) {
 		has := v.fetch.Received()
-		v.watch(now, has, step+1)
-		crawling, due := has-had < leastStep, step%reportSteps == 0
+		v.watch(now, has)
+		crawling := has-had < leastStep && now-v.servedAt >= stepTime
 		v.noteStep(crawling)
 		switch {
-		case v.stage == onCampus && !v.calling && (crawling || due):
+		case v.stage == onCampus && !v.calling:
 			v.askHome(now, crawling)
-		case v.stage == onRing && due && v.seated && v.home.ID != v.Self.ID:
+		case v.stage == onRing && v.seated && v.home.ID != v.Self.ID:
 			v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), reading: true, bodies: []held{{key: v.key}}})
 		}
 	})

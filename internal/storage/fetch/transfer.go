@@ -16,13 +16,14 @@ type moving struct {
 	offers []candidate
 	liars  []ring.ID
 
-	transfer env.Transfer
-	sources  []candidate // of the transfer, that the fetch has asked
-	borrowed []candidate // and those that it was given
-	crawling bool        // the transfer is slow
-	yielding bool        // it was cancelled for a smaller offer, through no known fault of theirs
-	attempts int
-	received int64 // by the transfers that have ended
+	transfer  env.Transfer
+	sources   []candidate // of the transfer, that the fetch has asked
+	borrowed  *candidate  // and the one that it was given
+	successor *candidate  // waits for the transfer to end
+	crawling  bool        // the transfer is slow
+	yielding  bool        // it was cancelled for a smaller offer, through no known fault of theirs
+	attempts  int
+	received  int64 // by the transfers that have ended
 }
 
 type candidate struct {
@@ -52,28 +53,22 @@ func (f *Fetch) Received() int64 {
 
 // FromAfar reports whether the body comes, or has come, from another campus.
 func (f *Fetch) FromAfar() bool {
-	return f.Afar > 0 || slices.ContainsFunc(slices.Concat(f.sources, f.borrowed), func(c candidate) bool { return c.afar })
+	return f.Afar > 0 || f.borrowed != nil && f.borrowed.afar || slices.ContainsFunc(f.sources, func(c candidate) bool { return c.afar })
 }
 
 // LastAttempt has the fetch end with the transfer that is under way.
 func (f *Fetch) LastAttempt() { f.attempts = maxAttempts }
 
-// Borrow uses a source that the fetch's owner has found, at once. Its offer is no sign that the blob exists.
+// Borrow uses a source that the fetch's owner has found, in place of any other. The bytes so far stay.
+// Its offer is no sign that the blob exists.
 func (f *Fetch) Borrow(now peer.Time, source env.Source, afar bool) {
-	switch {
-	case f.Over():
-	case f.transfer == nil:
-		f.borrowed = []candidate{{source, afar}}
-		f.begin(now, source)
-	case source.Size == f.Size:
-		f.borrowed = slices.DeleteFunc(f.borrowed, func(c candidate) bool { return c.ID == source.ID })
-		f.borrowed = append(f.borrowed, candidate{source, afar})
-		f.transfer.Add(source)
-	case f.transfer.Received() > 0: // which proves the size
-		f.Failed(now, source.ID, env.Lied)
-	default:
+	if f.transfer != nil {
+		f.successor = &candidate{source, afar}
 		f.transfer.Cancel()
+		return
 	}
+	f.borrowed = &candidate{source, afar}
+	f.begin(now, source)
 }
 
 func (f *Fetch) take(now peer.Time, source env.Source) {
@@ -178,14 +173,14 @@ func (f *Fetch) reinforce(now peer.Time) {
 }
 
 func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
-	sources, borrowed := f.sources, f.borrowed
+	sources, borrowed, successor := f.sources, f.borrowed, f.successor
 	f.received = f.Received()
-	f.transfer, f.sources, f.borrowed, f.Body = nil, nil, nil, result.Body
+	f.transfer, f.sources, f.borrowed, f.successor, f.Body = nil, nil, nil, nil, result.Body
 	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || f.attempts >= maxAttempts
-	for _, source := range borrowed {
-		fault := f.account(now, source, result)
-		if fault == env.Lied || !over {
-			f.Failed(now, source.ID, fault)
+	if borrowed != nil {
+		fault := f.account(now, *borrowed, result)
+		if fault == env.Lied || !over && successor == nil {
+			f.Failed(now, borrowed.ID, fault)
 		}
 	}
 	for _, source := range sources {
@@ -198,9 +193,12 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 			f.n.strike(now, source.ID, 1)
 		}
 	}
-	if over {
+	switch {
+	case over:
 		f.Finish(now, result.Err)
-	} else {
+	case successor != nil && !f.Over():
+		f.Borrow(now, successor.Source, successor.afar)
+	default:
 		f.Advance(now)
 	}
 }
