@@ -145,6 +145,9 @@ func (n *Node) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
 	default:
 		n.Mux.Receive(now, from, datagram)
 	}
+	if n.Orders != nil && !n.Overlay.Ready() { // it catches up while it joins, or its first client would wait for that
+		n.Orders.Hasten(now)
+	}
 }
 
 // Tick does what has fallen due.
