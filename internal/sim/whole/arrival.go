@@ -1,7 +1,6 @@
 package whole
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -9,14 +8,15 @@ import (
 	"driftwood/internal/storage/env"
 )
 
-// mostPieces keeps a large body cheap to simulate. Up to 2 MB a piece is about a block.
-const leastPiece, mostPieces = 60 << 10, 32
+// Up to 2 MB a piece is about a block. Larger ones keep a large body cheap to simulate.
+const leastPiece, mostPiece, usualPieces = blob.BlockSize, 256 << 10, 32
 
 // An arrival is a body that a node is fetching, or has just fetched. One for a client is passed on as it comes.
 type arrival struct {
-	size    int64 // as offered, which may be a lie
-	pieces  int
-	proven  uint64 // a bit for each piece
+	size    int64  // as offered, which may be a lie
+	has     []bool // each piece
+	proven  int    // counts those
+	gapless int    // counts the first ones, which can be passed on
 	waiting []*stream
 
 	fetches, readers int
@@ -25,18 +25,27 @@ type arrival struct {
 }
 
 func newArrival(size int64) *arrival {
-	return &arrival{size: size, pieces: int(min(max(1, (size+leastPiece-1)/leastPiece), mostPieces))}
+	piece := min(max(size/usualPieces, leastPiece), mostPiece)
+	return &arrival{size: size, has: make([]bool, max(1, (size+piece-1)/piece))}
 }
 
-// gapless counts the pieces that can be passed on.
-func (a *arrival) gapless() int { return bits.TrailingZeros64(^a.proven) }
+func (a *arrival) pieceSize() int64 { return a.size / int64(len(a.has)) }
 
-func (a *arrival) whole() bool { return a.gapless() == a.pieces }
+func (a *arrival) whole() bool { return a.proven == len(a.has) }
 
-func (a *arrival) has(piece int) bool { return a.proven>>piece&1 == 1 }
+func (a *arrival) take(piece int) {
+	if !a.has[piece] {
+		a.has[piece] = true
+		a.proven++
+	}
+	for a.gapless < len(a.has) && a.has[a.gapless] {
+		a.gapless++
+	}
+	a.wake()
+}
 
 func (a *arrival) holding() env.Holding {
-	return env.Holding{Size: a.size, Proven: a.size * int64(bits.OnesCount64(a.proven)) / int64(a.pieces)}
+	return env.Holding{Size: a.size, Proven: a.size * int64(a.proven) / int64(len(a.has))}
 }
 
 // wake tells the readers that wait for more. Each then has to ask for it.

@@ -22,7 +22,7 @@ type transfer struct {
 	cause label
 	done  func(peer.Time, env.Fetched)
 
-	asked    [mostPieces]uint8 // how many sources are sending each piece
+	asked    []uint8 // how many sources are sending each piece
 	received int64
 	movedAt  time.Duration // when a piece last came, or a source was added
 	sources  int           // that have not been given up
@@ -96,9 +96,10 @@ func (t *transfer) Add(source env.Source) {
 
 func (t *transfer) takeAll(from ring.ID) {
 	t.share(from).Bytes, t.received = t.blob.Size, t.blob.Size
-	t.body.size, t.body.pieces = t.blob.Size, newArrival(t.blob.Size).pieces
-	t.body.proven = 1<<t.body.pieces - 1
-	t.body.wake()
+	t.body.size = t.blob.Size
+	for piece := range t.body.has {
+		t.body.take(piece)
+	}
 	t.end(nil)
 }
 
@@ -132,9 +133,12 @@ func (t *transfer) end(err error) {
 
 // nextPiece is the first of those that the fewest are sending.
 func (t *transfer) nextPiece() int {
-	next := t.body.gapless()
-	for i := next + 1; i < t.body.pieces && t.asked[next] > 0; i++ {
-		if !t.body.has(i) && t.asked[i] < t.asked[next] {
+	if t.asked == nil {
+		t.asked = make([]uint8, len(t.body.has))
+	}
+	next := t.body.gapless
+	for i := next + 1; i < len(t.asked) && t.asked[next] > 0; i++ {
+		if !t.body.has[i] && t.asked[i] < t.asked[next] {
 			next = i
 		}
 	}
@@ -208,9 +212,9 @@ func (s *stream) pull() {
 		s.send(piece, bytes.Equal(content, s.blob.body))
 	case arriving == nil || arriving.size != s.body.size || s.from.Conduct == Denies:
 		s.fail(0, env.Refused)
-	case piece < arriving.gapless():
+	case piece < arriving.gapless:
 		s.send(piece, true)
-	case s.from.w.now-s.movedAt > stallTime && s.asked == [mostPieces]uint8{}:
+	case s.from.w.now-s.movedAt > stallTime && slices.Max(s.asked) == 0:
 		s.close()
 		s.end(errStalled)
 	default:
@@ -228,7 +232,7 @@ func (s *stream) waitFor(a *arrival) {
 }
 
 func (s *stream) send(piece int, sound bool) {
-	from, to, w, size := s.from, s.p.m, s.from.w, s.body.size/int64(s.body.pieces)
+	from, to, w, size := s.from, s.p.m, s.from.w, s.body.pieceSize()
 	s.stopWaiting()
 	s.asked[piece]++
 	arrives := w.now + timeFor(size, dripRate)
@@ -238,15 +242,14 @@ func (s *stream) send(piece int, sound bool) {
 	w.After(arrives-w.now, func() {
 		s.asked[piece]--
 		switch {
-		case s.over || !s.connected() || s.body.has(piece):
+		case s.over || !s.connected() || s.body.has[piece]:
 		case !sound || s.body.size != s.blob.Size || s.garbledOnTheWay():
 			s.fail(0, env.Lied)
 			return
 		default:
-			s.body.proven |= 1 << piece
 			s.received, s.movedAt = s.received+size, w.now
 			s.share(from.ID).Bytes += size
-			s.body.wake()
+			s.body.take(piece)
 		}
 		s.pull()
 	})
@@ -254,5 +257,5 @@ func (s *stream) send(piece int, sound bool) {
 
 func (s *stream) garbledOnTheWay() bool {
 	w, lots := s.from.w, max(1, (s.body.size+garblingSize-1)/garblingSize)
-	return w.Chance(w.Garbling * min(1, float64(lots)/float64(s.body.pieces)))
+	return w.Chance(w.Garbling * min(1, float64(lots)/float64(len(s.body.has))))
 }
