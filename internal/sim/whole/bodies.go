@@ -47,6 +47,14 @@ func garble(content []byte) []byte {
 
 // read returns what the node has for a key, unchecked, or nil.
 func (s *bodies) read(key blob.Key) []byte {
+	if a := s.inHand(key); a != nil && a.whole() {
+		return s.p.m.w.byKey[key].body
+	}
+	return s.kept(key)
+}
+
+// kept is read without what is only in hand for a moment.
+func (s *bodies) kept(key blob.Key) []byte {
 	if slices.Contains(s.banned, key) {
 		return nil
 	}
@@ -56,7 +64,7 @@ func (s *bodies) read(key blob.Key) []byte {
 	if content := s.p.m.disk.store[key]; content != nil {
 		return content
 	}
-	if a := s.inHand(key); s.cached[key] || a != nil && a.whole() {
+	if s.cached[key] {
 		return s.p.m.w.byKey[key].body
 	}
 	return nil
@@ -74,6 +82,17 @@ func (s *bodies) keepInCache(key blob.Key) {
 }
 
 func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
+	s.keepForTicket(key)
+	return s.describe(key)
+}
+
+func (s *bodies) keepForTicket(key blob.Key) {
+	if a := s.inHand(key); a != nil && !a.discarded {
+		s.keep(key, a)
+	}
+}
+
+func (s *bodies) describe(key blob.Key) (env.Offer, bool) {
 	const ticketSize = 32
 	m := s.p.m
 	held, ok := s.Holds(key)
@@ -83,9 +102,6 @@ func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
 	if !ok {
 		return env.Offer{}, false
 	}
-	if a := s.inHand(key); a != nil && !a.discarded {
-		s.keep(key, a)
-	}
 	offer := env.Offer{Size: held.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove, Arriving: !held.Whole()}
 	if m.Conduct.boasts() && m.w.Chance(0.25) {
 		offer.Size = blob.MaxSize
@@ -93,13 +109,16 @@ func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
 	return offer, true
 }
 
-func (s *bodies) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done func(peer.Time, env.Offer, bool)) {
-	offer, ok := s.Offer(key, reader)
+func (s *bodies) Enclose(now peer.Time, key blob.Key, _ peer.Identity, done func(peer.Time, env.Offer, bool)) {
+	offer, ok := s.describe(key)
 	if ok && offer.Size <= env.MaxEnclosed && s.p.m.Conduct != Drips {
 		b := s.p.m.w.byKey[key]
 		if content := s.serve(b); content != nil {
 			offer.Ticket, offer.Body = nil, enclosed(b, content)
 		}
+	}
+	if offer.Ticket != nil {
+		s.keepForTicket(key)
 	}
 	done(now, offer, ok)
 }

@@ -108,7 +108,7 @@ func (m *Machine) Put(b *Blob, done func(Answer)) {
 }
 
 // Has reports whether a running node could serve b without asking anybody.
-func (m *Machine) Has(b *Blob) bool { return bytes.Equal(m.Process.bodies.read(b.Key), b.body) }
+func (m *Machine) Has(b *Blob) bool { return bytes.Equal(m.Process.bodies.kept(b.Key), b.body) }
 
 // Get has a running node get a blob, and judges its answer.
 func (m *Machine) Get(b *Blob, done func(Answer)) {
