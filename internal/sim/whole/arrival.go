@@ -8,7 +8,7 @@ import (
 	"driftwood/internal/storage/env"
 )
 
-// Up to 2 MB a piece is about a block. Larger ones keep a large body cheap to simulate.
+// A client's body of up to 2 MB is passed on block by block. Larger pieces keep the others cheap to simulate.
 const leastPiece, mostPiece, usualPieces = blob.BlockSize, 256 << 10, 32
 
 // An arrival is a body that a node is fetching, or has just fetched. One for a client is passed on as it comes.
@@ -24,8 +24,7 @@ type arrival struct {
 	keepUntil        time.Duration
 }
 
-func newArrival(size int64) *arrival {
-	piece := min(max(size/usualPieces, leastPiece), mostPiece)
+func newArrival(size, piece int64) *arrival {
 	return &arrival{size: size, has: make([]bool, max(1, (size+piece-1)/piece))}
 }
 
@@ -96,7 +95,7 @@ func (s *bodies) expect(key blob.Key, size int64) *arrival {
 	}
 	if a == nil || a.size != size {
 		s.letGo(key)
-		a = newArrival(size)
+		a = newArrival(size, min(max(size/usualPieces, leastPiece), mostPiece))
 		s.arrivals[key] = a
 	}
 	return a

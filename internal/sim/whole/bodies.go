@@ -185,7 +185,7 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.
 	if purpose == env.ForClient {
 		s.deliverToClient(t, s.expect(key, size))
 	} else {
-		s.deliverToStore(t, newArrival(size), purpose)
+		s.deliverToStore(t, newArrival(size, mostPiece), purpose)
 	}
 	switch {
 	case purpose != env.ForClient && !s.accepts(b):

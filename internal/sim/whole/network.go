@@ -15,7 +15,7 @@ import (
 type Weather struct {
 	Loss, Duplication float64
 	Jitter            time.Duration // up to this much is added, which reorders
-	Garbling          float64       // of the pieces of bodies
+	Garbling          float64       // of each 256 KiB of a body
 }
 
 // foul weather makes calls between healthy machines fail.

@@ -43,8 +43,6 @@ type stream struct {
 const (
 	laptopRate, labRate = 100e6 / 8, 1e9 / 8 // bytes a second, each way
 	dripRate            = 2 << 10
-	// garblingSize is the bytes that Weather.Garbling is the chance for.
-	garblingSize = 256 << 10
 	// usualPatience is how long a source may give no sign of life, and stallTime how long all may only wait.
 	usualPatience, stallTime = time.Second, 3 * time.Second
 	// As in the real node, no transfer for a put lasts longer than these allow.
@@ -256,6 +254,6 @@ func (s *stream) send(piece int, sound bool) {
 }
 
 func (s *stream) garbledOnTheWay() bool {
-	w, lots := s.from.w, max(1, (s.body.size+garblingSize-1)/garblingSize)
+	w, lots := s.from.w, max(1, (s.body.size+mostPiece-1)/mostPiece)
 	return w.Chance(w.Garbling * min(1, float64(lots)/float64(len(s.body.has))))
 }
