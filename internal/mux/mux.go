@@ -46,8 +46,11 @@ type Meter struct{ Sent, Received uint64 }
 type Mux struct {
 	// Ceiling is for the layers to charge. The Mux only reads it.
 	Ceiling *upkeep.Ceiling
+	// Crossed counts the IP bytes of messages from other campuses.
+	Crossed int64
 
 	link     *link.Link
+	campus   peer.Campus
 	transmit func(to netip.AddrPort, datagram []byte)
 	layers   [layerCount]peer.Layer
 	meters   [layerCount]Meter
@@ -60,7 +63,7 @@ type Mux struct {
 
 // New returns a Mux with no layers. transmit must neither keep the datagram nor call the Mux.
 func New(l *link.Link, transmit func(to netip.AddrPort, datagram []byte)) *Mux {
-	return &Mux{Ceiling: new(upkeep.Ceiling), link: l, transmit: transmit}
+	return &Mux{Ceiling: new(upkeep.Ceiling), link: l, campus: peer.CampusOf(l.Credential.Campus), transmit: transmit}
 }
 
 // Sender is what the layer id is to be made with.
@@ -132,6 +135,9 @@ func (port) IsForKeepers(message []byte) bool {
 func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {
 	if from.ID == p.link.Credential.ID && LayerID(message[0]) != Overlay {
 		return
+	}
+	if from.Campus != p.campus {
+		p.Crossed += int64(from.Cost)
 	}
 	if id := LayerID(message[0]); id < layerCount && p.layers[id] != nil && len(message) <= 1+id.longest() {
 		p.meters[id].Received += uint64(from.Cost)

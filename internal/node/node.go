@@ -131,7 +131,7 @@ func Start(config Config) (_ *Node, err error) {
 			}
 		},
 	})
-	transfers := bulk.Config{Open: n.shelf.Upload, Short: n.folder.spool.Short, RunningOut: n.folder.spool.RunningOut, UploadLimit: config.UploadLimit, DownloadLimit: config.DownloadLimit, Wired: config.AlwaysOn}
+	transfers := bulk.Config{Open: n.shelf.Upload, Short: n.folder.spool.Short, RunningOut: n.folder.spool.RunningOut, UploadLimit: config.UploadLimit, DownloadLimit: config.DownloadLimit, Campus: peer.CampusOf(config.Credential.Campus), Wired: config.AlwaysOn}
 	if n.sockets, err = listen(config.Listen, transfers); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot listen for other nodes: %w (stop what has that port, or choose another with --listen)", err), n.folder.close())
 	}

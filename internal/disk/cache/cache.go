@@ -89,14 +89,17 @@ func (c *Cache) Usage() (copies int, bytes int64) {
 }
 
 // Get returns a checked copy. The error is fs.ErrNotExist if there is none.
-func (c *Cache) Get(key blob.Key) (body *spool.Body, err error) {
+func (c *Cache) Get(key blob.Key) (*spool.Body, error) { return c.GetBy(key, c.spool.Load) }
+
+// GetBy is Get with a choice of check.
+func (c *Cache) GetBy(key blob.Key, load spool.Loader) (body *spool.Body, err error) {
 	e, ok := c.touch(key)
 	if !ok {
 		return nil, fs.ErrNotExist
 	}
 	file, err := c.fs.Open(e.fileName())
 	if err == nil {
-		body, err = c.spool.Load(file, key, e.size)
+		body, err = load(file, key, e.size)
 	}
 	if err != nil && !spool.Passes(err) {
 		err = errors.Join(err, c.Delete(key))

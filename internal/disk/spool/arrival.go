@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"hash/crc32"
 	"io"
 
 	"driftwood/internal/blob"
@@ -20,13 +19,11 @@ func (s *Spool) Expect(key blob.Key, size int64) (*Arrival, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, blocks := w.body, blob.Blocks(size)
-	b.size, b.sum, b.links = size, key, make([]blob.Link, blocks)
+	b := w.body
+	b.Outline = NewOutline(key, size)
 	b.missing.Store(size)
 	if b.file == nil {
-		b.blocks = make([][]byte, blocks)
-	} else {
-		b.checksums = make([]uint32, blocks)
+		b.blocks = make([][]byte, blob.Blocks(size))
 	}
 	return &Arrival{b, blob.NewProver(key, size)}, nil
 }
@@ -37,18 +34,20 @@ func (a *Arrival) Write(piece []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	i := block.Offset / blockSize
-	a.links[i], a.sum = block.Link, a.prover.Sum()
+	a.Add(block)
+	a.sum = a.prover.Sum()
 	if a.file == nil {
-		a.blocks[i] = append(newBlock(int64(len(block.Bytes))), block.Bytes...)
+		a.blocks[block.Offset/blockSize] = append(newBlock(int64(len(block.Bytes))), block.Bytes...)
 	} else {
-		a.checksums[i] = crc32.Checksum(block.Bytes, castagnoli)
 		err = a.file.write(block.Bytes, block.Offset)
 	}
 	if err != nil {
 		return 0, err
 	}
 	a.missing.Store(block.Offset)
+	if a.Whole() {
+		a.spool.Remember(a.Outline)
+	}
 	return len(piece), nil
 }
 

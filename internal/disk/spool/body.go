@@ -12,11 +12,10 @@ import (
 
 // Body is a whole blob that has been hashed. Any number of goroutines may read it until Close.
 type Body struct {
-	spool   *Spool
-	size    int64
-	sum     blob.Key
-	links   []blob.Link  // of its blocks
-	missing atomic.Int64 // how much of its start has yet to come: see Arrival
+	spool *Spool
+	Outline
+	unhashed func() error // nil unless only its checksums have been compared. It hashes the body, once
+	missing  atomic.Int64 // how much of its start has yet to come: see Arrival
 
 	// A ReadAt may outlive its caller's use of the body: http.ServeContent leaves one behind.
 	closing sync.RWMutex
@@ -29,10 +28,9 @@ type Body struct {
 	blocks   [][]byte
 	inMemory int64 // taken from the spool's budget
 
-	file      *file // nil if the body is in memory
-	checksums []uint32
-	ownFile   string // its name, unless it is the store's or the cache's
-	onDisk    int64  // taken from the spool's budget
+	file    *file  // nil if the body is in memory
+	ownFile string // its name, unless it is the store's or the cache's
+	onDisk  int64  // taken from the spool's budget
 }
 
 // Size is the length in bytes.

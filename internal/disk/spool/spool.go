@@ -63,6 +63,7 @@ type Spool struct {
 	memory, disk, files budget
 	lent                budget // files
 	shared, sharedDisk  budget // what is lent to anybody
+	outlines            outlines
 	serial              atomic.Uint64
 }
 
@@ -118,9 +119,21 @@ func (s *Spool) Create(size int64) (*Writer, error) {
 	return w, nil
 }
 
+// A Loader is Load or LoadToSend.
+type Loader func(source vfs.File, key blob.Key, size int64) (*Body, error)
+
 // Load checks a file of the store or the cache against its key, and takes the file over.
 func (s *Spool) Load(source vfs.File, key blob.Key, size int64) (*Body, error) {
-	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size}
+	return s.load(source, key, size, nil)
+}
+
+// LoadToSend is Load for another node, which will hash the body itself. If it has been hashed here lately, only its checksums are compared.
+func (s *Spool) LoadToSend(source vfs.File, key blob.Key, size int64) (*Body, error) {
+	return s.load(source, key, size, s.outlines.recall(key, size))
+}
+
+func (s *Spool) load(source vfs.File, key blob.Key, size int64, known *Outline) (*Body, error) {
+	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size, known: known}
 	switch {
 	case w.body.claimMemory(size, maxInMemory):
 		defer source.Close()

@@ -3,6 +3,8 @@ package spool
 import (
 	"hash/crc32"
 	"io"
+	"slices"
+	"sync"
 
 	"driftwood/internal/blob"
 )
@@ -14,7 +16,8 @@ type Writer struct {
 	body     *Body
 	hasher   *blob.Hasher
 	expected int64
-	block    []byte // the one being filled
+	known    *Outline // if set, it stands in for the hash
+	block    []byte   // the one being filled
 }
 
 // Write takes the next bytes.
@@ -66,13 +69,16 @@ func (w *Writer) Finish() (*Body, error) {
 	body := w.body
 	body.sum, w.body = w.hasher.Key(), nil
 	recycle(w.block)
+	if w.known == nil {
+		body.spool.Remember(body.Outline)
+	}
 	return body, nil
 }
 
 // FinishAs returns the body if it may be stored under key, else ErrCorrupt.
 func (w *Writer) FinishAs(key blob.Key) (*Body, error) {
 	body, err := w.Finish()
-	if err == nil && !w.hasher.Matches(key) {
+	if err == nil && !w.matches(body, key) {
 		body.Close()
 		return nil, ErrCorrupt
 	}
@@ -80,6 +86,15 @@ func (w *Writer) FinishAs(key blob.Key) (*Body, error) {
 		return nil, ErrCorrupt
 	}
 	return body, err
+}
+
+func (w *Writer) matches(b *Body, key blob.Key) bool {
+	if w.known == nil {
+		return w.hasher.Matches(key)
+	}
+	same := slices.Equal(b.checksums, w.known.checksums)
+	b.Outline, b.unhashed = *w.known, sync.OnceValue(b.hash)
+	return same
 }
 
 // Abort gives the room back. After Finish it does nothing.
@@ -122,15 +137,18 @@ func (w *Writer) seal() error {
 			return err
 		}
 	}
-	b.links = append(b.links, w.hasher.Link())
-	w.hasher.Write(block)
+	if w.known == nil {
+		b.links = append(b.links, w.hasher.Link())
+		w.hasher.Write(block)
+	}
+	b.checksums = append(b.checksums, crc32.Checksum(block, castagnoli))
 	b.size += int64(len(block))
 	if b.file == nil {
 		b.blocks, w.block = append(b.blocks, block), nil
 		return nil
 	}
 	w.block = block[:0]
-	return w.toFile(block)
+	return w.toFile(len(b.checksums)-1, block)
 }
 
 // spill moves the body so far out of memory.
@@ -140,21 +158,19 @@ func (w *Writer) spill() error {
 		return err
 	}
 	defer b.freeMemory()
-	for _, block := range b.blocks {
-		if err := w.toFile(block); err != nil {
+	for i, block := range b.blocks {
+		if err := w.toFile(i, block); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *Writer) toFile(block []byte) (err error) {
-	b := w.body
-	if b.ownFile != "" {
-		err = b.file.write(block, int64(len(b.checksums))*blockSize)
+func (w *Writer) toFile(index int, block []byte) error {
+	if w.body.ownFile == "" {
+		return nil
 	}
-	b.checksums = append(b.checksums, crc32.Checksum(block, castagnoli))
-	return err
+	return w.body.file.write(block, int64(index)*blockSize)
 }
 
 // newBlock is empty. If few bytes are left it is small, with a spare byte in which an overrun shows.

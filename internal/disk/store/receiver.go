@@ -8,7 +8,8 @@ import (
 // Receiver is a Writer for a body that comes as a chain.
 type Receiver struct {
 	*Writer
-	prover *blob.Prover
+	prover  *blob.Prover
+	outline spool.Outline
 }
 
 // Receive is Create for a body from another node.
@@ -17,7 +18,7 @@ func (s *Store) Receive(key blob.Key, size int64) (*Receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Receiver{w, blob.NewProver(key, size)}, nil
+	return &Receiver{w, blob.NewProver(key, size), spool.NewOutline(key, size)}, nil
 }
 
 // Write takes the next piece. After blob.ErrWrongPiece another may be tried.
@@ -26,6 +27,7 @@ func (r *Receiver) Write(piece []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	r.outline.Add(block)
 	n, err := r.file.WriteAt(block.Bytes, block.Offset)
 	r.written += int64(n)
 	return blob.LinkSize + n, r.store.noteWrite(err)
@@ -37,5 +39,6 @@ func (r *Receiver) Commit() error {
 		r.Abort()
 		return spool.ErrCorrupt
 	}
+	r.store.spool.Remember(r.outline)
 	return r.publish()
 }

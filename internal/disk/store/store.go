@@ -166,9 +166,12 @@ func (s *Store) All() iter.Seq2[blob.Key, int64] {
 
 // Get returns a checked copy. The error is fs.ErrNotExist if there is none, and spool.ErrCorrupt if
 // there was one until now.
-func (s *Store) Get(key blob.Key) (body *spool.Body, err error) {
+func (s *Store) Get(key blob.Key) (*spool.Body, error) { return s.GetBy(key, s.spool.Load) }
+
+// GetBy is Get with a choice of check.
+func (s *Store) GetBy(key blob.Key, load spool.Loader) (body *spool.Body, err error) {
 	err = s.inspect(key, func(file vfs.File, size int64) (err error) {
-		body, err = s.spool.Load(file, key, size)
+		body, err = load(file, key, size)
 		return err
 	})
 	return body, err

@@ -28,8 +28,8 @@ func (s *Shelf) spareSize(key blob.Key) (int64, bool) {
 	return size, ok
 }
 
-func (s *Shelf) loadSpare(key blob.Key) (*spool.Body, error) {
-	body, err := s.Cache.Get(key)
+func (s *Shelf) loadSpare(key blob.Key, how spool.Loader) (*spool.Body, error) {
+	body, err := s.Cache.GetBy(key, how)
 	if folder := s.followed.Load(); err == fs.ErrNotExist && folder != nil {
 		return folder.Load(key, s.Spool)
 	}

@@ -50,6 +50,7 @@ func listen(t *testing.T, open func(blob.Key) (bulk.Body, int64, error)) (*bulk.
 type member struct {
 	*Shelf
 	id peer.Identity
+	fs *vfs.Mem
 }
 
 func newMember(t *testing.T, memory int64) member {
@@ -58,7 +59,7 @@ func newMember(t *testing.T, memory int64) member {
 	config.Spool, _ = spool.Open(fs, memory, roomy)
 	config.Store, _ = store.Open(fs, config.Spool, roomy)
 	config.Cache, _ = cache.Open(fs, config.Spool, roomy)
-	m := member{Shelf: New(config)}
+	m := member{Shelf: New(config), fs: fs}
 	m.Transport, m.id = listen(t, m.Upload)
 	t.Cleanup(m.Close)
 	return m
@@ -205,5 +206,39 @@ func TestASmallBodyComesInItsOfferAndIsChecked(t *testing.T) {
 	holder.Enclose(0, key, holder.id, func(_ peer.Time, o env.Offer, _ bool) { offers <- o })
 	if o := <-offers; !bytes.Equal(o.Body, body) || o.Ticket != nil {
 		t.Errorf("the offer is %+v", o)
+	}
+}
+
+func (m member) storeLecture(t *testing.T) {
+	stored := make(chan error)
+	m.Fetch(lectureKey, lectureSize, env.ForPut, sourceOf(t, blob.Pieces(lecture), 21, m), func(_ peer.Time, f env.Fetched) { stored <- f.Err })
+	if err := <-stored; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnUploadFindsRotWithoutHashing(t *testing.T) {
+	holder := newMember(t, 1<<24)
+	holder.storeLecture(t)
+	holder.fs.Flip("store/"+disk.CopyName(lectureKey, lectureSize), 3*blob.BlockSize)
+	if _, _, err := holder.Upload(lectureKey); err == nil || holder.keeps(lectureKey) {
+		t.Errorf("it gave %v, and the copy is kept: %v", err, holder.keeps(lectureKey))
+	}
+}
+
+func TestAClientSharesNoBodyOfWhichOnlyTheChecksumsAreRight(t *testing.T) {
+	holder, forged := newMember(t, 1<<24), bytes.Clone(lecture)
+	holder.storeLecture(t)
+	for i, b := range []byte{0xf1, 0x76, 0xec, 0x05, 0x01} { // the checksum's own polynomial
+		forged[i] ^= b
+	}
+	vfs.WriteFile(holder.fs, "store/"+disk.CopyName(lectureKey, lectureSize), forged)
+	upload, _, err := holder.Upload(lectureKey)
+	if err != nil {
+		t.Fatalf("the upload hashed the body: %v", err)
+	}
+	defer upload.Close()
+	if _, err := holder.Open(lectureKey); !errors.Is(err, spool.ErrCorrupt) {
+		t.Errorf("a client's read gave %v", err)
 	}
 }

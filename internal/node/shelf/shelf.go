@@ -202,6 +202,18 @@ func (s *Shelf) use(key blob.Key, entry *shared) *Handle {
 
 // Open returns a sound body from anywhere on this node. If the error spool.Passes, there may be one.
 func (s *Shelf) Open(key blob.Key) (*Handle, error) {
+	handle, err := s.open(key, s.Spool.Load)
+	if err != nil {
+		return nil, err
+	}
+	if err := handle.Hash(); err != nil { // an upload had it in hand
+		s.Spoil(key, handle)
+		return nil, errors.Join(err, handle.Close())
+	}
+	return handle, nil
+}
+
+func (s *Shelf) open(key blob.Key, how spool.Loader) (*Handle, error) {
 	if s.IsBanned(key) {
 		return nil, fs.ErrNotExist
 	}
@@ -221,7 +233,7 @@ func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 		return handle, o.err
 	}
 	began := time.Now()
-	handle, err := s.load(key)
+	handle, err := s.load(key, how)
 	if took := time.Since(began); err == nil && took > slowOpening && handle.Size() >= largeBody {
 		s.linger(key, handle, leastLinger+took)
 	}
@@ -289,13 +301,13 @@ func (s *Shelf) share(key blob.Key, o *opening, first *Handle, err error) {
 	}
 }
 
-func (s *Shelf) load(key blob.Key) (*Handle, error) {
+func (s *Shelf) load(key blob.Key, how spool.Loader) (*Handle, error) {
 	if body, _ := s.peek(key); body != nil {
 		return s.take(key, shared{body: body}), nil
 	}
-	body, err := s.OpenDurable(key)
+	body, err := s.loadDurable(key, how)
 	if _, cached := s.spareSize(key); cached && err != nil && !spool.Passes(err) {
-		body, err = s.read(key, s.loadSpare)
+		body, err = s.read(key, func(key blob.Key) (*spool.Body, error) { return s.loadSpare(key, how) })
 	}
 	if err != nil {
 		return nil, err
@@ -305,11 +317,15 @@ func (s *Shelf) load(key blob.Key) (*Handle, error) {
 
 // OpenDurable reads the store's own copy afresh, and has it replaced if it is bad.
 func (s *Shelf) OpenDurable(key blob.Key) (*spool.Body, error) {
+	return s.loadDurable(key, s.Spool.Load)
+}
+
+func (s *Shelf) loadDurable(key blob.Key, how spool.Loader) (*spool.Body, error) {
 	if _, stored := s.Store.Size(key); !stored {
 		return nil, fs.ErrNotExist
 	}
 	return s.read(key, func(key blob.Key) (*spool.Body, error) {
-		body, err := s.Store.Get(key)
+		body, err := s.Store.GetBy(key, how)
 		s.noteDamage(key, err)
 		return body, err
 	})

@@ -35,7 +35,9 @@ type Config struct {
 	Short, RunningOut func() bool
 	// UploadLimit and DownloadLimit cap all bodies together, in bytes a second. Zero is no cap.
 	UploadLimit, DownloadLimit int64
-	// Wired has the link taken for 1 Gbit/s, and not 100 Mbit/s, until it has been measured.
+	// Campus is this node's.
+	Campus peer.Campus
+	// Wired has its link to that taken for 1 Gbit/s, and not 100 Mbit/s, until it has been measured.
 	Wired bool
 }
 
@@ -76,6 +78,7 @@ type Share struct {
 // Stats describes the node's traffic in bodies.
 type Stats struct {
 	Sent, Received   int64 // bytes since the start
+	Crossed          int64 // IP bytes from other campuses, repeats included
 	Uplink, Downlink int64 // the pace that each direction has been found to bear, in bytes a second
 }
 
@@ -116,6 +119,8 @@ func (t *Transport) ReceiveBatch(waited time.Duration, datagrams []byte, size in
 // Stats returns the present figures.
 func (t *Transport) Stats() (s Stats) {
 	t.uploads.do(func(now peer.Time) { s.Sent, s.Uplink = t.server.BytesSent(), t.server.Rate(now) })
-	t.downloads.do(func(now peer.Time) { s.Received, s.Downlink = t.reader.BytesReceived(), t.reader.Rate(now) })
+	t.downloads.do(func(now peer.Time) {
+		s.Received, s.Crossed, s.Downlink = t.reader.BytesReceived(), t.reader.BytesCrossed(), t.reader.Rate(now)
+	})
 	return s
 }

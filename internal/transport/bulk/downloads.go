@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,9 +13,6 @@ import (
 	"driftwood/internal/transport/pull"
 )
 
-// What a source's round trip is taken to be until it has been measured.
-const campusRTT, distantRTT = 3 * time.Millisecond, 50 * time.Millisecond
-
 // downloads runs a pull.Reader. The socket's goroutine decrypts; each caller's own writes.
 type downloads struct {
 	driver
@@ -25,6 +21,7 @@ type downloads struct {
 
 func newDownloads(config Config) *downloads {
 	d := &downloads{reader: pull.NewReader(config.Socket.Send, config.DownloadLimit)}
+	d.reader.Locate(config.Wired)
 	d.start(d.reader)
 	return d
 }
@@ -90,11 +87,7 @@ func (c *call) run(ctx context.Context, request Request, w io.Writer) (err error
 
 // add asks at once, unless another source is already waiting, which may be a better one.
 func (c *call) add(source Source, last bool) {
-	guess := distantRTT
-	if source.Near {
-		guess = campusRTT
-	}
-	from := pull.Source{Addr: source.Addr, Ticket: source.Ticket, RTT: cmp.Or(source.RTT, guess), Campus: source.Campus, Near: source.Near, Patience: source.Patience}
+	from := pull.Source{ID: source.ID, Addr: source.Addr, Ticket: source.Ticket, RTT: source.RTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}
 	c.do(func(now peer.Time) {
 		if c.reader.AddSource(now, c.fetch, from) {
 			c.sources = append(c.sources, source.Contact)

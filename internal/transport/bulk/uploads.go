@@ -1,9 +1,7 @@
 package bulk
 
 import (
-	"cmp"
 	"crypto/rand"
-	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -38,6 +36,7 @@ func newUploads(config Config) *uploads {
 	u := &uploads{config: config, batches: map[*pull.Upload]chan pull.Batch{}}
 	u.server = pull.NewServer(serverHost{u}, rand.Reader, config.UploadLimit)
 	u.server.Short, u.server.RunningOut = config.Short, config.RunningOut
+	u.server.Locate(config.Campus, config.Wired)
 	u.start(u.server)
 	return u
 }
@@ -73,7 +72,7 @@ func (r *relay) Grant(reader peer.Identity) (ticket []byte) {
 }
 
 func (r *relay) Grow(pieces int) {
-	r.uploads.do(func(now peer.Time) { r.uploads.server.Grow(now, &r.state, pieces) })
+	r.uploads.do(func(peer.Time) { r.uploads.server.Grow(&r.state, pieces) })
 }
 
 func (r *relay) Abandon() { r.uploads.do(func(peer.Time) { r.uploads.server.Abandon(&r.state) }) }
@@ -84,14 +83,10 @@ func (u *uploads) Enclose(size int64) (ok bool) {
 	return ok
 }
 
-// UploadRate is the uplink's pace, in bytes a second.
+// UploadRate is the best guess at what the node's own link carries, in bytes a second.
 func (u *uploads) UploadRate() (rate int64) {
-	u.do(func(now peer.Time) { rate = u.server.Rate(now) })
-	guess := int64(100e6 / 8)
-	if u.config.Wired {
-		guess *= 10
-	}
-	return min(max(rate, guess), cmp.Or(u.config.UploadLimit, math.MaxInt64))
+	u.do(func(now peer.Time) { rate = u.server.Capacity(now) })
+	return rate
 }
 
 // Withdraw ends the tickets that pass a test, and their uploads.

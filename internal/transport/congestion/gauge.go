@@ -35,17 +35,20 @@ const (
 // Gauge paces all transfers in one direction of a node's link.
 type Gauge struct {
 	Pacer
-	limit    float64 // the operator's, or zero
-	peak     float64 // the best rate that two samples in a row have shown
-	headroom float64
-	mark     float64       // the peak when the headroom was last set
-	queue    time.Duration // the mean of the last sample
+	limit      float64 // the operator's, or zero
+	least      float64 // stands in for a lower peak, until leastUntil
+	leastUntil peer.Time
+	peak       float64 // the best rate that two samples in a row have shown
+	headroom   float64
+	mark       float64       // the peak when the headroom was last set
+	queue      time.Duration // the mean of the last sample
 
 	sample         tally
 	queueSum       time.Duration
 	heardAt        peer.Time
 	lastRate       float64
 	lastSwamped    bool
+	troubled       bool      // the last sample shows a full link
 	bindsUntil     peer.Time // before this, what is observed may be the pace's doing
 	contendedUntil peer.Time // see Contend
 	drainedAt      peer.Time // when the queue was last short
@@ -60,14 +63,25 @@ func NewGauge(limit float64) *Gauge {
 
 // Rate is the pace: above the peak while the queue is short, and below it to drain a long one.
 func (g *Gauge) Rate(now peer.Time) float64 {
-	gain := 1 + g.headroom
+	rate := g.peak * g.gain(now, g.headroom)
+	if now < g.leastUntil {
+		rate = max(rate, g.least*g.gain(now, leastHeadroom))
+	}
+	return g.capped(rate)
+}
+
+func (g *Gauge) gain(now peer.Time, headroom float64) float64 {
 	if now-g.heardAt < feedbackTime && now-g.drainedAt < drainTime {
-		gain = max(1+g.headroom*(1-float64(g.queue)/float64(gaugeQueue)), drainGain)
+		return max(1+headroom*(1-float64(g.queue)/float64(gaugeQueue)), drainGain)
 	}
+	return 1 + headroom
+}
+
+func (g *Gauge) capped(rate float64) float64 {
 	if g.limit > 0 {
-		return min(g.peak*gain, g.limit)
+		return min(rate, g.limit)
 	}
-	return g.peak * gain
+	return rate
 }
 
 // Spare is the pace for background work: half of the link. Only a full link shows how much that is, and
@@ -91,6 +105,9 @@ func (g *Gauge) Standing(now peer.Time) time.Duration {
 	return g.queue * 3 / 4
 }
 
+// Full reports whether transfers meet a queue.
+func (g *Gauge) Full(now peer.Time) bool { return g.Standing(now) > gaugeQueue/2 }
+
 // Take pays for n datagrams.
 func (g *Gauge) Take(now peer.Time, n int) {
 	if g.Spend(now, n, g.Rate(now)); !g.Ready(now) {
@@ -111,7 +128,7 @@ func (g *Gauge) Arrived(now peer.Time, arrived int, queue time.Duration) {
 	g.heardAt = now
 	if idle {
 		g.sample, g.queueSum, g.queue, g.lastRate, g.lastSwamped = tally{began: now}, 0, 0, 0, false
-		g.drainedAt = now
+		g.drainedAt, g.troubled = now, false
 		return
 	}
 	g.sample.arrived += arrived
@@ -129,18 +146,25 @@ func (g *Gauge) learn(now peer.Time) {
 	rate, binds := g.sample.rate(now), now < g.bindsUntil
 	contended := now < g.contendedUntil
 	overflows := g.sample.overflowed() && (g.queue > gaugeQueue || contended) // transfers that begin in a full buffer see no queue
-	swamped := g.queue > bloatedQueue && rate < g.peak/2 || overflows
-	g.peak = max(g.peak, min(rate, g.lastRate, g.peak*(1+g.headroom)))
-	if g.queue < 2*gaugeQueue {
+	bloated := g.queue > bloatedQueue && rate < g.peak/2
+	swamped := overflows || bloated || contended && g.queue > 2*gaugeQueue && rate < cubicBeta*g.peak
+	shown := min(rate, g.lastRate, g.peak*(1+g.headroom))
+	if shown > g.peak*(1+leastHeadroom) {
+		g.probedAt = now
+	}
+	g.peak = max(g.peak, shown)
+	g.troubled = g.queue > 2*gaugeQueue || g.sample.overflowed()
+	if g.queue < 2*gaugeQueue || contended {
 		g.drainedAt = now
 	}
 	switch {
-	case binds && g.queue > gaugeQueue:
+	case (binds || contended) && g.queue > gaugeQueue:
 		g.headroom, g.mark, g.probedAt = leastHeadroom, g.peak, now-feedbackTime // a full link needs no more measuring
 	case g.peak > g.mark*(1+g.headroom*2/3):
 		g.headroom, g.mark, g.probedAt = min(2*g.headroom, mostHeadroom), g.peak, now
 	}
-	if (binds || contended) && swamped && g.lastSwamped && now-g.loweredAt > feedbackTime {
+	due := contended || binds && now-g.loweredAt > feedbackTime
+	if due && swamped && g.lastSwamped {
 		g.peak, g.loweredAt = max(min(g.peak, max(rate, g.lastRate)), g.peak/4, leastPeak), now
 		g.mark = g.peak
 	}

@@ -33,6 +33,7 @@ const (
 type Window struct {
 	size      float64
 	base      time.Duration // the least round trip seen; until one is, a guess
+	first     time.Duration // round trip
 	measured  bool
 	queue     time.Duration // the least of the last round
 	scavenger bool
@@ -43,10 +44,25 @@ type Window struct {
 	filled     bool          // the window held something back in this round
 	recovering bool          // this round's losses date from before the last cut
 	wary       int
-	doubtful   bool // it has met a full buffer, which its base may include
+	fullRTT    time.Duration // at the last overflow
+	doubtful   bool          // it has met a full buffer, which its base may include
+	cubic      cubic
+}
 
-	plateau   float64 // CUBIC's W_max
+// cubic is CUBIC's curve, in datagrams.
+type cubic struct {
+	plateau   float64 // W_max
 	plateauAt peer.Time
+}
+
+func (c *cubic) cut(now peer.Time, from, to float64) {
+	*c = cubic{from, now + time.Duration(math.Cbrt((from-to)/cubicC)*float64(time.Second))}
+}
+
+// growth is that of one round.
+func (c *cubic) growth(now peer.Time, size float64) float64 {
+	curve := c.plateau + cubicC*math.Pow((now-c.plateauAt).Seconds(), 3)
+	return min(max(curve-size, renoGrowth), size/2)
 }
 
 // NewWindow starts at a rate that both ends' links are known to carry. A scavenger never competes for a queue.
@@ -75,65 +91,67 @@ func (w *Window) Room(outstanding int) int {
 }
 
 // Overflows reports whether a loss is likely to be a full buffer's, which no smaller window can prevent.
-func (w *Window) Overflows() bool {
-	return w.size < 2*leastWindow && w.RTT() > bloatedQueue && w.queue > allowedQueue
+func (w *Window) Overflows(outstanding int) bool {
+	return outstanding < 2*leastWindow && w.RTT() > bloatedQueue && w.queue > allowedQueue
 }
 
 // Lost notes one datagram's loss.
 func (w *Window) Lost() { w.round.lost++ }
 
 // Arrived notes one datagram with its time on the network and in the two machines.
-// The node's windows may well share a bottleneck, where a loss cuts only one of them. So in a queue
-// each one's growth is divided by the square of their number.
-func (w *Window) Arrived(now peer.Time, rtt, hostDelay time.Duration, windows int) {
+// Shared is the part of its queue that a Trunk answers for.
+func (w *Window) Arrived(now peer.Time, rtt, hostDelay, shared time.Duration) {
 	if !w.measured {
-		w.base, w.measured = rtt, true
-		w.round, w.roundLeast, w.plateau, w.plateauAt = tally{began: now}, rtt, w.size, now
+		w.first, w.base, w.measured = rtt, rtt, true
+		w.round, w.roundLeast, w.cubic = tally{began: now}, rtt, cubic{w.size, now}
 	}
 	w.base, w.roundLeast = min(w.base, rtt), min(w.roundLeast, rtt)
 	w.round.arrived++
 	w.hostDelay = max(w.hostDelay, hostDelay)
 	if now-w.round.began >= max(w.roundLeast, leastRound) {
 		w.queue = w.roundLeast - w.base
-		w.endRound(now, windows)
+		w.endRound(now, min(shared, w.queue))
 		w.round, w.roundLeast, w.hostDelay, w.filled = tally{began: now}, rtt, 0, false
 	}
 }
 
-func (w *Window) endRound(now peer.Time, windows int) {
+func (w *Window) endRound(now peer.Time, shared time.Duration) {
 	// This much keeps up the round's rate, with no more than the allowed queue.
 	rate := w.round.rate(now)
-	harmless := rate * (w.base + allowedQueue).Seconds()
+	queue, harmless := w.queue-shared, rate*(w.base+shared+allowedQueue).Seconds()
 	recovering := w.recovering
 	w.recovering, w.wary = false, max(w.wary-1, 0)
+	if w.roundLeast+2*allowedQueue < w.fullRTT { // the buffer is deep enough to give warning
+		w.wary = 0
+	}
 	switch {
 	case recovering:
 	case w.round.overflowed():
 		w.cut(now, min(cubicBeta*w.size, harmless))
-		w.wary, w.doubtful = waryRounds, true
-	case w.queue <= allowedQueue && w.wary == 0:
+		w.wary, w.doubtful, w.fullRTT = waryRounds, true, max(w.fullRTT, w.first, w.roundLeast)
+	case queue <= allowedQueue && w.wary == 0:
 		if w.filled {
-			gain := idleGain - (idleGain-1)*float64(w.queue)/float64(allowedQueue)
+			gain := idleGain - (idleGain-1)*float64(queue)/float64(allowedQueue)
 			enough := gain*harmless + rate*min(2*w.hostDelay, maxHostDelay).Seconds() + leastWindow
 			w.resize(min(max(enough, idleShrink*w.size), gain*w.size))
 		}
-		w.plateau, w.plateauAt = w.size, now
+		w.cubic = cubic{w.size, now}
 	case w.scavenger:
 		w.resize(min(w.size, harmless+1))
-	case w.round.lost > 0 && w.doubtful && w.queue > allowedQueue:
+	case w.round.lost > 0 && w.doubtful && queue > allowedQueue:
 		w.cut(now, cubicBeta*w.size)
 	case w.round.lost > 0:
 		w.cut(now, min(w.size, max(cubicBeta*w.size, harmless)))
 	case w.filled:
-		curve := w.plateau + cubicC*math.Pow((now-w.plateauAt).Seconds(), 3)
-		w.resize(w.size + min(max(curve-w.size, renoGrowth), w.size/2)/float64(windows*windows))
+		w.resize(w.size + w.cubic.growth(now, w.size))
 	}
 }
 
 func (w *Window) cut(now peer.Time, size float64) {
-	w.plateau, w.recovering = w.size, true
+	before := w.size
 	w.resize(size)
-	w.plateauAt = now + time.Duration(math.Cbrt((w.plateau-w.size)/cubicC)*float64(time.Second))
+	w.cubic.cut(now, before, w.size)
+	w.recovering = true
 }
 
 func (w *Window) resize(size float64) { w.size = min(max(size, leastWindow), MaxWindow) }

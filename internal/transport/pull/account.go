@@ -160,9 +160,12 @@ func (s *Server) settle(u *Upload) {
 	}
 }
 
-// readyAt is when an upload may have its next batch, as far as its reader's conduct goes.
+// readyAt is when an upload may have its next batch, as far as its class and its reader's conduct go.
 func (s *Server) readyAt(u *Upload) peer.Time {
 	at := s.hog.readyAt(u.grant.reader.ID)
+	if u.class == traffic.Background {
+		at = max(at, s.spare.ReadyAt())
+	}
 	if u.sent == 0 {
 		return max(at, u.grant.account.opensAt)
 	}

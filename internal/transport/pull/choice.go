@@ -99,7 +99,7 @@ func (f *Fetch) steal(now peer.Time) *stream {
 func (f *Fetch) thief(now peer.Time, piece int, within time.Duration) (best *stream) {
 	for _, s := range f.streams {
 		delay := s.delay(f.chunksOf(piece))
-		if delay < within && s.has(piece) && f.claimOf(s, piece) == nil && s.usable(now) {
+		if delay < within && s.has(piece) && f.claimOf(s, piece) == nil && !s.trunk.Congested() && s.usable(now) {
 			best, within = s, delay
 		}
 	}

@@ -40,33 +40,49 @@ func (c *cubic) ack(number int) {
 	c.send()
 }
 
+// shareBesideCubic is what a TCP download keeps of a link, while 256 MiB come in bodies of one size, so many at once.
+func shareBesideCubic(seed uint64, rtt, buffer time.Duration, sources, size, atOnce int) float64 {
+	const total = 2 * blob.MaxSize
+	n := newNetwork(seed)
+	reader := n.warm(laptop, 0)
+	var holders []*node
+	for range sources {
+		holders = append(holders, n.warm(laptop, rtt))
+	}
+	reader.down.depth = buffer
+	tcp := &cubic{from: n.add(lab, rtt), to: reader, window: 10, cutAt: n.now}
+	tcp.send()
+	n.runFor(20*time.Second + time.Duration(n.random.IntN(8000))*ms)
+	tcp.bytes = 0
+	var transfers []*transfer
+	for i := range total/size + atOnce {
+		if i >= atOnce {
+			transfers[i-atOnce].wait()
+		}
+		if i < total/size {
+			transfers = append(transfers, reader.get(size, holders...))
+		}
+	}
+	return float64(tcp.bytes) / float64(tcp.bytes+total)
+}
+
 func TestACubicDownloadKeepsAFairShare(t *testing.T) {
 	t.Parallel()
+	const whole, part = blob.MaxSize, 2 << 20
 	for _, c := range []struct {
-		rtt, buffer time.Duration
-		sources     int
-	}{{10 * ms, 50 * ms, 1}, {40 * ms, 50 * ms, 1}, {40 * ms, 50 * ms, 3}, {40 * ms, 200 * ms, 1}} {
-		t.Run(fmt.Sprint(c.rtt, c.buffer, c.sources), func(t *testing.T) {
+		rtt, buffer           time.Duration
+		sources, size, atOnce int
+	}{
+		{10 * ms, 50 * ms, 1, whole, 1}, {40 * ms, 50 * ms, 1, whole, 1}, {40 * ms, 200 * ms, 1, whole, 1},
+		{10 * ms, 50 * ms, 3, whole, 1}, {40 * ms, 50 * ms, 3, whole, 1}, {40 * ms, 200 * ms, 3, whole, 1},
+		{40 * ms, 20 * ms, 3, whole, 1}, {40 * ms, 50 * ms, 3, part, 8},
+	} {
+		t.Run(fmt.Sprint(c.rtt, c.buffer, c.sources, c.atOnce), func(t *testing.T) {
 			t.Parallel()
-			n := newNetwork(1)
-			reader := n.warm(laptop, 0)
-			var sources []*node
-			for range c.sources {
-				sources = append(sources, n.warm(laptop, c.rtt))
-			}
-			reader.down.depth = c.buffer
-			tcp := &cubic{from: n.add(lab, c.rtt), to: reader, window: 10, cutAt: n.now}
-			tcp.send()
-			n.runFor(20 * time.Second)
-			tcp.bytes = 0
-			for range 2 {
-				reader.get(blob.MaxSize, sources...).wait()
-			}
-			share := float64(tcp.bytes) / float64(tcp.bytes+2*blob.MaxSize)
+			share := shareBesideCubic(1, c.rtt, c.buffer, c.sources, c.size, c.atOnce)
 			t.Logf("TCP had %.2f", share)
-			// Each source may count for as much as a connection of its own, and a little more.
-			if share < 0.8/float64(1+c.sources) || share > 0.8 {
-				t.Errorf("TCP had %.2f of the link", share)
+			if share < 0.4 || share > 0.8 {
+				t.Fail()
 			}
 		})
 	}

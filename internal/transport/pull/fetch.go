@@ -43,11 +43,12 @@ type Fetch struct {
 
 	streams   []*stream
 	began     peer.Time
-	due       peer.Time // when it would end with the link to itself
+	due       int64 // the reader's count of asks at which it would end, with the link to itself
 	askedAt   peer.Time
 	movedAt   peer.Time
 	behind    time.Duration // the slowest pace that is put up with
 	firstByte time.Duration
+	begun     bool // it has asked for something
 	stalled   bool
 }
 
@@ -119,9 +120,9 @@ func (f *Fetch) checkProgress(now peer.Time) {
 }
 
 // chargeSources counts time in which the downlink had room to spare, if the fetch was waiting for them.
-func (f *Fetch) chargeSources(elapsed time.Duration) {
+func (f *Fetch) chargeSources(now peer.Time, elapsed time.Duration) {
 	opening := f.class != traffic.Client && f.firstByte == 0 // which has a limit of its own
-	if !opening && slices.ContainsFunc(f.streams, (*stream).awaited) {
+	if !opening && slices.ContainsFunc(f.streams, func(s *stream) bool { return s.awaited() && s.trunk.HasRoom(now) }) {
 		f.behind += elapsed
 	}
 }

@@ -53,7 +53,7 @@ func (h *hog) readyAt(reader ring.ID) peer.Time {
 }
 
 // complain takes a reader's word that it is being crowded out.
-func (h *hog) complain(now peer.Time, reader ring.ID, uplink *congestion.Uplink) {
+func (h *hog) complain(now peer.Time, reader ring.ID, uplink *congestion.Link) {
 	if reader != h.reader && h.lead >= hogLead && now >= h.rationUntil {
 		h.rate, h.rationUntil = uplink.Doubt(h.reader)/2, now+rationTime
 	}

@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	ms       = time.Millisecond
-	ipHeader = 28
-	laptop   = 100e6 // bits a second
-	lab      = 1000e6
+	ms     = time.Millisecond
+	laptop = 100e6 // bits a second
+	lab    = 1000e6
 )
 
 // content is the start of every body.
@@ -90,6 +89,7 @@ type queue struct {
 	depth   time.Duration
 	emptyAt peer.Time
 	drops   int
+	passed  int // bytes
 	longest time.Duration
 }
 
@@ -99,7 +99,7 @@ func (q *queue) pass(n *network, size int, then func()) {
 		q.drops++
 		return
 	}
-	q.longest = max(q.longest, wait)
+	q.longest, q.passed = max(q.longest, wait), q.passed+size
 	q.emptyAt = n.now + wait + wireTime(size, q.rate)
 	n.after(q.emptyAt-n.now, then)
 }
@@ -113,6 +113,7 @@ type node struct {
 	addr     netip.AddrPort
 	rtt      time.Duration // to the middle of the star
 	up, down queue
+	site     *campus // nil if it has no trunk to share
 	arrival  map[*node]peer.Time
 	reader   *Reader
 	server   *Server
@@ -133,6 +134,8 @@ func (n *network) add(rate float64, rtt time.Duration) *node {
 	h := &node{network: n, addr: addr, rtt: rtt, up: link, down: link, arrival: map[*node]peer.Time{}, timer: peer.Never}
 	h.reader = NewReader(h.Send, 0)
 	h.server = NewServer(h, rand.NewChaCha8([32]byte{byte(len(n.nodes))}), 0)
+	h.reader.Locate(rate >= lab)
+	h.server.Locate(onSite, rate >= lab)
 	n.nodes[addr] = h
 	return h
 }
@@ -148,8 +151,27 @@ func (n *network) warm(rate float64, rtt time.Duration) *node {
 	return h
 }
 
+const onSite = 1000
+
+// campusID puts all nodes of one distance on one campus, but for those behind a trunk.
+func (h *node) campusID() peer.Campus {
+	if h.site != nil {
+		return onSite
+	}
+	return peer.Campus(h.rtt / ms)
+}
+
+// offerTime is the round trip of a call to another node.
+func (h *node) offerTime(from *node) time.Duration {
+	rtt := h.rtt + from.rtt + ms + max(h.down.emptyAt-h.now, 0)
+	if h.site != nil && h.site != from.site {
+		rtt += max(h.site.trunk.emptyAt-h.now, 0)
+	}
+	return rtt
+}
+
 func (h *node) contact() peer.Identity {
-	return peer.Identity{Contact: peer.Contact{ID: ring.ID(h.addr.Port()), Addr: h.addr}, MayStore: !h.readOnly}
+	return peer.Identity{Campus: h.campusID(), Contact: peer.Contact{ID: ring.ID(h.addr.Port()), Addr: h.addr}, MayStore: !h.readOnly}
 }
 
 func (h *node) Send(addr netip.AddrPort, datagram []byte) {
@@ -173,7 +195,14 @@ func (h *node) carry(to *node, size int, deliver func()) {
 			return
 		}
 		h.arrival[to] = max(h.arrival[to], h.now+(h.rtt+to.rtt)/2+time.Duration(h.random.Int64N(int64(ms/2))))
-		h.after(h.arrival[to]-h.now, func() { to.down.pass(h.network, size, deliver) })
+		h.after(h.arrival[to]-h.now, func() {
+			enter := func() { to.down.pass(h.network, size, deliver) }
+			if to.site != nil && to.site != h.site {
+				to.site.trunk.pass(h.network, size, enter)
+			} else {
+				enter()
+			}
+		})
 	})
 }
 
@@ -242,6 +271,7 @@ type transfer struct {
 	at     *node
 	got    int
 	paused bool
+	grew   func() // may be nil
 	over   bool
 	took   time.Duration
 }
@@ -260,7 +290,8 @@ func (h *node) start(size int, class traffic.Class, sources ...*node) *transfer 
 func (t *transfer) add(sources ...*node) {
 	h := t.at
 	for _, s := range sources {
-		h.reader.AddSource(h.now, t.Fetch, Source{Addr: s.addr, Ticket: s.server.Grant(h.now, blob.Key{}, t.size, h.contact()), RTT: h.rtt + s.rtt + ms})
+		h.reader.AddSource(h.now, t.Fetch, Source{ID: s.contact().ID, Addr: s.addr, Ticket: s.server.Grant(h.now, blob.Key{}, t.size, h.contact()), RTT: h.offerTime(s),
+			Campus: s.campusID(), Near: h.site != nil && h.site == s.site})
 	}
 	h.reader.Tick(h.now)
 	h.arm()
@@ -276,6 +307,9 @@ func (t *transfer) drain() {
 		}
 		t.got += len(block.Bytes())
 		block.Release()
+		if t.grew != nil {
+			t.grew()
+		}
 	}
 	if t.whole() || t.Stalled() {
 		t.over, t.took = true, t.at.now-t.began

@@ -113,14 +113,15 @@ type run struct{ chunk, count int }
 type pull struct {
 	class         traffic.Class
 	done          bool
+	calls         bool   // for a note
 	arrived, lost uint32 // totals for the stream
 	queue         time.Duration
 	firstAsk      uint32 // the number of the first run's first ask; the rest follow on
 	runs          []run
 }
 
-// doneBit shares a pull's first byte with its class.
-const doneBit = 1 << 7
+// These share a pull's first byte with its class.
+const doneBit, callBit = 1 << 7, 1 << 6
 
 // pullClear is the header and the ticket's name.
 const pullClear = headerSize + 8
@@ -129,6 +130,9 @@ func (p pull) write(w *wire.Writer) {
 	flags := uint8(p.class)
 	if p.done {
 		flags |= doneBit
+	}
+	if p.calls {
+		flags |= callBit
 	}
 	w.U8(flags)
 	w.Uvarint(uint64(p.arrived))
@@ -145,7 +149,7 @@ func (p pull) write(w *wire.Writer) {
 func parsePull(plain []byte) (p pull, ok bool) {
 	r := wire.NewReader(plain)
 	flags := r.U8()
-	p.class, p.done = traffic.Class(flags&^doneBit), flags&doneBit != 0
+	p.class, p.done, p.calls = traffic.Class(flags&^(doneBit|callBit)), flags&doneBit != 0, flags&callBit != 0
 	p.arrived, p.lost, p.queue = uint32(r.Uvarint()), uint32(r.Uvarint()), unpackDelay(r.U16())
 	p.firstAsk = uint32(r.Uvarint())
 	p.runs = make([]run, r.Count(maxRuns))

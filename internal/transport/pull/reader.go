@@ -29,31 +29,63 @@ const (
 	starvedAfter = 200 * time.Millisecond
 	// trickle is the chunks that a repair gets then: 23 KB/s, which keeps it alive.
 	trickle = 4
+	// What a source's round trip is taken to be if nothing is known of it.
+	campusRTT, distantRTT = 3 * time.Millisecond, 50 * time.Millisecond
+	// maxBacklog is what the socket's buffer holds. A reader that is slower than its link would lose more.
+	maxBacklog = (4 << 20) / peer.MaxDatagram
+	// ipHeader is what IPv4 and UDP add to a datagram.
+	ipHeader = 28
 )
 
 // Reader runs all of a node's fetches, which share its downlink.
 type Reader struct {
 	send       func(to netip.AddrPort, datagram []byte)
-	downlink   *congestion.Gauge
+	downlink   *congestion.Link
+	near, far  *congestion.Trunk
+	floors     congestion.Floors
 	queue      traffic.Queue
 	spare      congestion.Pacer // keeps spare copies from filling a link that the machine's user may want
 	fetches    []*Fetch         // by when they are due
 	streams    map[uint32]*stream
-	lastStream uint32
-	busy       int // streams with asks outstanding, at the last tick
+	lastStream uint32 // odd ones come from other campuses, which shows even after they have ended
 	tickedAt   peer.Time
-	arrivals   int // since the last tick
+	lag        time.Duration // how far behind the socket is being read
+	backlog    int           // datagrams that would pile up in the socket if this process were held up
+	arrivals   int           // since the last tick
+	asked      int64         // chunks
+	crossed    int64
 	received   int64
 	scratch    [peer.MaxDatagram]byte
 }
 
 // NewReader sends with a function that does not keep the datagram. The limit is in bytes a second, and zero is none.
 func NewReader(send func(to netip.AddrPort, datagram []byte), limit int64) *Reader {
-	return &Reader{send: send, downlink: newGauge(limit), streams: map[uint32]*stream{}}
+	r := &Reader{send: send, downlink: newGauge(limit), streams: map[uint32]*stream{}, floors: congestion.Floors{}}
+	r.Locate(false)
+	return r
+}
+
+// Locate says whether this node is wired, which decides what its link is taken for until that has been measured. Call it first.
+func (r *Reader) Locate(wired bool) {
+	near, far := firstRates(wired)
+	r.downlink.Guess(near, far)
+	r.near, r.far = congestion.NewTrunk(near), congestion.NewTrunk(far)
+}
+
+// firstRates are the usual links on a campus, where a wrong guess is found out at once, and what a few new nodes can take from beyond it together.
+func firstRates(wired bool) (near, far float64) {
+	const mbit = 1e6 / 8.0 / (peer.MaxDatagram + ipHeader)
+	if wired {
+		return 1000 * mbit, 100 * mbit
+	}
+	return 100 * mbit, 32 * mbit
 }
 
 // BytesReceived counts bodies' bytes, repeats included.
 func (r *Reader) BytesReceived() int64 { return r.received }
+
+// BytesCrossed counts the IP bytes that have come from other campuses, wanted or not.
+func (r *Reader) BytesCrossed() int64 { return r.crossed }
 
 // Rate is the downlink's pace, in bytes a second.
 func (r *Reader) Rate(now peer.Time) int64 { return int64(r.downlink.Rate(now) * ChunkSize) }
@@ -70,7 +102,7 @@ func (r *Reader) Start(now peer.Time, size int64, class traffic.Class, wake func
 // Resume is Start for a caller that had some pieces before.
 func (r *Reader) Resume(now peer.Time, size int64, had int, class traffic.Class, wake func()) *Fetch {
 	f := &Fetch{assembly: newAssembly(size, had), class: class, patience: ofAClient, wake: wake, began: now, askedAt: now, movedAt: now}
-	f.due = now + time.Duration(float64(f.chunks-f.firstChunk(had))/r.downlink.Rate(now)*float64(time.Second))
+	f.due = r.asked + int64(f.chunks-f.firstChunk(had))
 	if class != traffic.Client {
 		f.patience = ofARepair
 	}
@@ -85,15 +117,27 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	if !ok || len(f.streams) >= MaxSources || slices.ContainsFunc(f.streams, func(s *stream) bool { return s.name == t.name }) {
 		return false
 	}
-	r.lastStream++
+	r.downlink.Meet(source.ID)
+	trunk, guess := r.far, distantRTT
+	if source.Near {
+		trunk, guess = r.near, campusRTT
+		r.downlink.Near(now)
+	}
+	floor := r.floors.Of(source.Campus)
+	trunk.Meet(now, floor, source.RTT)
 	rate := min(float64(t.rate), r.downlink.Rate(now))
 	first := rate
-	if f.class != traffic.Client { // on a link that is slower than any gauge measures, most of a larger first window would be lost
-		first = 0
+	if f.class != traffic.Client && (f.class == traffic.Background || trunk.Standing(now) == 0) {
+		first = 0 // on a link that is slower than any gauge measures, most of a larger first window would be lost
+	}
+	r.lastStream += 2 - r.lastStream%2
+	if !source.Near {
+		r.lastStream++
 	}
 	s := &stream{
-		Source: source, fetch: f, id: r.lastStream, pieces: t.pieces, aliveAt: now, name: t.name, sealer: newSealer(t.secret),
-		window: congestion.NewWindow(first, source.RTT, f.class == traffic.Background),
+		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces,
+		trunk: trunk, floor: floor, aliveAt: now,
+		window: congestion.NewWindow(first, cmp.Or(source.RTT, floor.Least(guess)), f.class == traffic.Background),
 		gap:    time.Duration(float64(time.Second) / rate),
 	}
 	r.streams[s.id] = s
@@ -112,6 +156,8 @@ func (r *Reader) Stop(now peer.Time, f *Fetch) {
 		delete(r.streams, s.id)
 	}
 	r.fetches = slices.DeleteFunc(r.fetches, func(other *Fetch) bool { return other == f })
+	r.weigh(now, r.near)
+	r.weigh(now, r.far)
 }
 
 // Reject takes back the piece that was taken last, which has proved wrong, and gives its source up.
@@ -129,6 +175,9 @@ func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece) {
 func (r *Reader) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	fields := wire.NewReader(datagram)
 	h := readHeader(fields)
+	if h.stream%2 == 1 {
+		r.crossed += int64(len(datagram) + ipHeader)
+	}
 	s := r.streams[h.stream]
 	if !fields.OK() || s == nil || s.fault != NoFault {
 		return
@@ -137,7 +186,7 @@ func (r *Reader) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	if !ok {
 		return
 	}
-	s.aliveAt = now
+	s.aliveAt, r.lag = now, waited
 	switch h.kind {
 	case kindData:
 		if d, ok := parseData(plain); ok && s.fetch.fits(d) {
@@ -145,7 +194,7 @@ func (r *Reader) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		}
 	case kindNote:
 		if n, ok := parseNote(plain); ok {
-			s.pieces = max(s.pieces, n.pieces)
+			r.heed(s, n)
 		}
 	case kindRefusal:
 		s.fetch.drop(s, Refused)
@@ -153,6 +202,14 @@ func (r *Reader) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	if r.arrivals++; r.arrivals >= tickArrivals {
 		r.Tick(now)
 	}
+}
+
+// heed has a fetch that was waiting for a relay ask at once.
+func (r *Reader) heed(s *stream, n note) {
+	if s.pieces <= s.fetch.fresh && s.fetch.fresh < n.pieces {
+		r.arrivals = tickArrivals
+	}
+	s.pieces = max(s.pieces, n.pieces)
 }
 
 func (r *Reader) accept(now peer.Time, waited time.Duration, s *stream, number uint32, d data) {
@@ -168,17 +225,30 @@ func (r *Reader) accept(now peer.Time, waited time.Duration, s *stream, number u
 	}
 	// A source that answers with another chunk than it was asked for must not settle the ask.
 	if i := number - s.firstAsk; i < uint32(len(s.asks)) && s.asks[i].chunk == d.chunk {
-		if queue, ok := s.answered(now-waited, number, d.held, waited, max(r.busy, 1)); ok {
-			r.downlink.Arrived(now-waited, 1, queue)
+		if queue, ok := s.answered(now-waited, number, d.held, waited); ok {
+			r.gauge(now-waited, s, queue)
 		}
 	}
+}
+
+// gauge tells the downlink of an arrival, and of the stream's losses since its last.
+func (r *Reader) gauge(now peer.Time, s *stream, queue time.Duration) {
+	lost := int(s.lost - s.gauged)
+	r.downlink.Report(now, s.ID, 1, lost, queue)
+	if s.fetch.class.AtRisk() {
+		r.downlink.AtRisk(now, lost)
+	}
+	s.gauged = s.lost
 }
 
 // Tick finds what was lost, asks for as much as the downlink has room for, and sends the pulls.
 func (r *Reader) Tick(now peer.Time) {
 	elapsed := now - r.tickedAt
 	paused := elapsed > pausedAfter
-	r.tickedAt, r.arrivals, r.busy = now, 0, 0
+	if r.arrivals == 0 {
+		r.lag /= 2
+	}
+	r.tickedAt, r.arrivals, r.backlog = now, 0, 0
 	for _, f := range r.fetches {
 		if paused {
 			f.excuse(now, elapsed)
@@ -190,6 +260,8 @@ func (r *Reader) Tick(now peer.Time) {
 	if paused {
 		elapsed = 0
 	}
+	r.weigh(now, r.near)
+	r.weigh(now, r.far)
 	r.share(now, elapsed)
 	r.hedge(now)
 	for _, f := range r.fetches {
@@ -208,16 +280,27 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 		} else if now-s.aliveAt > s.patience() {
 			f.drop(s, Silent)
 		}
-		lost := s.findLosses(now)
-		r.downlink.Lost(lost)
-		if lost > 0 && f.class.AtRisk() {
-			r.downlink.Contend(now)
+		s.findLosses(now)
+		if s.Near {
+			r.downlink.Near(now)
 		}
-		if s.probeIfLate(now); s.outstanding > 0 {
-			r.busy++
-		}
+		s.probeIfLate(now - r.lag)
+		r.backlog += s.backlog()
 	}
 	f.checkProgress(now)
+}
+
+// weigh tells a trunk what is on the way.
+func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
+	var load float64
+	for _, f := range r.fetches {
+		for _, s := range f.streams {
+			if s.trunk == trunk && f.active() {
+				load += s.load(now)
+			}
+		}
+	}
+	trunk.SetLoad(load)
 }
 
 // A turn lets a fetch ask for so many chunks.
@@ -247,7 +330,7 @@ func (r *Reader) lineUp(now peer.Time) (lines [traffic.Classes][]turn) {
 func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 	lines := r.lineUp(now)
 	lookahead := max(sharedLookahead/max(len(r.fetches), 1), leastLookahead)
-	for r.downlink.Ready(now) {
+	for r.hasRoom(now) {
 		var waiting traffic.Set
 		for class, line := range lines {
 			waiting[class] = len(line) > 0
@@ -266,7 +349,7 @@ func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 			continue
 		}
 		if !t.extra {
-			t.chargeSources(min(elapsed, now-t.began))
+			t.chargeSources(now, min(elapsed, now-t.began))
 		}
 		lines[class] = lines[class][1:]
 	}
@@ -275,7 +358,7 @@ func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 // hedge spends what room is left on pieces that are late.
 func (r *Reader) hedge(now peer.Time) {
 	for _, f := range r.fetches {
-		for asked := 1; asked > 0 && r.downlink.Ready(now) && r.mayAsk(now, f); {
+		for asked := 1; asked > 0 && r.hasRoom(now) && r.mayAsk(now, f); {
 			thief := f.next(now, 0)
 			if thief == nil {
 				thief = f.steal(now)
@@ -284,6 +367,8 @@ func (r *Reader) hedge(now peer.Time) {
 		}
 	}
 }
+
+func (r *Reader) hasRoom(now peer.Time) bool { return r.backlog < maxBacklog && r.downlink.Ready(now) }
 
 func (r *Reader) mayAsk(now peer.Time, f *Fetch) bool {
 	return f.active() && (f.class != traffic.Background || r.spare.Ready(now))
@@ -295,8 +380,14 @@ func (r *Reader) ask(now peer.Time, s *stream, most int) int {
 		return 0
 	}
 	f := s.fetch
-	asked := s.askPending(now, min(most, int(math.Ceil(r.downlink.Rate(now)*batchTime.Seconds()))))
-	f.askedAt = now
+	if !s.trunk.Admits(now) {
+		most = probeSize
+	}
+	rate := min(r.downlink.Rate(now), s.trunk.Rate())
+	asked := s.askPending(now, min(most, int(math.Ceil(rate*batchTime.Seconds()))))
+	f.askedAt, f.begun = now, true
+	r.asked, r.backlog = r.asked+int64(asked), r.backlog+asked
+	s.trunk.Take(now, asked, s.base())
 	r.downlink.Take(now, asked)
 	r.queue.Charge(f.class, asked)
 	if f.class == traffic.Background {

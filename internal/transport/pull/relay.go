@@ -1,14 +1,9 @@
 package pull
 
 import (
-	"time"
-
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 )
-
-// quietTime without a datagram for a reader, and its next pull is answered with a note.
-const quietTime = 20 * time.Millisecond
 
 // Relay is a chain that is served while it arrives. Its readers hear how far it is, and ask for no more.
 type Relay struct {
@@ -28,13 +23,13 @@ func (s *Server) GrantRelay(now peer.Time, r *Relay, reader peer.Identity) []byt
 }
 
 // Grow says how many of a relay's pieces can be read now.
-func (s *Server) Grow(now peer.Time, r *Relay, pieces int) {
+func (s *Server) Grow(r *Relay, pieces int) {
 	if pieces <= r.pieces {
 		return
 	}
 	r.pieces = pieces
 	for _, g := range s.readersOf(r) {
-		s.sendNote(now, g)
+		s.sendNote(g)
 	}
 }
 
@@ -69,8 +64,8 @@ func (g *grant) available() int {
 func (g *grant) abandoned() bool { return g.relay != nil && g.relay.abandoned }
 
 // sendNote tells a reader how far the chain is, and that this node is alive.
-func (s *Server) sendNote(now peer.Time, g *grant) {
-	g.notes, g.upload.toldAt = g.notes+1, now
+func (s *Server) sendNote(g *grant) {
+	g.notes++
 	datagram := note{g.available()}.append(header{kindNote, g.stream, g.notes}.append(s.scratch[:0]))
 	s.host.Send(g.reader.Addr, g.sealer().seal(datagram, headerSize))
 }

@@ -56,6 +56,7 @@ type grant struct {
 	size    int64
 	relay   *Relay // nil if the chain was whole
 	reader  peer.Contact
+	near    bool
 	keeper  bool // it has the right to store, without which it makes no copies
 	account *account
 	expires peer.Time
@@ -80,9 +81,12 @@ type Server struct {
 	outUntil peer.Time // the host has lately been running out
 	host     Host
 	random   io.Reader
-	uplink   *congestion.Uplink
+	uplink   *congestion.Link
+	campus   peer.Campus
 	hog      hog
-	waste    peer.Allowance // of all readers together
+	spare    congestion.Pacer // holds spare copies back while others meet a queue
+	urgentAt peer.Time        // when another class last had a batch
+	waste    peer.Allowance   // of all readers together
 	accounts map[ring.ID]*account
 	now      peer.Time // of the latest pull or tick
 	tally    uint64    // numbers the counts of readers
@@ -99,14 +103,14 @@ type Server struct {
 // NewServer takes its secrets from random. The limit is in bytes a second, and zero is none.
 func NewServer(host Host, random io.Reader, limit int64) *Server {
 	return &Server{
-		host: host, random: random, uplink: congestion.NewUplink(newGauge(limit)),
+		host: host, random: random, uplink: newGauge(limit),
 		waste:    peer.Allowance{Rate: crowdWaste * wasteRate, Burst: crowdWaste * wasteBurst},
 		accounts: map[ring.ID]*account{}, grants: map[uint64]*grant{},
 	}
 }
 
-func newGauge(limit int64) *congestion.Gauge {
-	return congestion.NewGauge(float64(limit) / peer.MaxDatagram)
+func newGauge(limit int64) *congestion.Link {
+	return congestion.NewLink(congestion.NewGauge(float64(limit) / peer.MaxDatagram))
 }
 
 // Grant makes a ticket. The body will go to reader's address and to no other, and only once the ticket has
@@ -125,7 +129,8 @@ func (s *Server) grant(now peer.Time, key blob.Key, size int64, reader peer.Iden
 	reused := len(a.grants) == maxGrantsEach
 	g := s.newGrant(a)
 	*g = grant{key: key, size: size, reader: reader.Contact, keeper: reader.MayStore, account: a, expires: now + ticketLife, reused: reused}
-	s.uplink.Meet(reader.ID)
+	g.near = reader.Campus == s.campus
+	s.meet(now, g)
 	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
 	g.rate = uint32(max(s.uplink.Rate(now)/float64(1+s.clients(now)), 1))
 	g.pieces, s.grants[g.name] = newLayout(size).pieces, g
@@ -137,7 +142,7 @@ func (s *Server) Enclose(now peer.Time, size int64) bool {
 	if !s.uplink.Ready(now) {
 		return false
 	}
-	s.uplink.Take(now, 1)
+	s.uplink.Spend(now, 1, max(s.uplink.Rate(now), s.uplink.Capacity(now)))
 	s.sent += size
 	return true
 }
@@ -176,6 +181,23 @@ func (s *Server) BytesSent() int64 { return s.sent }
 // Rate is the uplink's pace, in bytes a second.
 func (s *Server) Rate(now peer.Time) int64 { return int64(s.uplink.Rate(now) * ChunkSize) }
 
+// Capacity is the best guess at what the node's own link carries, in bytes a second.
+func (s *Server) Capacity(now peer.Time) int64 { return int64(s.uplink.Capacity(now) * ChunkSize) }
+
+// Locate says where this node is, which decides what its link is taken for until that has been measured. Call it first.
+func (s *Server) Locate(campus peer.Campus, wired bool) {
+	s.campus = campus
+	s.uplink.Guess(firstRates(wired))
+}
+
+// meet must come before anything is done for a grant's reader.
+func (s *Server) meet(now peer.Time, g *grant) {
+	s.uplink.Meet(g.reader.ID)
+	if g.near {
+		s.uplink.Near(now)
+	}
+}
+
 // Receive handles a pull, which has waited so long since it reached this machine.
 func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	g, h, p, ok := s.authenticate(now, datagram)
@@ -187,7 +209,7 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		g.stream, g.nextAsk, g.sent, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, 0, false
 	}
 	g.lastPull, g.expires = h.number, now+ticketLife
-	s.uplink.Meet(g.reader.ID)
+	s.meet(now, g)
 	s.observe(now-waited, g, p)
 	switch {
 	case p.done:
@@ -199,7 +221,6 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		grown := false // since the ticket
 		if g.upload == nil {
 			g.upload = newUpload(g, p.class)
-			g.upload.toldAt = now
 			grown = g.available() > g.pieces
 			g.unseenQueue = s.uplink.Standing(now, g.reader.ID)
 			g.account.uploads++
@@ -208,8 +229,8 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		g.upload.enqueue(now-waited, p)
 		*g.upload.turn() = max(*g.upload.turn(), s.turns[g.upload.class]) // idleness earns no credit
 		s.Tick(now)
-		if g.upload != nil && (grown || now-g.upload.toldAt >= quietTime) {
-			s.sendNote(now, g)
+		if g.upload != nil && (grown || p.calls) {
+			s.sendNote(g)
 		}
 	}
 }
@@ -245,19 +266,19 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 	if p.arrived <= g.arrived || p.lost < g.lost || p.arrived > g.sent || uint64(p.lost) > g.nextAsk {
 		return
 	}
-	if p.class.AtRisk() && p.lost > g.lost {
-		s.uplink.Contend(now)
-	}
 	s.uplink.Report(now, g.reader.ID, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
+	if p.class.AtRisk() {
+		s.uplink.AtRisk(now, int(p.lost-g.lost))
+	}
 	g.arrived, g.lost = p.arrived, p.lost
-	if p.class != traffic.Background && s.uplink.Overrun() { // a spare copy is meant to be crowded out
+	if p.class != traffic.Background && s.uplink.Overrun(s.hog.reader) { // a spare copy is meant to be crowded out
 		s.hog.complain(now, g.reader.ID, s.uplink)
 	}
 }
 
 // Sent says that an upload's batch has left.
 func (s *Server) Sent(now peer.Time, u *Upload) {
-	u.busy, u.sentAt, u.toldAt = false, now, now
+	u.busy, u.sentAt = false, now
 	s.forgetIfOver(u)
 	s.Tick(now)
 }
@@ -330,6 +351,7 @@ func (s *Server) Tick(now peer.Time) {
 		batch := u.dequeue(min(int(math.Ceil(s.uplink.Rate(now)*batchTime.Seconds())), MaxBatch))
 		s.uplink.Take(now, batch.count)
 		s.hog.take(now, u.grant.reader.ID, batch.count)
+		s.giveWay(now, u.class, batch.count)
 		s.sent += int64(batch.Size)
 		u.sent += int64(batch.Size)
 		u.grant.sent += uint32(batch.count)
@@ -338,6 +360,16 @@ func (s *Server) Tick(now peer.Time) {
 		*u.turn() += int64(batch.count)
 		s.queue.Charge(u.class, batch.count)
 		s.host.Transmit(u, batch)
+	}
+}
+
+// giveWay keeps spare copies to their share of a full link. The queue alone would let them have every gap between others' asks.
+func (s *Server) giveWay(now peer.Time, class traffic.Class, datagrams int) {
+	const share, lately = 1.0 / 16, 20 * time.Millisecond
+	if class != traffic.Background {
+		s.urgentAt = now
+	} else if now-s.urgentAt < lately && s.uplink.Full(now) {
+		s.spare.Spend(now, datagrams, share*s.uplink.Rate(now))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 	"driftwood/internal/wire"
@@ -44,9 +45,10 @@ type ask struct {
 
 // Source is a node that has granted a ticket.
 type Source struct {
+	ID     ring.ID
 	Addr   netip.AddrPort
 	Ticket []byte
-	RTT    time.Duration // as last seen, or guessed
+	RTT    time.Duration // of its offer, or zero
 	Campus peer.Campus
 	Near   bool // on the reader's campus
 	// Patience is how long it may give no sign of life while the reader waits for it. Zero is as long as the fetch may stall.
@@ -61,6 +63,8 @@ type stream struct {
 	name   uint64
 	sealer sealer
 	window congestion.Window
+	trunk  *congestion.Trunk
+	floor  *congestion.Floor
 
 	pieces  int      // how many the source has
 	claims  []*claim // in the order in which they will come
@@ -77,10 +81,12 @@ type stream struct {
 	pulledAt peer.Time
 
 	arrived, lost, reported uint32
+	gauged                  uint32        // the losses that the downlink knows of
 	queueSum                time.Duration // of the arrivals since the last report
 	heardAt                 peer.Time     // when it last answered an ask
 	aliveAt                 peer.Time     // when it last sent anything, or was not awaited
 	gap                     time.Duration // the mean time that the source takes for a chunk
+	inHosts                 time.Duration // the mean time that an ask spends in the two machines
 	probes                  int           // since it was last heard
 	lateAt, probedAt        peer.Time
 	pause                   time.Duration // between two asks
@@ -133,7 +139,34 @@ func (s *stream) silent() bool { return s.probes > 0 }
 
 // usable reports whether the stream can take another ask, or two for one chunk.
 func (s *stream) usable(now peer.Time) bool {
-	return now-s.askedAt >= s.pause && s.fault == NoFault && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding)
+	return now-s.askedAt >= s.pause && s.fault == NoFault && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding) && (s.trunk.Admits(now) || s.scouts())
+}
+
+// scouts reports whether the stream may ask for a little though the trunk is full: its path may not be.
+func (s *stream) scouts() bool { return s.fetch.class == traffic.Client && !s.fetch.begun }
+
+func (s *stream) base() time.Duration { return s.trunk.Base(s.floor, s.window.Base()) }
+
+// backlog is what the source may soon send, beyond what keeps the path full.
+func (s *stream) backlog() int {
+	const soon = 20 * time.Millisecond
+	if s.fault != NoFault || s.probes > 1 {
+		return 0
+	}
+	gap := max(s.gap, 1)
+	return int(float64(min(s.outstanding, int((s.window.Base()+soon)/gap))) * float64(soon) / float64(s.window.Base()+soon))
+}
+
+// load is what the stream has on the way. Asks that wait in a machine fill no buffer, and those that are long overdue fill no shared one.
+func (s *stream) load(now peer.Time) float64 {
+	if s.outstanding == 0 || s.fault != NoFault {
+		return 0
+	}
+	since := now - s.base() - 2*s.trunk.Standing(now) - goneAfter
+	overdue, _ := slices.BinarySearchFunc(s.asks, since, func(a ask, t peer.Time) int { return cmp.Compare(a.at, t) })
+	flying := min(s.outstanding, len(s.asks)-overdue)
+	rtt := float64(s.window.RTT() + 1)
+	return congestion.Load(float64(flying)*rtt/(rtt+float64(s.inHosts)), s.base())
 }
 
 func (s *stream) hasPending() bool {
@@ -155,13 +188,19 @@ func (s *stream) askPending(now peer.Time, most int) int {
 	r := c.nextRun(min(most, s.window.Room(s.outstanding)))
 	c.askedAt = now
 	s.ask(now, c, r)
-	if c.lost&c.bit(r.chunk) != 0 && s.fetch.fresh == s.fetch.pieces { // a second loss would now cost a round trip of its own
+	if c.lost&c.bit(r.chunk) != 0 && s.asksTwice() {
 		for i := range r.count {
 			s.asks[len(s.asks)-1-i].doubled = true
 		}
 		s.ask(now, c, r)
 	}
 	return r.count
+}
+
+// asksTwice reports whether a second loss would cost a round trip of its own, and the path has room to prevent that.
+func (s *stream) asksTwice() bool {
+	clear := s.window.RTT() < s.floor.Least(s.window.Base())+stealMargin && s.lost < s.arrived/10+probeSize
+	return s.fetch.fresh == s.fetch.pieces && (clear || s.owed() <= 2*probeSize)
 }
 
 func (s *stream) ask(now peer.Time, c *claim, r run) {
@@ -189,7 +228,7 @@ func (s *stream) askAgain(a ask) {
 }
 
 // answered settles an ask and returns the queue that its answer met, or false if it was settled before.
-func (s *stream) answered(now peer.Time, number uint32, held, waited time.Duration, windows int) (time.Duration, bool) {
+func (s *stream) answered(now peer.Time, number uint32, held, waited time.Duration) (time.Duration, bool) {
 	i := int64(number) - int64(s.firstAsk)
 	if i < 0 || i >= int64(len(s.asks)) || s.asks[i].settled {
 		return 0, false
@@ -201,8 +240,15 @@ func (s *stream) answered(now peer.Time, number uint32, held, waited time.Durati
 		s.asks[s.passed].overtaken = now
 	}
 	rtt := max(now-a.at-held, 0)
-	s.window.Arrived(now, rtt, held+waited, windows)
+	standing := s.trunk.Standing(now)
+	met := s.floor.Queue(now, rtt, standing)
+	if s.fetch.class == traffic.Background {
+		standing = 0
+	}
+	s.window.Arrived(now, rtt, held+waited, standing)
+	s.inHosts += (held + waited - s.inHosts) / time.Duration(min(s.arrived+1, gapMemory))
 	queue := rtt - s.window.Base()
+	s.trunk.Arrived(now, s.id, rtt, met)
 	s.gap += (now - max(s.heardAt, a.at+s.window.Base()) - s.gap) / gapMemory
 	s.heardAt, s.probes = now, 0
 	if s.pause -= s.pause / pauseMemory; s.pause < leastPause {
@@ -213,8 +259,8 @@ func (s *stream) answered(now peer.Time, number uint32, held, waited time.Durati
 	return queue, true
 }
 
-// findLosses gives up asks that were overtaken longer ago than reordering explains, and counts them.
-func (s *stream) findLosses(now peer.Time) (lost int) {
+// findLosses gives up asks that were overtaken longer ago than reordering explains.
+func (s *stream) findLosses(now peer.Time) {
 	for ; s.passed > 0; s.asks, s.firstAsk, s.passed = s.asks[1:], s.firstAsk+1, s.passed-1 {
 		a := s.asks[0]
 		if a.settled {
@@ -225,15 +271,17 @@ func (s *stream) findLosses(now peer.Time) (lost int) {
 		}
 		s.outstanding--
 		s.lost++
-		if s.window.Lost(); s.fetch.class != traffic.Client && s.window.Overflows() && a.at > s.slowedAt {
+		s.trunk.Lost(s.id, a.at)
+		if !s.trunk.Congested() || s.fetch.class == traffic.Background {
+			s.window.Lost()
+		}
+		if s.fetch.class != traffic.Client && s.window.Overflows(s.outstanding) && a.at > s.slowedAt {
 			s.pause, s.slowedAt = min(max(s.pause*3/2, s.window.RTT()/4), 2*s.window.RTT()), now
 		}
-		lost++
 		if !a.doubled {
 			s.askAgain(a)
 		}
 	}
-	return lost
 }
 
 // probeIfLate asks again for the oldest chunks of a source that has missed its time. That recovers a
@@ -271,12 +319,20 @@ func (s *stream) hasNews(now peer.Time) bool {
 	case len(s.runs) > 0 || s.arrived != s.reported:
 		return now-s.pulledAt >= reportEvery
 	}
-	return s.awaited() && (s.pulls == 0 || now-max(s.pulledAt, s.aliveAt) >= min(s.patience(), uploadIdle)/callsPerPatience)
+	return s.awaited() && (s.pulls == 0 || now-max(s.pulledAt, s.aliveAt) >= s.callAfter())
+}
+
+// callAfter is how long an awaited source may say nothing before it is asked for a note. A relay's last one may have been lost.
+func (s *stream) callAfter() time.Duration {
+	if s.outstanding == 0 {
+		return min(s.patience()/callsPerPatience, goneAfter)
+	}
+	return min(s.patience(), 2*uploadIdle) / callsPerPatience
 }
 
 // pull makes the next pull, in scratch.
 func (s *stream) pull(now peer.Time, scratch []byte, done bool) []byte {
-	p := pull{class: s.fetch.class, done: done, arrived: s.arrived, lost: s.lost, runs: s.runs}
+	p := pull{class: s.fetch.class, done: done, calls: now-s.aliveAt >= s.callAfter(), arrived: s.arrived, lost: s.lost, runs: s.runs}
 	p.queue = s.queueSum / time.Duration(max(s.arrived-s.reported, 1))
 	p.firstAsk = s.firstAsk + uint32(len(s.asks))
 	for _, r := range s.runs {

@@ -25,7 +25,6 @@ type Upload struct {
 
 	grant            *grant
 	layout           layout
-	toldAt           peer.Time // when it last had a batch or a note
 	waiting          []Batch
 	chunksWaiting    int
 	class            traffic.Class
