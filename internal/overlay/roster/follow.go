@@ -95,12 +95,18 @@ func (r *Roster) mayChangeParent(now peer.Time) bool {
 	return r.needsOtherParent() && !u.comparison.underWay || now >= u.dueAt && isCalm
 }
 
-// needsOtherParent keeps the homes in a tree.
+// isBranch reports whether others draw this node for their parent.
+func (r *Roster) isBranch() bool {
+	own := r.list.wordOn(r.port.Self.ID).post
+	return own == lab || own == standIn && !r.hasEnoughLabs()
+}
+
+// needsOtherParent keeps the branches in a tree.
 func (r *Roster) needsOtherParent() bool {
 	if r.lonely() {
 		return len(r.strangers) > 0
 	}
-	return r.list.has(r.port.Self.ID) && r.list.rank(r.upstream.parent.ID) > r.list.rank(r.port.Self.ID)
+	return r.isBranch() && r.list.rank(r.upstream.parent.ID) > r.list.rank(r.port.Self.ID)
 }
 
 func (r *Roster) adopt(parent peer.Contact) {
@@ -141,15 +147,27 @@ func (r *Roster) chooseParent(now peer.Time) peer.Contact {
 	}
 	labs, before := len(r.list.byPost[lab]), r.list.rank(r.port.Self.ID)
 	var parent peer.Contact
-	if now < r.upstream.shunUntil {
+	switch {
+	case r.upstream.refusals > 0 && !r.isBranch():
+		parent = r.anyLaptop()
+	case now < r.upstream.shunUntil:
 		parent = r.drawParent(labs, before)
-	} else if r.hasEnoughLabs() {
+	case r.hasEnoughLabs():
 		parent = r.drawParent(0, min(labs, before))
 	}
 	if parent.ID == 0 {
 		parent = r.drawParent(0, before)
 	}
 	return parent
+}
+
+// anyLaptop is a parent for the while that the labs have no room.
+func (r *Roster) anyLaptop() peer.Contact {
+	laptops := slices.DeleteFunc(r.known(), func(m peer.Info) bool { return m.Campus != r.port.Self.Campus || m.Keeper })
+	if len(laptops) == 0 {
+		return peer.Contact{}
+	}
+	return laptops[r.port.Rand.IntN(len(laptops))].Contact
 }
 
 func (r *Roster) drawParent(fromRank, toRank int) (parent peer.Contact) {
@@ -249,6 +267,9 @@ func (r *Roster) endPoll(now peer.Time, p page) {
 	u, pause := &r.upstream, max(p.pause, r.port.Round)
 	if pause == calmPause && r.port.Standing == gossip.Guest {
 		pause = guestPause
+	}
+	if pause <= calmPause { // a newcomer's parent may be one too, and soon have no room to tell it the news
+		pause = min(pause, max(now-r.port.Started, calmPause/8)/2)
 	}
 	u.dueAt = now + r.jitter(pause)
 	for _, w := range u.sent {
