@@ -1,7 +1,7 @@
 # Needs only Go and make. `make test` installs whatever else it needs.
 
 # The commands that the tests run, each with the Debian package that has it. The race detector needs gcc.
-NEEDS := gcc:build-essential rclone:rclone curl:curl wget:wget git:git git-lfs:git-lfs ffmpeg:ffmpeg chromium:chromium \
+NEEDS := gcc:build-essential rclone:rclone curl:curl wget:wget git:git git-lfs:git-lfs ffmpeg:ffmpeg chromium:chromium npm:npm \
 	dpkg-deb:dpkg mkfs.exfat:exfatprogs mount.exfat-fuse:exfat-fuse /usr/lib/python3/dist-packages/boto3:python3-boto3
 
 TOOL := go tool -modfile=tools/go.mod
@@ -73,3 +73,4 @@ dist: ## programs for every platform and Debian packages, in dist/
 
 needs:
 	@tools/install-missing $(NEEDS)
+	@test -d bin/node_modules/axe-core || npm install --silent --no-save --no-package-lock --prefix bin axe-core@4.14.1

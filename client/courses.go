@@ -61,6 +61,7 @@ type Courses struct {
 	Total    int       `json:"total"`              // about how many there are, with those beyond the limit
 	Complete bool      `json:"complete"`           // or else some may be missing, or out of date
 	Updating bool      `json:"updating,omitempty"` // the node is still fetching the catalogue, so asking again may find more
+	Opens    string    `json:"opens,omitempty"`    // the KEY-OR-NAME[/PATH] that was searched for, if that was a link or a key
 }
 
 // Item describes a published file or folder.

@@ -18,6 +18,7 @@ const (
 
 // Follow is a course that a node keeps whole on its machine.
 type Follow struct {
+	Title string      `json:"title,omitempty"`
 	Ref   string      `json:"ref"` // its full name, or a key
 	State FollowState `json:"state"`
 

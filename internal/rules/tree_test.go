@@ -21,7 +21,7 @@ var repository = os.DirFS("../..")
 func files(t *testing.T, suffix string) (names []string) {
 	t.Helper()
 	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
-		if name == ".git" && entry.IsDir() {
+		if (name == ".git" || name == "bin") && entry.IsDir() {
 			return fs.SkipDir
 		}
 		if strings.HasSuffix(name, suffix) {

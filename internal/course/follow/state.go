@@ -15,6 +15,7 @@ import (
 type edition struct {
 	Key    blob.Key
 	Number uint32
+	Title  string
 	names.Kept
 	confirmed bool // by the lookup that found it
 }
@@ -125,7 +126,7 @@ func (c *followed) describe() client.Follow {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f := client.Follow{
-		Ref: c.shelf.Name(), State: c.state, Whole: c.saved.Whole.describe(),
+		Ref: c.shelf.Name(), Title: c.saved.Wanted.Title, State: c.state, Whole: c.saved.Whole.describe(),
 		Size: c.size, Have: c.have, Disk: c.shelf.Used(), TakenDown: c.takenDown,
 	}
 	if !c.saved.Wanted.is(c.saved.Whole) {

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
@@ -41,7 +43,18 @@ func (g gateway) search(w http.ResponseWriter, r *http.Request) error {
 	}
 	return api.WriteJSON(w, http.StatusOK, client.Courses{
 		Courses: Describe(found.Cards), Total: found.Total, Complete: found.Freshness == catalogue.Complete, Updating: found.Freshness == catalogue.Updating,
+		Opens: addressIn(asked.Get("q")),
 	})
+}
+
+// addressIn returns the KEY-OR-NAME[/PATH] that a text stands for, or "" if it may be mere words.
+func addressIn(text string) string {
+	address, isLink := names.InLink(strings.TrimSpace(text))
+	ref, _, _ := strings.Cut(address, "/")
+	if _, err := blob.ParseKey(ref); err == nil || isLink {
+		return address
+	}
+	return ""
 }
 
 func (g gateway) editions(w http.ResponseWriter, r *http.Request) error {

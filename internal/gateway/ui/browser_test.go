@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"driftwood/internal/localnet/localtest"
 )
@@ -95,7 +96,54 @@ func (p page) click(label string) {
 	p.await("$$('a, button').find(e => e.innerText.startsWith(%q) && !e.disabled).click(); true", label)
 }
 
-// look checks that the view fits a phone and a laptop. `go test -artifacts` keeps the pictures.
+// tabTo presses Tab until the focus is on something with this label.
+func (p page) tabTo(label string) {
+	p.t.Helper()
+	const labelOf = "(e => (e.ariaLabel ?? e.labels?.[0]?.innerText ?? e.innerText).trim())"
+	p.await("$$('a, button, input, textarea, summary').some(e => e.checkVisibility() && %s(e).startsWith(%q))", labelOf, label)
+	for range 100 {
+		if there, _ := p.eval(fmt.Sprintf("document.activeElement.tabIndex >= 0 && %s(document.activeElement).startsWith(%q)", labelOf, label)); there == true {
+			return
+		}
+		p.do(chromedp.KeyEvent(kb.Tab))
+	}
+	p.t.Fatalf("the keyboard cannot reach %q", label)
+}
+
+// press uses a link or a button by the keyboard alone.
+func (p page) press(label string) {
+	p.t.Helper()
+	p.fill(label, kb.Enter)
+}
+
+func (p page) fill(label, keys string) {
+	p.t.Helper()
+	p.tabTo(label)
+	p.do(chromedp.KeyEvent(keys))
+}
+
+// audit has axe-core look for serious barriers in our own page. What is in a frame is a course's.
+func (p page) audit(name string) {
+	p.t.Helper()
+	if isOurs, _ := p.eval("$('.brand') != null"); isOurs != true {
+		return
+	}
+	axe, err := os.ReadFile("../../../bin/node_modules/axe-core/axe.min.js")
+	if err != nil {
+		p.t.Logf("%s is not audited without axe-core: `make needs` installs it", name)
+		return
+	}
+	if loaded, _ := p.eval("'axe' in window"); loaded != true {
+		p.eval(string(axe) + "; true")
+	}
+	found, err := p.eval(`axe.run({iframes: false, resultTypes: ['violations']}).then(({violations}) => violations
+		.filter(v => ['serious', 'critical'].includes(v.impact)).flatMap(v => v.nodes.map(n => [v.id, n.html, n.failureSummary].join(' | '))).join('\n'))`)
+	if found != "" {
+		p.t.Errorf("in %s axe-core finds (%v):\n%v", name, err, found)
+	}
+}
+
+// look checks that the view fits a phone and a laptop, and audits it. `go test -artifacts` keeps the pictures.
 func (p page) look(name string) {
 	p.t.Helper()
 	for _, screen := range []struct {
@@ -108,6 +156,7 @@ func (p page) look(name string) {
 		}
 		p.do(chromedp.EmulateViewport(screen.width, screen.height))
 		p.await("document.documentElement.scrollWidth <= %d", screen.width)
+		p.audit(name + "-" + screen.name)
 		picture, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
 		if err == nil {
 			err = os.WriteFile(filepath.Join(p.t.ArtifactDir(), name+"-"+screen.name+".png"), picture, 0o666)

@@ -8,9 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-	"github.com/chromedp/chromedp/kb"
-
 	"driftwood/client"
 	"driftwood/internal/gateway/files/filestest"
 	"driftwood/internal/localnet/localtest"
@@ -43,72 +40,12 @@ func makeCourse(t *testing.T) string {
 }
 
 // publish goes through the network's first node.
-func publish(t *testing.T, network *localtest.Network, dir, name string) {
+func publish(t *testing.T, network *localtest.Network, dir, name string, flags ...string) {
 	t.Helper()
-	if result := network.Program.Run(t, "", "publish", dir, "--name", name, "--api", network.Nodes()[0].API); result.Code != 0 {
+	result := network.Program.Run(t, "", append([]string{"publish", dir, "--name", name, "--api", network.Nodes()[0].API}, flags...)...)
+	if result.Code != 0 {
 		t.Fatalf("%+v", result)
 	}
-}
-
-func TestStudentPlaysALecture(t *testing.T) {
-	t.Parallel()
-	network := localtest.Start(t, 5)
-	nodes := network.Nodes()
-	publish(t, network, makeCourse(t), "tides-101")
-	network.Kill(nodes[0]) // the lecturer shuts the laptop
-
-	// From the start page to the lecture by keyboard alone.
-	page := openPage(t, nodes[1].Client.URL("/"))
-	page.await("document.activeElement.tagName == 'INPUT'")
-	page.do(chromedp.KeyEvent("tides-101" + kb.Enter))
-	page.awaitText("Start with the first lecture.")
-	page.look("course")
-	page.do(chromedp.KeyEvent(kb.ArrowUp + kb.Enter))
-	page.awaitText("01 tides.mp4")
-	page.awaitText("Follow")
-	page.do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.Tab + kb.Tab + kb.Tab + kb.Enter))
-
-	page.await("$('video').play().then(() => $('video').currentTime > 0.5)")
-	page.await("$('video').currentTime = 50; true")
-	page.await("$('video').played.length == 2 && $('video').played.start(1) > 49 && $('video').currentTime > 50.5")
-	page.await("$('video').getVideoPlaybackQuality().totalVideoFrames > 10")
-	page.look("lecture")
-
-	page.click(hostileName)
-	page.awaitText("harmless words")
-	page.await("fetch($('a[download]').href).then(r => r.text()).then(text => text == 'harmless words')")
-	page.await("$('.viewer summary').click(); true")
-	page.click("Where is it?")
-	page.await("$$('.node.holder').length >= 2 && $('.key') != null")
-	page.awaitText("a lookup reached")
-	page.await("$$('.waits circle').length > 0") // the lecture's parts were gets too
-	page.look("surroundings")
-
-	page.await("location.hash = '#/course/%s'; true", client.KeyOf([]byte("never published")))
-	page.awaitText("Nothing is published there")
-	page.look("absent")
-}
-
-func TestPublisherDropsAFile(t *testing.T) {
-	t.Parallel()
-	network := localtest.Start(t, 4)
-	nodes := network.Nodes()
-	network.Put(nodes[0], nil) // waits until the young network takes puts
-
-	page := openPage(t, nodes[0].Client.URL("/"))
-	page.await(`const dataTransfer = new DataTransfer();
-		dataTransfer.items.add(new File(['Week one: tides.'], 'syllabus.txt'));
-		$('.drop').dispatchEvent(new DragEvent('drop', {dataTransfer, bubbles: true}))`)
-	page.awaitText("Published 16 B")
-	page.look("published")
-	page.do(chromedp.SendKeys(chromedp.CSS(".upload input"), "syllabus"+kb.Enter))
-	page.awaitText("Edition 1")
-	page.click("Courses")
-	page.awaitText("Opened lately")
-	page.look("start")
-
-	page.do(chromedp.Navigate(nodes[1].Client.URL("/#/course/syllabus")))
-	page.awaitText("Week one: tides.")
 }
 
 func TestPublishedPageCannotReachTheAPI(t *testing.T) {
@@ -128,22 +65,6 @@ func TestPublishedPageCannotReachTheAPI(t *testing.T) {
 	if !errors.Is(err, client.ErrNotFound) {
 		t.Fatalf("a get of what the page tried to put gave %v", err)
 	}
-}
-
-func TestPublisherNamesACourseInAGap(t *testing.T) {
-	t.Parallel()
-	network := localtest.Start(t, 4)
-	network.Put(network.Nodes()[0], nil)
-
-	page := openPage(t, network.Nodes()[0].Client.URL("/"))
-	page.await(`const real = fetch, gap = JSON.stringify({error: 'a gap', gap: 'restart'});
-		window.fetch = async (...call) => (answer => answer.status == 404 ? new Response(gap, {status: 503}) : answer)(await real(...call));
-		const dataTransfer = new DataTransfer();
-		dataTransfer.items.add(new File(['Week one: tides.'], 'syllabus.txt'));
-		$('.drop').dispatchEvent(new DragEvent('drop', {dataTransfer, bubbles: true}))`)
-	page.awaitText("Published 16 B")
-	page.do(chromedp.SendKeys(chromedp.CSS(".upload input"), "syllabus"+kb.Enter))
-	page.awaitText("Edition 1")
 }
 
 func TestALectureByNameSeeksThoughItWasReplacedBeforeAndWhileItPlays(t *testing.T) {

@@ -54,7 +54,7 @@ func TestStudentFollowsACourseAndPlaysItOnTheTrain(t *testing.T) {
 	page.await("location.hash = '#/'; $('.followed progress') != null")
 	page.look("followed")
 	page.await("$('.followed a').click(); true")
-	page.awaitText("unconfirmed")
+	page.awaitText("a newer one may be out of reach")
 	page.awaitText("Open edition 1, which is whole")
 	page.look("updating")
 	page.click("Open edition 1")

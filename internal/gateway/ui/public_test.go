@@ -50,7 +50,7 @@ func TestVisitorsOpenACourseWithNoNode(t *testing.T) {
 		p.await("!/Where is it|Network|node/.test(document.body.innerText)")
 		p.look("public-lecture")
 		p.click("Courses")
-		p.await("document.body.innerText.includes('Open a course') && !$('.drop')")
+		p.await("$('.results').innerText.includes('tides') && !document.body.innerText.includes('Teach')")
 		p.look("public-home")
 	})
 	t.Run("in a learning platform", func(t *testing.T) {

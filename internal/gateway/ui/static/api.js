@@ -6,9 +6,13 @@ export const isPublic = 'public' in document.documentElement.dataset;
 // Refusal has the node's own words, and an HTTP status, which is 0 if the node did not answer.
 export class Refusal extends Error {
   constructor(status, message, gap) {
-    super(message ?? (isPublic ? 'This site does not answer. Are you online?' : 'This node does not answer. Is it still running?'));
+    super(message ?? (isPublic ? 'This site does not answer. Are you online?' : 'Driftwood does not answer on this machine. Is it still running?'));
     this.status = status;
     this.gap = gap; // set if nobody knows of what was asked for, and absence cannot be proved
+  }
+
+  get willPass() {
+    return [0, 429, 503].includes(this.status) && !this.gap;
   }
 }
 
@@ -25,17 +29,37 @@ export async function call(path, options = {}) {
   return answer;
 }
 
-// upload posts a file. It uses XMLHttpRequest because fetch cannot report progress.
-export function upload(path, file, onProgress) {
+const changeTries = 4;
+
+// change sends a call that is safe to repeat, and rides out a short outage.
+export async function change(method, path, body) {
+  for (let tries = 1; ; tries++) {
+    try {
+      return await call(path, { method, body: JSON.stringify(body) });
+    } catch (refusal) {
+      if (!refusal.willPass || tries === changeTries) throw refusal;
+      await pause(1000 * tries);
+    }
+  }
+}
+
+// upload posts a form. It uses XMLHttpRequest because fetch cannot report progress.
+export function upload(path, form, onProgress, signal) {
   return new Promise((resolve, reject) => {
     const request = Object.assign(new XMLHttpRequest(), { responseType: 'json' });
-    request.upload.onprogress = event => onProgress(event.loaded);
-    request.onerror = () => reject(new Refusal(0));
+    request.upload.onprogress = event => onProgress(event.loaded / event.total);
+    request.onerror = request.onabort = () => reject(new Refusal(0));
     request.onload = () => (request.status < 300 ? resolve(request.response) : reject(new Refusal(request.status, request.response?.error)));
+    signal.addEventListener('abort', () => request.abort());
     request.open('POST', path);
-    request.send(file);
+    request.send(form);
   });
 }
+
+// thisNode is the node's status, or an empty one. The light at the top tells of a silent node.
+export const thisNode = () => (isPublic ? Promise.resolve({}) : call('/v1/status').catch(() => ({})));
+
+export const mayPublish = () => fetch('/v1/courses', { method: 'HEAD' }).then(answer => answer.ok, () => false);
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 
@@ -47,4 +71,4 @@ export async function poll(ms, signal, step) {
 }
 
 // join makes a URL's path of a course and the names beneath it.
-export const join = path => path.map(encodeURIComponent).join('/');
+export const join = path => path.map(encodeURIComponent).join('/').replaceAll('%40', '@');

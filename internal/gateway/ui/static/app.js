@@ -1,11 +1,13 @@
-// Chooses the view from the address: #/ or #/course/NAME/PATH or #/network/KEY.
+// Chooses the view from the address: #/, #/search/WORDS, #/course/NAME/PATH, #/teach, #/teach/NAME or #/network/KEY.
 
-import { call, isPublic, poll } from './api.js';
-import { showCourse } from './course.js';
+import { isPublic, mayPublish } from './api.js';
+import { leaveCourse, showCourse } from './course.js';
 import { icon, show } from './dom.js';
-import { plural } from './format.js';
+import { watchHealth } from './health.js';
 import { showHome } from './home.js';
+import { showManage } from './manage.js';
 import { showNetwork } from './network.js';
+import { showTeach } from './teach.js';
 
 const view = document.getElementById('view');
 let visit = new AbortController(); // ends the requests of the view that is left
@@ -22,12 +24,13 @@ function route() {
   visit.abort();
   visit = new AbortController();
   const [name, ...path] = address();
-  for (const link of document.querySelectorAll('[data-view]')) {
-    link.ariaCurrent = (link.dataset.view === 'network') === (name === 'network') ? 'page' : null;
-  }
-  if (name === 'network' && !isPublic) showNetwork(view, path[0], visit.signal);
-  else if (name === 'course' && path.length > 0) showCourse(view, path, visit.signal);
-  else showHome(view, visit.signal);
+  const tab = !isPublic && ['network', 'teach'].includes(name) ? name : 'courses';
+  for (const link of document.querySelectorAll('[data-view]')) link.ariaCurrent = link.dataset.view === tab ? 'page' : null;
+  if (name === 'course' && path.length > 0) return showCourse(view, path, visit.signal);
+  leaveCourse();
+  if (tab === 'network') return showNetwork(view, path[0], visit.signal);
+  if (tab === 'teach') return path[0] ? showManage(view, path[0], visit.signal) : showTeach(view, visit.signal);
+  return showHome(view, name === 'search' ? path.join('/') : '', visit.signal);
 }
 
 function offerThemes() {
@@ -39,16 +42,10 @@ function offerThemes() {
   };
 }
 
-async function showHealth() {
-  const status = await call('/v1/status').catch(() => null);
-  const health = document.getElementById('health');
-  health.classList.toggle('troubled', !status?.ready);
-  if (!status) health.textContent = 'This node does not answer';
-  else if (!status.ready) health.textContent = 'Looking for the network';
-  else health.textContent = `${status.campus} · about ${plural(status.population, 'node')}`;
-}
-
 offerThemes();
-if (!isPublic) poll(3000, null, showHealth);
+if (!isPublic) {
+  watchHealth(document.getElementById('health'));
+  mayPublish().then(may => (document.querySelector('[data-view=teach]').hidden = !may));
+}
 addEventListener('hashchange', route);
 route();

@@ -1,114 +1,122 @@
 // A course: its folders on one side, and the chosen file on the other.
 
 import { call, isPublic, join, pause } from './api.js';
-import { html, icon, show } from './dom.js';
-import { followBar, wholeEditionLink } from './follow.js';
-import { bytes, isKey, plural, shorten } from './format.js';
-import { rememberCourse } from './recent.js';
-import { kindOf, viewer } from './viewer.js';
+import { html, show } from './dom.js';
+import { wholeEditionLink } from './follow.js';
+import { isKey, shorten } from './format.js';
+import { courseHeader } from './header.js';
+import { courseCall, fullName } from './links.js';
+import { Listing } from './listing.js';
+import { forgetCourse, rememberCourse } from './recent.js';
+import { viewer } from './viewer.js';
+import { notice, plainly } from './words.js';
 
 const retryMs = 2000;
 const slowMs = 300; // a quicker answer replaces the old view without a flash of "Opening"
-const rowsAtOnce = 500; // a dataset's folder may have tens of thousands
 
-export const courseLink = path => `#/course/${join(path)}`;
+let open; // the course that is shown. Clicks within it keep to its edition, and wait for no other machine.
+
+export function leaveCourse() {
+  open?.leave();
+  open = null;
+}
 
 // showCourse takes the course's name or key, followed by the names beneath it.
 export async function showCourse(view, path, signal) {
-  const title = shorten(path[0]);
-  document.title = `${shorten(path.at(-1))} · Driftwood`;
-  const slow = setTimeout(() => signal.aborted || show(view, notice(`Opening ${title}`, 'Asking the network.')), slowMs);
-  try {
-    const found = await load(path, signal);
-    const heading = isKey(path[0]) && path.length === 1 && found.folder?.entries.length === 1 ? found.folder.entries[0].name : title;
-    if (path.length === 1) rememberCourse(path[0], heading);
-    render(view, heading, found, signal);
-  } catch (refusal) {
-    if (signal.aborted) return;
-    const willPass = refusal.status === 503 || refusal.status === 0;
-    const headings = { 404: 'Nothing is published there', 410: 'This has been taken down' };
-    show(view, notice(willPass ? 'Not just now; trying again' : headings[refusal.status] ?? 'This cannot be opened', refusal.message));
-    if (willPass && !isPublic) view.querySelector('.notice .button').before(wholeEditionLink(path[0]));
-    if (willPass) pause(retryMs).then(() => signal.aborted || showCourse(view, path, signal));
-  } finally {
+  if (open?.ref !== path[0]) leaveCourse();
+  const slow = setTimeout(() => signal.aborted || open || show(view, notice(`Opening ${shorten(path[0])}`, 'Asking the network.')), slowMs);
+  for (let isDue = true; isDue && !signal.aborted; await pause(retryMs)) {
+    try {
+      const course = open ?? new OpenCourse(path[0]);
+      const found = await course.load(path.slice(1), signal);
+      signal.throwIfAborted();
+      open = course;
+      course.render(view, found);
+      isDue = false;
+    } catch (refusal) {
+      if (signal.aborted) return;
+      leaveCourse();
+      show(view, refused(path, refusal));
+      isDue = refusal.willPass;
+    }
     clearTimeout(slow);
   }
 }
 
-// load finds the folder to list and the file to show. Either may be missing.
-async function load(path, signal) {
-  const describe = path => call(`/v1/files/${join(path)}`, { signal });
-  const target = await describe(path);
-  if (target.type === 'folder') {
-    const entries = target.entries ?? [];
-    const files = entries.filter(entry => entry.type === 'file');
-    const file = entries.length === 1 ? files[0] : files.find(entry => /^readme(\.(md|txt))?$/i.test(entry.name));
-    return { path, folder: { ...target, entries }, file, edition: target.edition };
+function refused([ref, ...beneath], refusal) {
+  const headings = { 400: 'There is no such course', 404: 'Nothing is published there', 410: 'This is no longer available' };
+  if (refusal.status === 410 && beneath.length === 0) forgetCourse(ref);
+  return notice(refusal.willPass ? 'Not just now; trying again' : headings[refusal.status] ?? 'This cannot be opened', plainly(refusal),
+    refusal.willPass && !isPublic && wholeEditionLink(ref),
+    html('a', { class: 'button', href: isKey(ref) ? '#/' : `#/search/${join([shorten(ref)])}` }, 'Search the courses'));
+}
+
+class OpenCourse {
+  #stay = new AbortController();
+  #edition;
+  #folders = new Map(); // by path
+  #listing;
+  #news = html('p', { class: 'caution', role: 'status' });
+  #panes = html('div', { class: 'panes' });
+
+  constructor(ref) {
+    this.ref = ref;
   }
-  const parent = path.slice(0, -1);
-  if (parent.length === 0) return { path, file: target, edition: target.edition };
-  return { path: parent, folder: await describe(parent), file: target, edition: target.edition };
-}
 
-function render(view, heading, { path, folder, file, edition }, signal) {
+  leave() {
+    this.#stay.abort();
+  }
+
   // A file is read by its edition's key, so that a new edition cannot change a lecture while it plays.
-  const source = [edition?.key ?? path[0], ...path.slice(1), ...(folder && file ? [file.name] : [])];
-  const facts = [
-    edition && `Edition ${edition.number}, published ${new Date(edition.time).toLocaleDateString(undefined, { dateStyle: 'long' })}`,
-    edition && !edition.confirmed && 'unconfirmed: a newer edition may be out of reach',
-    folder && `${plural(folder.entries.length, 'item')} in this folder`,
-    bytes((folder ?? file).size),
-  ];
-  show(view, html('div', { class: 'course stack' },
-    html('header', { class: 'stack' }, html('h1', {}, edition?.name ?? heading), html('p', { class: 'soft' }, facts.filter(Boolean).join(' · '), !isPublic && publicLink()),
-      !isPublic && followBar(source[0], edition, signal)),
-    html('div', { class: 'panes' }, folder && listing(path, folder, file), file && viewer(path[0], source, file, folder?.entries))));
-  (view.querySelector('.listing [aria-current]') ?? view).focus({ preventScroll: true });
-  view.querySelector('.listing ul')?.scrollTo(0, scrollFor(view.querySelector('.listing [aria-current]')));
+  get #root() {
+    return this.#edition?.key ?? this.ref;
+  }
+
+  async #describe(path, signal) {
+    const listed = this.#folders.get(join(path.slice(0, -1)))?.entries.find(entry => entry.name === path.at(-1));
+    const known = this.#folders.get(join(path)) ?? (listed?.content_type && listed);
+    const item = known || await call(`/v1/files/${join([this.#root, ...path])}`, { signal });
+    this.#edition ??= item.edition;
+    if (item.type === 'folder') this.#folders.set(join(path), item);
+    return item;
+  }
+
+  // load finds the folder to list and the file to show. Either may be missing.
+  async load(path, signal) {
+    this.#panes.ariaBusy = true;
+    const target = await this.#describe(path, signal);
+    if (target.type === 'folder') {
+      const files = target.entries.filter(entry => entry.type === 'file');
+      return { path, folder: target, file: target.entries.length === 1 ? files[0] : files.find(entry => /^readme(\.(md|txt))?$/i.test(entry.name)) };
+    }
+    const parent = path.slice(0, -1);
+    return { path: parent, folder: path.length > 0 ? await this.#describe(parent, signal) : null, file: target, isChosen: true };
+  }
+
+  render(view, { path, folder, file, isChosen }) {
+    if (this.#panes.isConnected) this.#lookForNews();
+    else this.#frame(view, path.length === 0 && folder?.entries.length === 1 && folder.entries[0].name);
+    document.title = [isChosen ? file.name : path.at(-1), view.querySelector('h1').textContent, 'Driftwood'].filter(Boolean).join(' · ');
+    if (folder && this.#listing?.folder !== folder) this.#listing = new Listing([this.ref, ...path], [this.#root, ...path], folder);
+    const source = [this.#root, ...path, ...(folder && file ? [file.name] : [])];
+    show(this.#panes, folder && this.#listing.element, file && viewer(this.ref, source, file, folder?.entries ?? []));
+    this.#panes.ariaBusy = false;
+    this.#panes.classList.toggle('chosen', Boolean(isChosen));
+    const row = this.#listing?.choose(file);
+    (row ?? view).focus({ preventScroll: true });
+    if (isChosen) this.#panes.lastChild.scrollIntoView({ block: 'nearest' });
+  }
+
+  #frame(view, onlyEntry) {
+    const heading = this.#edition?.title || this.#edition?.name || onlyEntry || shorten(this.ref);
+    rememberCourse(this.ref, this.#edition ? fullName(this.#edition) : this.ref, heading);
+    show(view, html('div', { class: 'course stack' }, courseHeader(heading, this.#root, this.#edition, this.#stay.signal), this.#news, this.#panes));
+    scrollTo(0, 0);
+  }
+
+  async #lookForNews() {
+    if (!this.#edition) return;
+    const hasChanged = await call(courseCall(this.ref), { signal: this.#stay.signal }).then(newest => newest.key !== this.#root, refusal => refusal.status === 410);
+    if (hasChanged) show(this.#news, 'This course has changed since you opened it. ', html('button', { onclick: () => location.reload() }, 'Show it as it is now'));
+  }
 }
-
-// publicLink leads to this same view at the site for people who have no node, if there is one.
-function publicLink() {
-  const place = html('span', {});
-  const offer = site => site && show(place, ' · ', html('a', { href: `${site}/${location.hash}` }, 'Link for any device'));
-  call('/v1/status').then(status => offer(status.public_url), () => {}); // the header tells of a silent node
-  return place;
-}
-
-// scrollFor puts a row in the middle of its list, and leaves the page where it is.
-function scrollFor(row) {
-  const list = row?.closest('ul');
-  return list ? row.offsetTop - list.offsetTop - list.clientHeight / 2 : 0;
-}
-
-function listing(path, folder, chosen) {
-  const entries = folder.entries.toSorted((a, b) =>
-    (b.type === 'folder') - (a.type === 'folder') || a.name.localeCompare(b.name, undefined, { numeric: true }));
-  const row = entry => html('li', {},
-    html('a', { class: 'row', href: courseLink([...path, entry.name]), title: entry.name, 'aria-current': entry.name === chosen?.name && 'true' },
-      icon(kindOf(entry)), html('span', { class: 'name grow' }, entry.name), html('span', { class: 'soft' }, bytes(entry.size))));
-
-  const list = html('ul', { onkeydown: moveByArrows });
-  const more = html('button', { onclick: () => showUpTo(list.children.length + rowsAtOnce) });
-  const showUpTo = count => {
-    for (const entry of entries.slice(list.children.length, count)) list.append(row(entry));
-    more.hidden = count >= entries.length;
-    more.textContent = `Show more of ${plural(entries.length, 'item')}`;
-  };
-  showUpTo(entries.findIndex(entry => entry.name === chosen?.name) + 1 + rowsAtOnce);
-
-  return html('section', { class: 'card stack listing' },
-    html('nav', { class: 'crumbs', 'aria-label': 'Folders' }, path.map((name, i) => html('a', { href: courseLink(path.slice(0, i + 1)) }, shorten(name)))),
-    entries.length > 0 ? list : html('p', { class: 'placeholder' }, 'This folder is empty.'), more);
-}
-
-function moveByArrows(event) {
-  const row = event.target.closest('li');
-  const next = { ArrowDown: row?.nextElementSibling, ArrowUp: row?.previousElementSibling }[event.key];
-  if (!next) return;
-  event.preventDefault();
-  next.firstChild.focus();
-}
-
-const notice = (heading, text) => html('div', { class: 'notice stack', role: 'status' },
-  html('h1', {}, heading), html('p', { class: 'soft' }, text), html('a', { class: 'button', href: '#/' }, 'Back to the start'));

@@ -35,6 +35,27 @@ export function form({ label, placeholder, action, ...attributes }, submit) {
   return html('form', { class: 'row', onsubmit, ...attributes }, field, action);
 }
 
+// moveByArrows lets the arrow keys go through a list of links.
+export function moveByArrows(event) {
+  const row = event.target.closest('li');
+  const next = { ArrowDown: row?.nextElementSibling, ArrowUp: row?.previousElementSibling }[event.key];
+  if (!next) return;
+  event.preventDefault();
+  next.firstChild.focus();
+}
+
+// ask resolves to whether the user goes ahead.
+export function ask(question, action) {
+  const dialog = html('dialog', { class: 'card stack', 'aria-labelledby': 'question' }, html('p', { id: 'question' }, question),
+    html('div', { class: 'row' },
+      html('button', { onclick: () => dialog.close() }, 'Cancel'), html('button', { class: 'primary', onclick: () => dialog.close(action) }, action)));
+  document.body.appendChild(dialog).showModal();
+  return new Promise(resolve => dialog.addEventListener('close', () => {
+    dialog.remove();
+    resolve(dialog.returnValue === action);
+  }));
+}
+
 const icons = {
   folder: 'M3 7a2 2 0 0 1 2-2h4l2 2.5h8a2 2 0 0 1 2 2V17a2 2 0 0 1-2 2H5a2 2 0 0 1-2-2z',
   file: 'M14 3H7a2 2 0 0 0-2 2v14a2 2 0 0 0 2 2h10a2 2 0 0 0 2-2V8zv5h5',

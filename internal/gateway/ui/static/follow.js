@@ -1,12 +1,13 @@
 // Following: the courses that this node keeps whole on its machine. Only its own user is shown any of this.
 
 import { call, join, poll } from './api.js';
-import { html, icon, refresh } from './dom.js';
+import { ask, html, icon, refresh } from './dom.js';
 import { bytes, plural, shorten } from './format.js';
+import { courseLink, fullName } from './links.js';
+import { plainly } from './words.js';
 
 const pollMs = 1000;
 let known; // the last list, so that a new view does not jump when the next one comes
-const link = ref => `#/course/${join([ref])}`;
 const titleOf = course => course.ref.split('@')[0];
 
 // watch calls draw with the followed courses, until signal aborts or the node says that they are not this user's to see.
@@ -28,22 +29,22 @@ function summary(course) {
   }
   const reasons = {
     404: `Some of ${what} was never published${progress}`,
-    410: 'This has been taken down',
+    410: `No longer available · ${bytes(course.disk)}`,
     503: `Waiting for the network to fetch ${what}${progress}`,
     507: `The disk has no room for ${what}${progress}`,
   };
-  return reasons[course.problem_status] ?? `This cannot be kept: ${course.problem}`;
+  return reasons[course.problem_status] ?? 'This cannot be kept. Ask its lecturer to publish it again';
 }
 
 const meter = course => course.state !== 'whole' && course.size > 0 && html('progress', { max: course.size, value: course.have, 'aria-label': 'Fetched so far' });
 
 // oldEdition leads to the edition that is whole, for the name may lead to one that is not here yet.
 const oldEdition = course => course?.whole && course.coming &&
-  html('a', { href: link(course.whole.key) }, `Open edition ${course.whole.number}, which is whole on this machine`);
+  html('a', { href: courseLink([course.whole.key]) }, `Open edition ${course.whole.number}, which is whole on this machine`);
 
 // followBar lets the reader follow a course, and shows how that goes. With no edition, it goes by key.
 export function followBar(key, edition, signal) {
-  const ref = edition ? `${edition.name}@${edition.publisher}` : key;
+  const ref = edition ? fullName(edition) : key;
   const [text, more] = [html('span', { class: 'soft grow' }), html('div', { class: 'stack' })];
   const button = html('button', { onclick: toggle });
   const bar = html('div', { class: 'follow stack', hidden: true }, html('div', { class: 'row' }, button, text), more);
@@ -56,7 +57,7 @@ export function followBar(key, edition, signal) {
     refresh(more, course && [meter(course), course.whole?.key !== key && oldEdition(course)]);
   });
   async function toggle() {
-    refusal = await call(`/v1/follows/${join([course?.ref ?? ref])}`, { method: course ? 'DELETE' : 'PUT' }).then(() => null, error => error.message);
+    refusal = await call(`/v1/follows/${join([course?.ref ?? ref])}`, { method: course ? 'DELETE' : 'PUT' }).then(() => null, error => plainly(error, { 413: 'You follow too many courses. Stop following one.' }));
     await update();
   }
   return bar;
@@ -78,10 +79,15 @@ export function followedCourses(signal) {
     // The links stay while their text changes, so that the keyboard keeps its place.
     while (list.children.length > courses.length) list.lastChild.remove();
     courses.forEach((course, i) => {
-      const card = list.children[i] ?? list.appendChild(html('a', { class: 'card stack' }));
-      card.href = link(course.ref);
-      refresh(card, html('span', { class: 'row' }, icon('folder'), html('span', { class: 'name' }, shorten(titleOf(course)))),
-        html('span', { class: 'soft' }, summary(course)), meter(course));
+      const card = list.children[i] ?? list.appendChild(html('div', { class: 'card row' }, html('a', { class: 'stack grow' }), html('button', {}, 'Remove')));
+      const [link, remove] = card.children;
+      const title = course.title || shorten(course.ref);
+      link.href = courseLink([course.ref]);
+      refresh(link, html('span', { class: 'row' }, icon('folder'), html('span', { class: 'name' }, title)), html('span', { class: 'soft' }, summary(course)), meter(course));
+      remove.ariaLabel = `Remove ${title}`;
+      remove.onclick = async () => {
+        if (await ask(`Stop keeping ${title} on this machine?`, 'Stop following')) await call(`/v1/follows/${join([course.ref])}`, { method: 'DELETE' }).catch(() => {}); // or else it stays listed
+      };
     });
   });
   return section;

@@ -40,7 +40,7 @@ class NetworkView {
   #facts = html('dl', { class: 'facts' });
   #traceFacts = html('div', { class: 'stack' });
   #waits = html('div');
-  #events = html('ol', { class: 'events', tabindex: 0, role: 'log', 'aria-label': 'Churn and repair' });
+  #events = html('ol', { class: 'events', tabindex: 0, 'aria-live': 'polite', 'aria-label': 'Churn and repair' });
   #kill = html('button', { class: 'danger', hidden: true, onclick: () => this.#change('DELETE', [`/${this.#selected.id}`]) }, 'Kill');
   #controls = html('div', { class: 'row wrap', hidden: true },
     html('button', { onclick: () => this.#change('POST', ['']) }, 'Add a node'),

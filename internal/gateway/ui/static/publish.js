@@ -1,68 +1,48 @@
-// Publishes files that are dropped on the page, and names them.
+// The forms that publish a new course, and a new edition of one.
 
-import { call, upload } from './api.js';
-import { courseLink } from './course.js';
-import { form, html, icon, show } from './dom.js';
-import { bytes } from './format.js';
-import { rememberCourse } from './recent.js';
+import { aboutFields, aboutOf, labelled } from './about.js';
+import { call, thisNode } from './api.js';
+import { Chooser } from './chooser.js';
+import { ask, html, show } from './dom.js';
+import { courseCall, fullName } from './links.js';
+import { startUpload } from './uploads.js';
+import { plainly } from './words.js';
 
-export function publisher(signal) {
-  const uploads = html('div', { class: 'stack', 'aria-live': 'polite' });
-  const publishAll = files => uploads.prepend(...[...files].map(uploadCard));
-  const onchange = ({ target }) => {
-    publishAll(target.files);
-    target.value = ''; // so that the same file can be tried again
-  };
-  const zone = html('label', { class: 'drop' },
-    html('input', { type: 'file', class: 'unseen', multiple: true, onchange }),
-    icon('upload'),
-    html('strong', {}, 'Drop a file here, or choose one'),
-    html('span', { class: 'soft' }, 'Every member can read it, and you cannot take it back. For a folder, run ', html('code', {}, 'driftwood publish'), '.'));
+const nameFrom = text => text.normalize('NFKD').replace(/\p{M}/gu, '').toLowerCase().replace(/[^a-z0-9]+/g, '-').slice(0, 63).replace(/^-|-$/g, '');
 
-  // The whole window takes drops: a near miss would otherwise leave the page for the file.
-  for (const type of ['dragover', 'dragleave', 'drop']) {
-    addEventListener(type, event => {
-      event.preventDefault();
-      zone.classList.toggle('over', type === 'dragover');
-      if (type === 'drop') publishAll(event.dataTransfer.files);
-    }, { signal });
-  }
-  return html('section', { class: 'stack' }, html('h2', {}, 'Publish'), zone, uploads);
+export function newCourseForm(signal) {
+  const name = html('input', { type: 'text', name: 'course', pattern: '\\s*[a-zA-Z0-9][a-zA-Z0-9._\\-]{0,62}\\s*', spellcheck: 'false', autocapitalize: 'none' });
+  const chooser = new Chooser(signal, label => (name.value ||= nameFrom(label)));
+  const hint = 'For links, such as tides-101: letters, digits, dots and dashes. With none, the files get a link, and are no course.';
+  return publishForm(chooser, [labelled('Short name', name, hint), aboutFields()], 'Publish', async form => {
+    const wanted = name.value.trim().toLowerCase();
+    const about = aboutOf(form);
+    const current = wanted && await call(courseCall(wanted)).catch(refusal => ([404, 410].includes(refusal.status) || refusal.gap ? null : Promise.reject(refusal)));
+    if (!current) return { name: wanted, about };
+    if (![current.publisher, current.shared_with].includes((await thisNode()).id)) return { problem: `Another lecturer has the name ${wanted}. Choose another.` };
+    const isMeant = await ask(`You have a course called ${wanted} already. Replace its files with these?`, 'Replace them');
+    return isMeant && { name: wanted, about: Object.fromEntries(Object.entries(about).filter(([, given]) => given)) };
+  });
 }
 
-function uploadCard(file) {
-  const card = html('div', { class: 'card stack upload' });
-  const title = html('h2', { class: 'grow' }, file.name);
-  const bar = html('progress', { max: file.size || 1, value: 0, 'aria-label': file.name });
-  const state = html('span', { class: 'soft', 'aria-live': 'off' });
-  const onProgress = sent => {
-    bar.value = sent;
-    state.textContent = sent < file.size ? `${bytes(sent)} of ${bytes(file.size)}` : 'Waiting for three copies of each part';
-  };
-  upload(`/v1/files?filename=${encodeURIComponent(file.name)}`, file, onProgress).then(
-    folder => {
-      rememberCourse(folder.key, file.name);
-      show(card,
-        html('div', { class: 'row' }, title, html('a', { class: 'button primary', href: courseLink([folder.key, file.name]) }, 'Open')),
-        html('p', { class: 'soft' }, `Published ${bytes(file.size)} under the key `, html('code', {}, folder.key)),
-        namer(folder.key));
-    },
-    refusal => show(card, title, html('p', { class: 'problem' }, `Not published: ${refusal.message}`)));
-  return show(card, html('div', { class: 'row' }, title, state), bar);
-}
+export const newEditionForm = (course, signal) =>
+  publishForm(new Chooser(signal), [], course.withdrawn ? 'Publish it again' : 'Publish the new edition', () => ({ name: fullName(course) }));
 
-function namer(key) {
-  const problem = html('p', { class: 'problem' });
-  const submit = async name => {
-    const path = `/v1/courses/${encodeURIComponent(name)}`;
-    try {
-      const current = await call(path).catch(refusal => (refusal.status === 404 || refusal.gap ? null : Promise.reject(refusal)));
-      if (current && !confirm(`${name} is a course already. Replace its contents with this one file?`)) return;
-      const edition = await call(path, { method: 'PUT', body: JSON.stringify({ key }) });
-      location.hash = courseLink([edition.full_name_only ? `${name}@${edition.publisher}` : name]);
-    } catch (refusal) {
-      problem.textContent = refusal.message;
-    }
+// publishForm calls decide before anything is sent. That gives the course's name and description, a problem, or nothing.
+function publishForm(chooser, fields, action, decide) {
+  const problem = html('p', { class: 'problem', role: 'alert' });
+  const onsubmit = async event => {
+    event.preventDefault();
+    const { chosen } = chooser;
+    const decided = chosen ? await Promise.resolve(decide(form)).catch(refusal => ({ problem: plainly(refusal) })) : { problem: 'Choose a folder first.' };
+    show(problem, decided?.problem);
+    if (!decided || decided.problem || chooser.chosen !== chosen) return;
+    startUpload(chosen, decided.name, decided.about);
+    chooser.clear();
+    form.reset();
   };
-  return [form({ label: 'Course name', placeholder: 'A name, such as tides-101', action: html('button', {}, 'Name it') }, submit), problem];
+  const form = html('form', { class: 'stack', onsubmit }, chooser.element, fields, problem,
+    html('div', { class: 'row wrap' }, html('button', { class: 'primary' }, action),
+      html('span', { class: 'soft' }, 'What students have downloaded cannot be taken back.')));
+  return form;
 }

@@ -1,4 +1,4 @@
-// The courses that this browser has opened. The network has no list of courses, by design.
+// The courses that this browser has opened.
 
 const kept = 9;
 
@@ -6,7 +6,13 @@ export function recentCourses() {
   return JSON.parse(localStorage.recent ?? '[]');
 }
 
-export function rememberCourse(reference, title) {
-  const others = recentCourses().filter(course => course.reference !== reference);
-  localStorage.recent = JSON.stringify([{ reference, title }, ...others].slice(0, kept));
+// A course is remembered as the reader named it. Its id is its full name or its key.
+export function rememberCourse(reference, id, title) {
+  localStorage.recent = JSON.stringify([{ reference, id, title }, ...allBut(reference, id)].slice(0, kept));
 }
+
+export function forgetCourse(reference) {
+  localStorage.recent = JSON.stringify(allBut(reference, reference));
+}
+
+const allBut = (reference, id) => recentCourses().filter(course => course.reference !== reference && course.id !== id);

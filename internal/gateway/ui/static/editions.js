@@ -1,0 +1,43 @@
+// A course's editions, as its lecturer sees them.
+
+import { ask, html } from './dom.js';
+import { moment, plural } from './format.js';
+import { courseLink } from './links.js';
+
+const shownAtFirst = 6;
+
+// editionList leaves out those that changed no file. act takes what to say afterwards, and a call's method, path and body.
+export function editionList({ editions, complete }, isOwner, act) {
+  const changes = editions.filter((edition, i) => edition.key !== editions[i + 1]?.key);
+  const rows = changes.map((edition, i) => {
+    const last = i > 0 ? editions[editions.indexOf(changes[i - 1]) + 1] : editions[0];
+    return row(edition, last, editions[0], isOwner && changes.length > 1, act);
+  });
+  return [
+    !complete && html('p', { class: 'caution' }, 'Some machines cannot be reached, so editions may be missing here.'),
+    html('ul', { class: 'editions' }, rows.slice(0, shownAtFirst)),
+    rows.length > shownAtFirst && html('details', {},
+      html('summary', {}, plural(rows.length - shownAtFirst, 'older edition')), html('ul', { class: 'editions' }, rows.slice(shownAtFirst))),
+  ];
+}
+
+// row stands for the editions from one to the last that has its files.
+function row({ number, key, time, signed_by }, last, newest, mayWithdraw, act) {
+  const isShown = key === newest.key;
+  const goBack = async () => {
+    if (await ask(`Give students the files of edition ${number} again?`, 'Go back to it')) act(`The course has the files of edition ${number} again.`, 'PUT', [], { key });
+  };
+  const withdraw = async () => {
+    const question = `Withdraw edition ${number}? ${isShown ? 'Students will get the one before it. ' : ''}Whoever has downloaded it keeps it.`;
+    if (await ask(question, 'Withdraw it')) act(`Edition ${number} is withdrawn.`, 'DELETE', ['editions', number]);
+  };
+  return html('li', { class: 'row wrap' },
+    html('div', { class: 'grow' },
+      html('div', { class: 'row wrap' }, html('strong', {}, last.number === number ? `Edition ${number}` : `Editions ${number} to ${last.number}`),
+        last === newest && html('span', { class: 'tag' }, 'What students see')),
+      html('p', { class: 'soft' }, moment(time), signed_by && ', by the second publisher')),
+    html('div', { class: 'row' },
+      html('a', { class: 'button', href: courseLink([key]), 'aria-label': `Open edition ${number}` }, 'Open'),
+      !isShown && html('button', { onclick: goBack, 'aria-label': `Go back to edition ${number}` }, 'Go back'),
+      mayWithdraw && html('button', { class: 'danger', onclick: withdraw, 'aria-label': `Withdraw edition ${number}` }, 'Withdraw')));
+}

@@ -1,0 +1,113 @@
+// One of a lecturer's courses: its editions, its description, who else may publish it, and its end.
+
+import { aboutFields, aboutOf, labelled } from './about.js';
+import { call, change, thisNode } from './api.js';
+import { ask, html, show } from './dom.js';
+import { editionList } from './editions.js';
+import { courseCall, courseLink, fullName } from './links.js';
+import { newEditionForm } from './publish.js';
+import { onPublished } from './uploads.js';
+import { notice, plainly } from './words.js';
+
+export function showManage(view, name, signal) {
+  const manage = new Manage(view, name, signal);
+  show(view, notice('Opening your course', 'Asking the network.'));
+  onPublished(() => manage.load(), signal);
+  manage.load().then(() => view.focus());
+}
+
+const back = () => html('a', { href: '#/teach' }, 'All your courses');
+const section = (heading, ...body) => html('section', { class: 'card stack' }, html('h2', {}, heading), body);
+const submitting = action => event => {
+  event.preventDefault();
+  action(event.target);
+};
+
+class Manage {
+  #view;
+  #name;
+  #visit;
+  #drawn = new AbortController();
+  #outcome = html('p', { class: 'outcome', role: 'status', tabindex: -1 });
+
+  constructor(view, name, signal) {
+    [this.#view, this.#name, this.#visit] = [view, name, signal];
+  }
+
+  async load() {
+    try {
+      const [list, node] = await Promise.all([this.#editions(), thisNode()]);
+      this.#visit.throwIfAborted();
+      this.#draw(list, node);
+    } catch (refusal) {
+      if (!this.#visit.aborted) show(this.#view, notice('This cannot be opened', plainly(refusal), html('button', { onclick: () => this.load() }, 'Try again'), back()));
+    }
+  }
+
+  #editions() {
+    const [name, publisher] = this.#name.split('@');
+    return call(courseCall(this.#name, 'editions'), { signal: this.#visit })
+      .catch(refusal => (refusal.status === 410 && publisher ? { editions: [{ name, publisher, withdrawn: true }] } : Promise.reject(refusal)));
+  }
+
+  #draw(list, node) {
+    this.#drawn.abort();
+    this.#drawn = new AbortController();
+    const [course] = list.editions;
+    const [isOwner, isOpen] = [course.publisher === node.id, !course.withdrawn];
+    const act = (...call) => this.#act(...call);
+    document.title = `${course.title || course.name} · Your courses · Driftwood`;
+    show(this.#view, html('div', { class: 'teach stack' },
+      html('header', { class: 'stack' }, html('h1', { dir: 'auto' }, course.title || course.name),
+        html('p', { class: 'soft' }, back(), isOpen && [' · ', html('a', { href: courseLink([fullName(course)]) }, 'See it as students do')]),
+        !isOpen && html('p', {}, 'This course is withdrawn. Nobody can find it, or open it by its name.')),
+      this.#outcome,
+      isOpen && section('Editions', editionList(list, isOwner, act)),
+      section('New files', newEditionForm(course, AbortSignal.any([this.#visit, this.#drawn.signal]))),
+      isOwner && isOpen && [description(course, act), sharing(course, act), ending(course, act)]));
+  }
+
+  // act makes a change, and says how it went.
+  async #act(done, method, rest, body) {
+    const tell = (text, isProblem) => {
+      show(this.#outcome, text).classList.toggle('problem', isProblem);
+      this.#outcome.focus();
+    };
+    tell('Working…', false);
+    try {
+      await change(method, courseCall(this.#name, ...rest), body);
+      await this.load();
+      tell(done, false);
+    } catch (refusal) {
+      tell(plainly(refusal, {
+        400: 'That cannot be done. Check what you have typed.',
+        503: 'The other machines cannot be reached, so this may not have been done. It is safe to try again.',
+      }), true);
+    }
+  }
+}
+
+const description = (course, act) => section('Description',
+  html('form', { class: 'stack', onsubmit: submitting(form => act('The description is saved.', 'PUT', [], aboutOf(form))) },
+    aboutFields(course), html('div', {}, html('button', {}, 'Save'))));
+
+function sharing(course, act) {
+  if (course.shared_with) {
+    return section('A second publisher', html('p', {}, 'The machine ', html('code', {}, course.shared_with), ' can publish new editions too.'),
+      html('div', {}, html('button', { onclick: () => act('Only you can publish it now.', 'DELETE', ['shared']) }, 'Stop sharing')));
+  }
+  const id = html('input', { type: 'text', name: 'second', required: true, pattern: '\\s*[0-9a-fA-F]{16}\\s*', spellcheck: 'false', autocapitalize: 'none' });
+  return section('A second publisher',
+    html('form', { class: 'stack', onsubmit: submitting(() => act('The course is shared.', 'PUT', ['shared', id.value.trim()])) },
+      labelled('The id of an assistant’s machine', id, 'It is at the foot of their Teach page. They can then publish new editions, but not withdraw any.'),
+      html('div', {}, html('button', {}, 'Share'))));
+}
+
+function ending(course, act) {
+  const onclick = async () => {
+    if (await ask(`Withdraw ${course.title || course.name}, with all its editions?`, 'Withdraw it')) act('The course is withdrawn.', 'DELETE', []);
+  };
+  return section('Withdraw the course',
+    html('p', { class: 'soft' }, 'Nobody will find it, or open it by its name. Students keep what they have downloaded. The name stays yours.'),
+    html('div', {}, html('button', { class: 'danger', onclick }, 'Withdraw the course')));
+}

@@ -1,0 +1,82 @@
+// What a search of the catalogue has found.
+
+import { call, pause } from './api.js';
+import { courseCard } from './cards.js';
+import { html, moveByArrows, refresh } from './dom.js';
+import { plural } from './format.js';
+import { courseLink, fullName } from './links.js';
+import { plainly } from './words.js';
+
+const [pageSize, maxResults] = [20, 1000];
+const [typingMs, restingMs] = [120, 600]; // the pauses after which this node is asked, and the network
+const retryMs = 5000;
+
+export class Results {
+  #visit;
+  #asking = new AbortController();
+  #text = '';
+  #limit = pageSize;
+
+  #heading = html('h2', { class: 'grow' }, 'New and updated');
+  #count = html('span', { class: 'soft', role: 'status' });
+  #doubt = html('p', { class: 'caution', role: 'status' });
+  #list = html('ul', { class: 'cards', onkeydown: moveByArrows });
+  #more = html('button', { hidden: true, onclick: () => this.#showMore() }, 'Show more');
+  element = html('section', { class: 'stack results' }, html('div', { class: 'row' }, this.#heading, this.#count), this.#doubt, this.#list, this.#more);
+
+  constructor(signal) {
+    this.#visit = signal;
+  }
+
+  // preview searches once the typing has paused.
+  preview(text) {
+    this.#ask(text, pageSize, text ? typingMs : 0);
+  }
+
+  // submit also opens a link, or the only course that matches.
+  async submit(text) {
+    const found = await this.#ask(text, pageSize, 0);
+    if (found?.opens) location.hash = courseLink(found.opens.split('/'));
+    else if (text && found?.total === 1) location.hash = courseLink([fullName(found.courses[0])]);
+  }
+
+  async #showMore() {
+    const shown = this.#list.children.length;
+    if (await this.#ask(this.#text, Math.min(2 * this.#limit, maxResults), 0)) this.#list.children[shown]?.firstChild.focus();
+  }
+
+  // ask first shows what the node has at hand, and then whatever the network adds. It returns the latter.
+  async #ask(text, limit, delayMs) {
+    this.#asking.abort();
+    this.#asking = new AbortController();
+    [this.#text, this.#limit] = [text, limit];
+    const signal = AbortSignal.any([this.#visit, this.#asking.signal]);
+    const search = hurry => call(`/v1/catalogue?${new URLSearchParams({ q: text, limit })}${hurry ? '&hurry' : ''}`, { signal });
+    let found;
+    try {
+      await pause(delayMs);
+      found = await search(true);
+      this.#draw(found);
+      await pause(text && delayMs && !found.updating ? restingMs : 0);
+      do {
+        found = await search(false);
+        this.#draw(found);
+      } while (found.updating);
+    } catch (refusal) {
+      if (signal.aborted) return null;
+      refresh(this.#doubt, plainly(refusal));
+      if (refusal.willPass) this.#ask(text, limit, retryMs);
+    }
+    return found;
+  }
+
+  #draw({ courses, total, complete, updating, opens }) {
+    const none = this.#text ? 'No course matches. Try fewer words, or ask your lecturer for a link.' : 'No course has been published yet.';
+    refresh(this.#heading, this.#text ? 'Results' : 'New and updated');
+    refresh(this.#count, updating ? 'Looking…' : plural(total, 'course'));
+    refresh(this.#doubt, !complete && !updating && 'Some machines cannot be reached, so courses may be missing here.');
+    refresh(this.#list, courses.map(course => courseCard(course, courseLink([fullName(course)]))),
+      total === 0 && complete && html('li', { class: 'placeholder' }, opens ? 'Press Enter to open this link.' : none));
+    this.#more.hidden = courses.length >= Math.min(total, maxResults);
+  }
+}

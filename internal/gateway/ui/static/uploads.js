@@ -1,0 +1,82 @@
+// Uploads go on, and stay in sight, whichever view is shown.
+
+import { change, thisNode, upload } from './api.js';
+import { html, show } from './dom.js';
+import { bytes } from './format.js';
+import { courseCall, courseLink, fullName } from './links.js';
+import { plainly } from './words.js';
+
+const published = 'driftwood-published';
+
+export const onPublished = (listener, signal) => addEventListener(published, listener, { signal });
+
+// startUpload sends what a Chooser has chosen, and then makes it the newest edition of a course, if that has a name.
+export function startUpload(chosen, name, about) {
+  const card = html('section', { class: 'card stack upload', tabindex: -1 });
+  document.getElementById('uploads').append(card);
+  new Upload(card, chosen, name, about).run();
+  card.focus();
+}
+
+class Upload {
+  #key; // once the files are stored, so that another try need not send them
+
+  constructor(card, chosen, name, about) {
+    Object.assign(this, { card, chosen, name, about });
+  }
+
+  async run() {
+    const running = new AbortController();
+    addEventListener('beforeunload', event => event.preventDefault(), { signal: running.signal });
+    try {
+      this.#key ??= await this.#send(running);
+      this.#draw('Publishing', [], html('p', { class: 'soft' }, 'Nearly done.'));
+      await this.#finish();
+    } catch (refusal) {
+      if (running.signal.aborted) this.card.remove();
+      else this.#fail(refusal);
+    }
+    running.abort();
+  }
+
+  async #send(running) {
+    const { files, size, label } = this.chosen;
+    const [bar, state] = [html('progress', { value: 0, 'aria-label': label }), html('p', { class: 'soft', 'aria-live': 'off' }, 'Starting.')];
+    this.#draw('Publishing', html('button', { onclick: () => running.abort() }, 'Cancel'), bar, state);
+    const form = new FormData();
+    for (const [path, file] of files) form.append(encodeURIComponent(path), file, 'file');
+    const onProgress = share => {
+      bar.value = share;
+      state.textContent = share < 1 ? `${bytes(share * size)} of ${bytes(size)}. Keep this tab open.` : 'Making safe copies.';
+    };
+    return (await upload('/v1/folders', form, onProgress, running.signal)).key;
+  }
+
+  async #finish() {
+    const edition = this.name && await change('PUT', courseCall(this.name), { key: this.#key, ...this.about });
+    const link = courseLink([edition?.full_name_only ? fullName(edition) : this.name || this.#key]);
+    const address = `${(await thisNode()).public_url ?? location.origin}/${link}`;
+    this.#draw('Published', [html('a', { class: 'button primary', href: link, onclick: () => this.card.remove() }, 'Open'), this.#dismiss()],
+      html('p', { class: 'soft' }, 'Give your students this link: ', html('code', {}, address)),
+      edition?.catalogue_pending && html('p', { class: 'soft' }, 'Leave this machine on for a minute, so that searches find it.'));
+    dispatchEvent(new Event(published));
+  }
+
+  #fail(refusal) {
+    const why = plainly(refusal, {
+      0: 'The upload broke off. If a file has changed meanwhile, choose the folder again.',
+      403: 'This machine may not publish that. Only a course’s owner can describe it, or bring back files that were withdrawn.',
+      409: 'Another lecturer has that name. Choose another.',
+    });
+    this.#draw('Could not publish', [html('button', { onclick: () => this.run() }, 'Try again'), this.#dismiss()], html('p', { class: 'problem' }, why));
+  }
+
+  #dismiss() {
+    return html('button', { onclick: () => this.card.remove() }, 'Close');
+  }
+
+  #draw(state, actions, ...body) {
+    const title = this.about?.title || this.name.split('@')[0] || this.chosen.label;
+    show(this.card, html('div', { class: 'row wrap' }, html('strong', { class: 'grow' }, `${state} ${title}`), actions), body);
+  }
+}
