@@ -17,9 +17,11 @@ import (
 	"driftwood/internal/orders"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
 	"driftwood/internal/storage/blobs"
+	"driftwood/internal/upkeep"
 )
 
 // Config joins a Node to its host. In the layers' own configurations, New fills in who the node is,
@@ -33,6 +35,8 @@ type Config struct {
 	Authority member.Network
 	Host      Host
 
+	// Spent is the last that Statement returned in an earlier run.
+	Spent upkeep.Statement
 	// Send must neither keep the datagram nor call the Node.
 	Send func(to netip.AddrPort, datagram []byte)
 	// NewRand is called once for each layer.
@@ -68,6 +72,7 @@ func New(now peer.Time, config Config) *Node {
 	n := &Node{config: config, Link: link.New(now, config.Link), peers: new(rpc.Peers)}
 	n.Mux = mux.New(n.Link, config.Send)
 	n.peers.Sessions = n.Link.Met
+	n.Mux.Ceiling.Resume(now, n.Link.Wall(now), config.Spent)
 	credential := config.Link.Credential
 	self := peer.Identity{
 		Contact: peer.Contact{ID: credential.ID, Addr: cmp.Or(config.Overlay.Advertise, config.Overlay.Listen)},
@@ -86,7 +91,11 @@ func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
 	c.Rand, c.Ceiling, c.Peers = n.config.NewRand(), n.Mux.Ceiling, n.peers
 	c.Sender, c.Lookups, c.SendTap = n.sender(mux.Overlay), n.sender(mux.Lookups), n.config.Send
 	c.Private = c.Private || n.config.Storage != nil && n.config.Storage.Private
+	if n.config.Storage != nil {
+		c.Young = func(id ring.ID) { n.Storage.Young(id) }
+	}
 	n.Overlay = overlay.New(now, c)
+	n.Link.Resent = n.Overlay.CountResent
 	n.attach(mux.Overlay, n.Overlay)
 	n.attach(mux.Lookups, n.Overlay.Router())
 }
@@ -158,6 +167,11 @@ func (n *Node) Tick(now peer.Time) {
 
 // Deadline is when Tick must next be called. Any call into the node or a layer may move it.
 func (n *Node) Deadline() peer.Time { return min(n.Mux.Deadline(), n.alarms.Next()) }
+
+// Statement is for the host to call every few seconds, and to save for Config.Spent if it is news.
+func (n *Node) Statement(now peer.Time) (spent upkeep.Statement, isNews bool) {
+	return n.Mux.Ceiling.Statement(now, n.Link.Wall(now))
+}
 
 // SetJoin replaces the addresses that the operator has given.
 func (n *Node) SetJoin(join []netip.AddrPort) {

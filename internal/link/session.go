@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// idleLimit is how long after hearing from a peer we count on it to have the session. It is five
-	// times the gap between two exchanges with one finger.
-	idleLimit = 120 * time.Second
+	// idleLimit is how long after hearing from a peer we count on it to have the session. It is
+	// longer than a quiet view takes to go round its members.
+	idleLimit = 20 * time.Minute
 	// keepLimit is longer, so that the side that sends always gives up first.
 	keepLimit = idleLimit + 10*time.Second
 	// sweepInterval spreads the cost of looking at every session.
@@ -226,7 +226,11 @@ func (l *Link) receiveBounce(in arrival, r *wire.Reader) bool {
 	s.lost, s.burstFirst = true, counter+1
 	if len(l.opened) > 0 && len(l.opened) <= MaxSealed {
 		// Not to where the bounce came from: anybody on the path could have sent it.
-		l.Send(in.now, peer.Contact{ID: s.peer, Addr: s.addr.addrPort(in.from)}, l.opened, in.port)
+		public := in.port.IsPublic(l.opened)
+		cost := l.Send(in.now, peer.Contact{ID: s.peer, Addr: s.addr.addrPort(in.from)}, l.opened, in.port)
+		if public && l.Resent != nil {
+			l.Resent(in.now, Cost(in.from, in.datagram)+cost)
+		}
 	}
 	return true
 }

@@ -12,7 +12,7 @@ import (
 	"driftwood/internal/upkeep"
 )
 
-// LayerID is the first byte of a message, and says which layer it is for.
+// LayerID says which layer a message is for. It shares the first byte with the sender's upkeep.Shortage.
 type LayerID uint8
 
 const (
@@ -23,6 +23,13 @@ const (
 
 	layerCount
 )
+
+const shortageShift = 3
+
+// This fails to compile if there are more layers than the rest of that byte can tell apart.
+const _ = uint(1<<shortageShift - layerCount)
+
+func layerOf(message []byte) LayerID { return LayerID(message[0] % (1 << shortageShift)) }
 
 func (id LayerID) String() string {
 	return [layerCount]string{"overlay", "storage", "orders", "lookups"}[id]
@@ -44,7 +51,7 @@ type Meter struct{ Sent, Received uint64 }
 
 // Mux carries the messages of several layers over one link. Calls must not be concurrent.
 type Mux struct {
-	// Ceiling is for the layers to charge. The Mux only reads it.
+	// Ceiling is for the layers to charge. The Mux tells others of its room, and it of theirs.
 	Ceiling *upkeep.Ceiling
 	// Crossed counts the IP bytes of messages from other campuses.
 	Crossed int64
@@ -110,7 +117,8 @@ func (s sender) Send(now peer.Time, to peer.Contact, message []byte) int {
 	if len(message) > s.id.longest() {
 		panic(fmt.Sprintf("mux: the %v layer sent %d bytes at once", s.id, len(message)))
 	}
-	s.message = append(append(s.message[:0], byte(s.id)), message...)
+	head := byte(s.Ceiling.Shortage(now))<<shortageShift | byte(s.id)
+	s.message = append(append(s.message[:0], head), message...)
 	cost := s.link.Send(now, to, s.message, port{s.Mux})
 	s.meters[s.id].Sent += uint64(cost)
 	return cost
@@ -123,28 +131,25 @@ func (p port) Transmit(to netip.AddrPort, datagram []byte) { p.transmit(to, data
 
 // IsPublic is true only of gossip and of a lookup's answer: whatever else is said may hold a key, or the start of one.
 func (port) IsPublic(message []byte) bool {
-	return LayerID(message[0]) == Overlay || LayerID(message[0]) == Lookups && rpc.IsPublic(message[1:])
+	return layerOf(message) == Overlay || layerOf(message) == Lookups && rpc.IsPublic(message[1:])
 }
 
 func (port) IsForKeepers(message []byte) bool {
-	return LayerID(message[0]) == Storage && rpc.IsForKeepers(message[1:])
+	return layerOf(message) == Storage && rpc.IsForKeepers(message[1:])
 }
 
 // Deliver drops messages for layers that we lack, as a later version may have more.
 // Only the overlay hears a clone of this node, which the other layers would take for themselves.
 func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {
-	if from.ID == p.link.Credential.ID && LayerID(message[0]) != Overlay {
+	if from.ID == p.link.Credential.ID && layerOf(message) != Overlay {
 		return
 	}
 	if from.Campus != p.campus {
 		p.Crossed += int64(from.Cost)
 	}
-	if id := LayerID(message[0]); id < layerCount && p.layers[id] != nil && len(message) <= 1+id.longest() {
+	if id := layerOf(message); id < layerCount && p.layers[id] != nil && len(message) <= 1+id.longest() {
 		p.meters[id].Received += uint64(from.Cost)
-		if from.MayStore {
-			p.layers[id].Receive(now, from, message[1:])
-		} else {
-			p.deliverWithinShares(now, id, from, message[1:])
-		}
+		p.Ceiling.NoteShortage(now, from.ID, upkeep.Shortage(message[0]>>shortageShift))
+		p.deliverWithinShares(now, id, from, message[1:])
 	}
 }

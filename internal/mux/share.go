@@ -2,7 +2,6 @@ package mux
 
 import (
 	"maps"
-	"math"
 	"time"
 
 	"driftwood/internal/peer"
@@ -13,6 +12,7 @@ import (
 // A member that may not store has a share of two things that all of a node's layers draw on. Beyond it, its
 // messages are dropped unread. No layer need then guard against a reader that merely asks too often.
 // One token can be hundreds of members, so all readers together have a share of each too.
+// A keeper has only the share of upkeep. Beyond it, it is still heard, but as if the ceiling were full.
 var (
 	// upkeepShare is of the ceiling on maintenance, on which a keeper's heartbeats and reports depend. It holds only
 	// while the ceiling is short, for in a network of two or three all of a node's gossip may be with one reader.
@@ -67,32 +67,35 @@ func (d *debtors) charge(now peer.Time, id ring.ID, s share, bytes int) {
 	d.debts[id] = d.debts[id].plus(now, s, bytes)
 }
 
-// deliverWithinShares hands a reader's message to a layer, and charges the reader for what that costs at once.
+// deliverWithinShares hands a message to a layer, and charges its sender for what that costs at once.
 func (m *Mux) deliverWithinShares(now peer.Time, id LayerID, from peer.Identity, message []byte) {
-	short, upkeepShare := !m.Ceiling.Fits(now, upkeep.Absence, upkeep.MaxExchange), upkeepShare
+	short, upkeepShare := !m.Ceiling.Fits(now, upkeep.Routine, 2*upkeep.MaxExchange), upkeepShare
 	if id != Overlay && id != Orders {
 		upkeepShare.burst *= 2 // so that gossip alone never stops its gets
 	}
-	if m.replies.debts[from.ID].overdrawn(now, replyShare) || short && m.upkeep.debts[from.ID].overdrawn(now, upkeepShare) {
+	reader := !from.MayStore
+	greedy := short && m.upkeep.debts[from.ID].overdrawn(now, upkeepShare)
+	if reader && (greedy || m.replies.debts[from.ID].overdrawn(now, replyShare)) {
 		return
 	}
-	sent, spent, room := m.meters[id].Sent, m.Ceiling.Total(), m.Ceiling.Room(now, upkeep.Ring)
-	// Nothing tells a crowd of modest rogues from the node's neighbours, who must be heard. So beyond the crowd's share
-	// all are answered as briefly as if the ceiling were full, and that takes no room from other work.
-	const everything = math.MaxInt32 / 2
-	crowded := short && m.crowd.overdrawn(now, crowdShare)
-	if crowded {
-		m.Ceiling.Invite(everything)
+	if greedy { // it may only be answering this node
+		m.Ceiling.NoteTurn(now, from.ID, upkeep.Puts, upkeep.MaxExchange/upkeep.Rate*time.Second)
 	}
-	if m.layers[id].Receive(now, from, message); crowded {
-		m.Ceiling.Settle(everything)
+	sent, spent := m.meters[id].Sent, m.Ceiling.Total()
+	// Nothing tells a crowd of modest rogues from the node's neighbours, who must be heard.
+	shut := greedy || short && reader && m.crowd.overdrawn(now, crowdShare)
+	if shut {
+		m.Ceiling.Shut(func() { m.layers[id].Receive(now, from, message) })
+	} else {
+		m.layers[id].Receive(now, from, message)
 	}
 	m.Drawn(now, from, int(m.meters[id].Sent-sent)-m.excused)
-	m.upkeep.charge(now, from.ID, upkeepShare, int(m.Ceiling.Total()-spent))
-	if taken := room - m.Ceiling.Room(now, upkeep.Ring); taken > 0 && crowded {
-		m.Ceiling.Charge(now, -taken)
-	} else if taken > 0 && short {
-		m.crowd = m.crowd.plus(now, crowdShare, taken)
+	cost := int(m.Ceiling.Total() - spent)
+	if reader || short {
+		m.upkeep.charge(now, from.ID, upkeepShare, cost)
+	}
+	if reader && short && !shut {
+		m.crowd = m.crowd.plus(now, crowdShare, cost)
 	}
 }
 

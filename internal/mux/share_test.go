@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/link"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/member"
@@ -226,7 +225,6 @@ func (c *calls) Receive(now peer.Time, from peer.Identity, message []byte) {
 }
 
 func TestAKeeperCannotUseUpTheCeiling(t *testing.T) {
-	known.Issue(t, "no room for reports")
 	m := newMux()
 	m.Attach(Storage, &server{heard: map[ring.ID]int{}, work: func(now peer.Time, _ peer.Identity) { m.Ceiling.Charge(now, 300) }})
 	for now := peer.Time(0); now < time.Minute; now += 10 * time.Millisecond {

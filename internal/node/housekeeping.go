@@ -68,7 +68,7 @@ func (h *housekeeper) doChores() {
 	h.mindManners()
 	h.watchNetwork()
 	alone := len(h.memory.Members) == 0
-	var due, ready bool
+	var due, busy, ready bool
 	var troubles []trouble
 	h.loop.enter(func(now peer.Time) {
 		h.countUptime(now)
@@ -78,6 +78,9 @@ func (h *housekeeper) doChores() {
 			h.memory.meet(h.core.Overlay.Remember())
 		}
 		due = now >= h.nextSave || alone && len(h.memory.Members) > 0
+		if spent, isNews := h.core.Statement(now); isNews {
+			h.memory.Spent, busy = spent, true
+		}
 		troubles, ready = h.troubles(now), h.core.Overlay.Ready()
 		if h.config.AlwaysOn && ready && !h.core.Overlay.Guest() { // labs that all turned guest in an outage of UDP would forget each other
 			h.sockets.main.KeepToUDP()
@@ -89,6 +92,8 @@ func (h *housekeeper) doChores() {
 	if due {
 		h.savePeriod = min(2*h.savePeriod, maxSavePeriod)
 		h.nextSave = h.last + h.savePeriod
+	}
+	if due || busy {
 		h.save()
 	}
 	if ready && !h.wasReady {

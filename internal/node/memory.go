@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
 )
 
 const (
@@ -22,6 +23,7 @@ type memory struct {
 	Saved   time.Time        `json:"saved"`
 	Uptime  placement.Uptime `json:"uptime"`
 	Members []acquaintance   `json:"members"`
+	Spent   upkeep.Statement `json:"upkeep,omitzero"`
 }
 
 type acquaintance struct {

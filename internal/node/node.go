@@ -182,7 +182,7 @@ func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config
 				n.log.Warn("a member brings very much, perhaps through no fault of its own: see Rogues in docs/design/security.md", "member", id.String(), "what", what)
 			},
 		},
-		Authority: credential.Network, Host: orderHost{n},
+		Authority: credential.Network, Host: orderHost{n}, Spent: remembered.Spent,
 		Send: n.loop.outbox.Add, NewRand: newRand, Incoming: n.overhear,
 	}
 }

@@ -59,7 +59,7 @@ func (g *Gossip) maySearch(now peer.Time, s span) bool {
 // charge counts bytes. Those that another node has caused cannot overdraw the ceiling.
 func (g *Gossip) charge(now peer.Time, bytes int, induced bool) {
 	if induced && !g.config.Ceiling.FitsAnswer(now, upkeep.Ring, bytes) {
-		g.config.Ceiling.TurnAway(now, bytes)
+		g.config.Ceiling.Shut(func() { g.config.Ceiling.Charge(now, bytes) })
 	} else {
 		g.config.Ceiling.Charge(now, bytes)
 	}

@@ -69,7 +69,7 @@ func (o *Overlay) knockAtStirring(now peer.Time) {
 			o.reservoir.Drop(door.ID)
 		case !o.isListed(door):
 			o.knocks--
-			o.samples.Knock(now, door.Addr)
+			o.samples.KnockByName(now, door)
 		}
 	}
 }

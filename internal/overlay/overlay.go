@@ -54,6 +54,7 @@ type Overlay struct {
 	role      peer.Role // as asked for; a guest cannot keep
 	sendProbe func(netip.AddrPort, []byte)
 	owns      func(netip.AddrPort) bool
+	young     func(ring.ID)
 	seeds     seeds
 	taps      taps
 
@@ -72,7 +73,7 @@ type Overlay struct {
 
 // New makes a node that will start to gossip at its first tick.
 func New(now peer.Time, config Config) *Overlay {
-	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, owns: config.Owns, now: now, roundAt: now, seekAt: now, readyBy: peer.Never}
+	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, owns: config.Owns, young: config.Young, now: now, roundAt: now, seekAt: now, readyBy: peer.Never}
 	o.port = gossip.Port{
 		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
 		Advertise: config.Advertise, Started: now, Alarm: now,
@@ -130,7 +131,7 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		if o.samples.Receive(now, &m); m.Kind == gossip.ShuffleReply {
 			o.seeds.takeAssignment(&m)
 		}
-	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply:
+	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews:
 		if o.keepers.Receive(now, &m); !o.ready {
 			o.findKeepers(now)
 		}
@@ -154,7 +155,8 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 		o.table.Ring.Heard(now, m)
 	}
 	// A peer that answers anything may fill a slot for nothing. But keepers should be fingers no more often than others.
-	if m.Kind == gossip.FingerReply || !m.Crowded && (m.Kind < gossip.Keeper || m.Kind > gossip.CopyReply) {
+	ofKeepers := m.Kind >= gossip.Keeper && m.Kind <= gossip.CopyReply || m.Kind == gossip.CopyNews
+	if m.Kind == gossip.FingerReply || !m.Crowded && !ofKeepers {
 		o.table.Fingers.Heard(now, m)
 	}
 	if m.Standing == gossip.Guest {
@@ -167,6 +169,9 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 	}
 	if m.Standing == gossip.Untested || m.Standing == gossip.Member && !o.routable {
 		o.seeds.caller = m.ReplyTo
+	}
+	if m.Young && o.young != nil {
+		o.young(m.From.ID)
 	}
 	o.keepers.Heard(now, m)
 	o.roster.Heard(now, m)

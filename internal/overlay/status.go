@@ -93,12 +93,15 @@ func (o *Overlay) Traffic() Traffic {
 		Sampling: sum(gossip.Shuffle, gossip.ShuffleReply),
 		Ring:     sum(gossip.Ring, gossip.RingReply),
 		Fingers:  sum(gossip.Finger, gossip.FingerReply),
-		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply),
+		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews),
 		Roster:   sum(gossip.Roster, gossip.RosterReply, gossip.RosterNews, gossip.Compare, gossip.CompareReply, gossip.Hail, gossip.HailReply),
 		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone, gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer),
 		Lookups:  uint64(o.router.Bytes()),
 	}
 }
+
+// CountResent is link.Config.Resent.
+func (o *Overlay) CountResent(now peer.Time, bytes int) { o.port.Count(now, gossip.Ring, bytes) }
 
 // MaintenanceBytes is all of Traffic but the lookups.
 func (o *Overlay) MaintenanceBytes() int64 {

@@ -27,6 +27,9 @@ func (w *wiring) Silent(now peer.Time, info peer.Info) {
 	w.reservoir.Add(info, w.port.Rand)
 	w.samples.Drop(info.ID)
 	w.table.Doubt(now, info.ID)
+	w.table.Fingers.Stir(now)
+	w.samples.Stir(now)
+	w.keepers.Stir(now)
 	w.keepers.Doubt(now, info.ID)
 	w.roster.Doubt(now, info.ID)
 }

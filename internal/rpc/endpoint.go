@@ -43,15 +43,17 @@ type Endpoint struct {
 	number   uint32
 	open     map[uint32]*outgoing
 	served   served
-	reserve  peer.Allowance
 	bytes    [classes]int64
+
+	line       []*waiter // the most urgent first
+	lineAlarms int
 }
 
 // NewEndpoint returns one that answers nothing until it is told to Handle something.
 func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{
-		Config: config, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{}, reserve: reserve,
-		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}, reserve: reserve},
+		Config: config, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{},
+		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}},
 	}
 }
 
@@ -93,7 +95,7 @@ func (e *Endpoint) count(now peer.Time, kind Kind, bytes int) {
 	if e.bytes[class] += int64(bytes); class == Maintenance {
 		e.Ceiling.Charge(now, bytes)
 	} else if class == Reconfiguration && e.Paced {
-		e.Ceiling.ChargeSparing(now, upkeep.Routine, bytes)
+		e.Ceiling.Charge(now, max(0, min(bytes, e.Ceiling.Room(now, upkeep.Puts))))
 	} else if class == Reconfiguration {
 		e.Ceiling.Count(now, bytes)
 	}
@@ -301,7 +303,7 @@ func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
 		e.Peers.lag.noteKeeper(now, from.ID, f.lag)
 	}
 	if behind || !known {
-		e.turnAway(now, f.kind, from.Cost)
+		e.count(now, f.kind, from.Cost)
 		return
 	}
 	if e.spend(now, c, from.Cost); !rules[f.kind].mayAnswer(from) {
@@ -310,7 +312,7 @@ func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
 	}
 	first, took := !c.heard, now-max(c.began, from.Welcomed)
 	c.unanswered, c.heard = 0, true
-	if e.Peers.noteHeard(now, from.ID); first && from.ID != e.Self.ID {
+	if e.Peers.noteHeard(from.ID); first && from.ID != e.Self.ID {
 		e.noteFirstWord(now, c, from, f.typ, took)
 	}
 	if f.typ == frameWorking {
@@ -354,7 +356,7 @@ func (e *Endpoint) receiveNote(now peer.Time, c *outgoing, from peer.Identity, r
 		c.announce, c.movedAt = nil, now
 		e.transmit(now, c, frameRequest, c.request)
 	case what == noteLater && rules[c.kind].class == Maintenance:
-		e.Peers.note(now, from.ID, trouble{refused: c.priority, turn: now + time.Duration(min(number, uint64(longestTurn.Milliseconds())))*time.Millisecond})
+		e.Ceiling.NoteTurn(now, from.ID, c.priority, time.Duration(uint32(number))*time.Millisecond)
 		e.end(now, c, Reply{Later: true, From: from})
 	}
 }

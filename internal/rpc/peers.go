@@ -10,7 +10,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
-	"driftwood/internal/upkeep"
 )
 
 // Peers is all that a node's calls have taught it about others: who is silent, how far away each campus is, whether
@@ -34,8 +33,6 @@ type Peers struct {
 type trouble struct {
 	silentUntil peer.Time
 	misses      uint8
-	turn        peer.Time       // before which it has no room for this node's upkeep
-	refused     upkeep.Priority // unless that is more urgent than this
 }
 
 const (
@@ -71,20 +68,14 @@ func (p *Peers) noteSilence(now peer.Time, id ring.ID) {
 	}
 }
 
-func (p *Peers) noteHeard(now peer.Time, id ring.ID) {
-	if t, troubled := p.trouble[id]; troubled && now < t.turn {
-		p.trouble[id] = trouble{turn: t.turn, refused: t.refused}
-	} else if troubled {
-		delete(p.trouble, id)
-	}
-}
+func (p *Peers) noteHeard(id ring.ID) { delete(p.trouble, id) }
 
 func (p *Peers) note(now peer.Time, id ring.ID, t trouble) {
 	if p.trouble == nil {
 		p.trouble = map[ring.ID]trouble{}
 	}
 	if len(p.trouble) >= maxTroubled {
-		maps.DeleteFunc(p.trouble, func(_ ring.ID, t trouble) bool { return now >= max(t.silentUntil, t.turn) })
+		maps.DeleteFunc(p.trouble, func(_ ring.ID, t trouble) bool { return now >= t.silentUntil })
 	}
 	if len(p.trouble) < maxTroubled {
 		p.trouble[id] = t

@@ -28,7 +28,11 @@ type meshSender struct {
 func (s meshSender) Send(now peer.Time, to peer.Contact, message []byte) int {
 	s.from.Cost = len(message) + envelope - headerSize
 	if s.datagrams[to.ID]++; !s.dead[to.ID] {
-		s.Set(now+10*time.Millisecond, func(now peer.Time) { s.nodes[to.ID-1].Receive(now, s.from, message) })
+		shortage := s.nodes[s.from.ID-1].Ceiling.Shortage(now) // which package mux carries
+		s.Set(now+10*time.Millisecond, func(now peer.Time) {
+			s.nodes[to.ID-1].Ceiling.NoteShortage(now, s.from.ID, shortage)
+			s.nodes[to.ID-1].Receive(now, s.from, message)
+		})
 	}
 	return s.from.Cost
 }
@@ -202,7 +206,7 @@ func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
 	m.run(time.Minute)
 	callee.Ceiling.Charge(m.now, callee.Ceiling.Room(m.now, upkeep.Routine)-3000)
 	later := false
-	Maintain(caller, m.now, to, Heartbeat, upkeep.Routine, Raw{}, 0, func(_ peer.Time, _ Raw, reply Reply) { later = reply.Later })
+	Maintain(caller, m.now, to, Heartbeat, upkeep.Routine, Raw{}, trifle, func(_ peer.Time, _ Raw, reply Reply) { later = reply.Later })
 	m.run(200 * time.Millisecond)
 	if !later || caller.MayMaintain(m.now, to, upkeep.Routine, 0) || !caller.MayMaintain(m.now, to, upkeep.Holders, 0) {
 		t.Errorf("it was told later: %t, and must then hold back just its least urgent work", later)
@@ -215,7 +219,9 @@ func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
 func TestARepairInVainLeavesRoomToWatchTheCopies(t *testing.T) {
 	e := NewEndpoint(Config{Ceiling: new(upkeep.Ceiling)})
 	const vain, heartbeat = 1 << 20, 300
-	if e.InVain(0, vain); !e.Ceiling.FitsAnswer(0, upkeep.Holders, heartbeat) || e.Ceiling.Fits(0, upkeep.Routine, 1) || e.Bytes(Maintenance) != vain {
+	e.Wasted(0, vain)
+	to := member(2).Contact
+	if !e.MayMaintain(0, to, upkeep.Holders, heartbeat) || e.MayMaintain(0, to, upkeep.Routine, 1) || e.Bytes(Maintenance) != vain {
 		t.Errorf("it leaves %d bytes for heartbeats, and counts %d", e.Ceiling.Room(0, upkeep.Holders), e.Bytes(Maintenance))
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
-	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -52,11 +51,9 @@ type Shares interface {
 }
 
 type served struct {
-	calls    map[callID]*incoming
-	load     map[ring.ID]int
-	total    [pools]int
-	reserve  peer.Allowance
-	nextTurn [upkeep.Routine + 1]peer.Time
+	calls map[callID]*incoming
+	load  map[ring.ID]int
+	total [pools]int
 }
 
 type callID struct {
@@ -112,7 +109,7 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, f frame) {
 		defer e.forgetLater(now, c)
 	}
 	c.heard = now
-	e.Peers.noteHeard(now, from.ID)
+	e.Peers.noteHeard(from.ID)
 	e.count(now, f.kind, from.Cost)
 	e.settle(&c.invited, from.Cost)
 	switch waiting := f.typ == frameWaiting; {
@@ -155,7 +152,7 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 		if rule := rules[f.kind]; begins && stale && rule.class == Client && !rule.prompt && f.index == 0 {
 			cost += e.send(now, from.Contact, frameWorking, f.kind, f.number, note(noteBehind, 0))
 		}
-		e.turnAway(now, f.kind, cost)
+		e.count(now, f.kind, cost)
 		return nil
 	}
 	c := &incoming{callID: callID{from.Contact, f.number}, kind: f.kind, pool: poolOf(from), began: now}

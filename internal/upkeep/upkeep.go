@@ -1,35 +1,29 @@
-// Package upkeep is the one ceiling on a node's maintenance traffic, the overlay's and storage's together.
+// Package upkeep is the one account of a node's maintenance traffic, for all its layers and for a fleet of any size.
 //
-// Every byte of maintenance that the node sends or receives is charged to it, whoever began the exchange. The node
-// starts an exchange, or answers one in full, only if there is room for all of it, and the less urgent the work,
-// the more room it must leave behind. Nobody may overdraw. Work that does not fit is not queued here: its owner
-// finds it again at its next look.
+// Every byte of maintenance that the node sends or receives is charged to it, whoever began the exchange. An exchange
+// begins only if both ends have room for all of it, and the less urgent the work, the more room it must leave behind.
+// Work that does not fit waits. Every message tells of its sender's room (shortage.go), so callers hold back unasked.
 //
 // The room is what no minute will miss that is still to end, if Rate is kept for each of its seconds to come. So after
 // a calm half of a minute's bytes can go at once, which is when a failure needs them, and yet the ring is never starved.
-// On top of that come only the requests that find no room. Those are small, they are answered with "later", and their
-// senders then stay away.
 package upkeep
 
 import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 const (
 	// Limit is the promise: IP bytes a second, sent plus received, in any minute.
 	Limit = 5000
-	// perMinute leaves a twelfth of the limit for requests that have to be turned away.
+	// perMinute leaves a twelfth of the limit for what arrives before its senders have heard that there is no room.
 	perMinute = 60 * Limit * 11 / 12
-	// Rate is the bytes a second by which the room grows, at the least. It is above the fastest gossip.
+	// Rate is the bytes a second by which the room grows, at the least. It covers the calm's gossip and the floors.
 	Rate = 2300
-	// calmRate is what a keeper spends when nothing happens.
-	calmRate = 1400
 	// MaxExchange is the most that one exchange may cost.
 	MaxExchange = 10_000
-
-	leaveForAntiEntropy = 40_000
 	// headStart is room for a dozen heartbeats, or a long report.
 	headStart = 4000
 )
@@ -38,17 +32,41 @@ const (
 type Priority uint8
 
 const (
-	Ring    Priority = iota // the gossip that keeps the ring and the keepers' views, and the authority's orders
-	Holders                 // finding out that a copy is gone
+	Vital   Priority = iota // never waits, and so must be rare or small
+	Ring                    // the nearest neighbours, the keepers' views, and the authority's new orders
+	Holders                 // finding out that a copy is gone, and the ring's outer neighbours
 	Puts                    // configurations for which puts wait
-	Routine                 // comparing what is thought to be the same already, and the fingers
-	Absence                 // configurations that only a 404 needs
+	Absence                 // configurations for which 404s or votes wait
+	Routine                 // comparing what is thought to be the same already, fingers, samples and old orders
+	priorities
 )
 
 // leaves is what each priority must leave for the more urgent ones.
-var leaves = [...]int{Ring: 0, Holders: 15_000, Puts: 25_000, Routine: leaveForAntiEntropy, Absence: 50_000}
+var leaves = [priorities]int{Holders: 15_000, Puts: 30_000, Absence: 40_000, Routine: 55_000}
 
-// Ceiling is one node's. The zero Ceiling has had nothing charged.
+// floorRates are the bytes a second that a priority may spend without room, so that no flood and no churn stops it for good.
+// They are charged like any others. The watch on the copies has the most, since third copies hang on it.
+var floorRates = [priorities]time.Duration{Holders: 400, Puts: 100, Absence: 25}
+
+// floorBurst is how far ahead a floor may be used.
+const floorBurst = 10 * time.Second
+
+// floors is until when each has been used.
+type floors [priorities]peer.Time
+
+func (f *floors) lasts(now peer.Time, p Priority) bool {
+	return floorRates[p] > 0 && f[p] < now+floorBurst
+}
+
+func (f *floors) draw(now peer.Time, p Priority, bytes int) bool {
+	if !f.lasts(now, p) {
+		return false
+	}
+	f[p] = max(f[p], now) + time.Duration(bytes)*time.Second/floorRates[p]
+	return true
+}
+
+// Ceiling is one node's account. The zero Ceiling has had nothing charged.
 type Ceiling struct {
 	seconds [61]int32 // the bytes of each, the latest first
 	beside  [61]int32 // the same, of bytes that took no room
@@ -56,16 +74,27 @@ type Ceiling struct {
 	spare   int       // the room that there was at its start
 	invited int
 	total   int64
+	told    int64 // the total at the last Statement
+	shut    bool  // see Shut
+
+	own, others floors // for the exchanges that this node begins, and for the rest
+	holds       map[ring.ID]hold
+	nextTurn    [priorities]peer.Time
 }
 
 // Room is how many bytes work of a priority may take now. It is negative while that work must wait.
 func (c *Ceiling) Room(now peer.Time, p Priority) int {
+	if c.shut {
+		return -perMinute
+	}
 	c.refill(now)
 	return c.spare - int(c.seconds[0]) - leaves[p] - c.invited
 }
 
-// Fits reports whether an exchange that costs so many bytes in all may go ahead.
-func (c *Ceiling) Fits(now peer.Time, p Priority, bytes int) bool { return bytes <= c.Room(now, p) }
+// Fits reports whether this node has room for an exchange that costs so many bytes in all.
+func (c *Ceiling) Fits(now peer.Time, p Priority, bytes int) bool {
+	return p == Vital || bytes <= c.Room(now, p)
+}
 
 // FitsAnswer is Fits for an exchange that another node has begun. It leaves a little more room, so that no stream
 // of requests keeps this node from making its own.
@@ -73,41 +102,39 @@ func (c *Ceiling) FitsAnswer(now peer.Time, p Priority, bytes int) bool {
 	return c.Fits(now, p, bytes+headStart)
 }
 
-// TurnAway counts the bytes of a request that was refused or ignored. They hold up less urgent work, but a flood
-// of them can stop neither the ring's gossip nor this node's watch on its copies.
-func (c *Ceiling) TurnAway(now peer.Time, bytes int) { c.ChargeSparing(now, Holders, bytes) }
+// Affords is Fits, but also holds while the priority's floor lasts.
+func (c *Ceiling) Affords(now peer.Time, p Priority, bytes int) bool {
+	return c.Fits(now, p, bytes) || c.own.lasts(now, p)
+}
 
-// ChargeSparing counts bytes that could not wait for room, but leaves some for work of a priority.
-func (c *Ceiling) ChargeSparing(now peer.Time, spared Priority, bytes int) {
-	charged := max(0, min(bytes, c.Room(now, spared)-headStart*3/2))
-	c.Charge(now, charged)
-	c.total += int64(bytes - charged)
+// Grant is Affords for an exchange that will then begin. It draws on the floor if it must.
+func (c *Ceiling) Grant(now peer.Time, p Priority, bytes int) bool {
+	return c.Fits(now, p, bytes) || c.own.draw(now, p, bytes)
+}
+
+// GrantAnswer is Grant for an exchange that another node has begun.
+func (c *Ceiling) GrantAnswer(now peer.Time, p Priority, bytes int) bool {
+	return c.FitsAnswer(now, p, bytes) || !c.shut && c.others.draw(now, p, bytes)
 }
 
 // Charge counts bytes that were sent or received. A negative number takes back bytes that turned out
 // to be repair, because they delivered something.
 func (c *Ceiling) Charge(now peer.Time, bytes int) {
+	c.total += int64(bytes)
+	if c.shut {
+		return
+	}
 	c.refill(now)
 	c.seconds[0] = int32(min(int(c.seconds[0])+bytes, perMinute)) // more would keep nothing out for longer
-	c.total += int64(bytes)
 }
 
-// Count is for bytes that take no room from other work, and that only Slack shows.
-func (c *Ceiling) Count(now peer.Time, bytes int) {
-	c.refill(now)
-	c.beside[0] = int32(min(int(c.beside[0])+bytes, perMinute))
-}
-
-// Slack is how many more bytes the node can spend before some minute is over the limit, by all that it has spent,
-// if it then needs no more than in a calm.
-func (c *Ceiling) Slack(now peer.Time) int {
-	c.refill(now)
-	slack, past := perMinute, 0
-	for age := range c.seconds {
-		past += int(c.seconds[age]) + int(c.beside[age])
-		slack = min(slack, perMinute-past-(60-age)*calmRate)
-	}
-	return slack
+// Shut handles a message from a member that has had more than its share, and has not held back when it was asked to.
+// Nothing fits meanwhile, and what is charged takes no room: nobody can help what is sent to it, and must not be stopped by that.
+func (c *Ceiling) Shut(handle func()) {
+	was := c.shut
+	c.shut = true
+	handle()
+	c.shut = was
 }
 
 // Invite sets room aside for an answer that the node has asked for. Settle must follow, when it
@@ -130,7 +157,13 @@ func (c *Ceiling) refill(now peer.Time) {
 	clear(c.seconds[:passed])
 	copy(c.beside[passed:], c.beside[:])
 	clear(c.beside[:passed])
-	c.second, c.spare = second, perMinute
+	c.second = second
+	c.reckon()
+}
+
+// reckon finds the room at the start of a second.
+func (c *Ceiling) reckon() {
+	c.spare = perMinute
 	past := 0
 	for age, bytes := range c.seconds {
 		past += int(bytes)

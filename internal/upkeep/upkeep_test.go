@@ -23,7 +23,7 @@ func TestNoMinutePassesTheLimitHoweverMuchIsWanted(t *testing.T) {
 		}
 		quiet := i/minute == 2 // so that the bucket fills again
 		request, answer := random.IntN(1000), random.IntN(MaxExchange-1000)
-		if !quiet && c.Fits(now, Priority(random.IntN(len(leaves))), request+answer) {
+		if !quiet && c.Fits(now, Ring+Priority(random.IntN(int(Routine))), request+answer) {
 			c.Charge(now, request)
 			charged[i] += request
 			c.Invite(answer)

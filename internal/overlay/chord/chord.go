@@ -5,6 +5,7 @@ package chord
 import (
 	"math"
 	"slices"
+	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/overlay/tman"
@@ -17,10 +18,17 @@ import (
 const side = 12
 
 // Eight tries keep a whole ring right at 10% loss; a finger or a rumour that is wrongly dropped costs next to nothing.
-// The fingers' pace takes a node round sixty of them before their sessions lapse.
+// Neighbours are told of each other's deaths, but only a sweep finds a dead finger before a lookup does. So the fingers' slows
+// only after a minute without any death, which is rare at 4% churn a minute.
 var (
-	ringShape   = tman.Shape{Kind: gossip.Ring, Calm: 2, Burst: 2, Meets: 2, Priority: upkeep.Holders, Tries: 8, HearsayTries: 2}
-	fingerShape = tman.Shape{Kind: gossip.Finger, Calm: 1.5, Burst: 2, Meets: 0.6, Priority: upkeep.Routine, Tries: 3, HearsayTries: 2}
+	ringShape = tman.Shape{
+		Kind: gossip.Ring, Calm: 2, Sweep: gossip.Trickle{Brisk: 15 * time.Second, Longest: 15 * time.Second},
+		Burst: 2, Meets: 2, Priority: upkeep.Holders, Tries: 8, HearsayTries: 2,
+	}
+	fingerShape = tman.Shape{
+		Kind: gossip.Finger, Calm: 1.5, Sweep: gossip.Trickle{Brisk: time.Minute, Longest: 5 * time.Second},
+		Burst: 2, Meets: 0.6, Priority: upkeep.Routine, Tries: 3, HearsayTries: 2,
+	}
 )
 
 // Table is a node's routing table. A guest's ring view stays empty.

@@ -39,6 +39,8 @@ const (
 	Hail
 	HailReply
 
+	CopyNews // has no reply
+
 	Kinds // how many there are
 )
 
@@ -70,7 +72,7 @@ type Header struct {
 	Role     peer.Role
 
 	Crowded bool // it wants no more nodes to have it as a finger
-	Spent   bool // it has no room under its ceiling, and asks to be left alone for a while
+	Young   bool // its process has started within the last minute
 
 	// Stamp is the asker's clock in milliseconds. A reply echoes it, which times the round trip.
 	Stamp uint16
@@ -82,7 +84,7 @@ type Header struct {
 
 func (h *Header) write(w *wire.Writer) {
 	w.U8(uint8(h.Kind))
-	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Crowded, h.Spent, h.Advertised.IsValid())
+	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Crowded, h.Young, h.Advertised.IsValid())
 	h.Role.Write(w)
 	w.U16(h.Stamp)
 	w.U8(h.SentTo)
@@ -94,7 +96,7 @@ func (h *Header) write(w *wire.Writer) {
 func (h *Header) read(r *wire.Reader) {
 	var member, guest, advertised bool
 	h.Kind = Kind(r.U8())
-	r.Flags(&member, &guest, &h.Crowded, &h.Spent, &advertised)
+	r.Flags(&member, &guest, &h.Crowded, &h.Young, &advertised)
 	h.Role, h.Stamp, h.SentTo = peer.ReadRole(r), r.U16(), r.U8()
 	if advertised {
 		h.Advertised = r.Addr()

@@ -77,20 +77,20 @@ func Stamp(now peer.Time) uint16 { return uint16(now / time.Millisecond) }
 
 // Send sends a message whose body is written by body, which may be nil.
 func (p *Port) Send(now peer.Time, to peer.Contact, kind Kind, body func(*wire.Writer)) {
-	p.charge(now, kind, p.send(now, to, Header{Kind: kind, Stamp: Stamp(now)}, body), nil)
+	p.Count(now, kind, p.send(now, to, Header{Kind: kind, Stamp: Stamp(now)}, body))
 }
 
 // Reply answers a request.
 func (p *Port) Reply(now peer.Time, request *Message, body []byte) {
 	header := Header{Kind: request.Kind + 1, Stamp: request.Stamp}
-	p.charge(now, header.Kind, p.send(now, request.ReplyTo, header, func(w *wire.Writer) { w.Raw(body) }), request)
+	p.countAbout(now, request, header.Kind, p.send(now, request.ReplyTo, header, func(w *wire.Writer) { w.Raw(body) }))
 }
 
 func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wire.Writer)) int {
 	header.Standing, header.Role, header.Advertised = p.Standing, p.Self.Role, p.Advertise
 	header.SentTo = AddrHash(to.Addr, header.Stamp)
 	header.Crowded = !p.Fingered.Allows(now) || p.short(now, upkeep.Routine)
-	header.Spent = p.short(now, upkeep.Ring)
+	header.Young = now-p.Started < time.Minute
 	if p.SetAside {
 		header.Standing = Clone
 	}
@@ -118,7 +118,7 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 		m.From.Addr = m.Advertised
 	}
 	m.Refused = !m.Answers() && !m.exempt() && p.Ceiling != nil && !p.Ceiling.FitsAnswer(now, upkeep.Ring, maxExchange)
-	p.charge(now, m.Kind, from.Cost, m)
+	p.countAbout(now, m, m.Kind, from.Cost)
 	if m.Kind.isReply() {
 		took := time.Duration(Stamp(now)-m.Stamp) * time.Millisecond
 		if from.Welcomed < now-took || took < minPatience { // else it may have waited for a handshake whose first hello was lost
@@ -130,19 +130,22 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 }
 
 // exempt picks out a newcomer's first question. It goes to an address that an operator may have given
-// to thousands, and the promise allows for that.
+// to thousands, and the promise allows for that. So it takes room only while there is plenty.
 func (m *Message) exempt() bool { return m.Kind == Shuffle && m.Standing == Untested }
 
-// Count is for bytes that went round the link, on behalf of a kind of message.
-func (p *Port) Count(now peer.Time, kind Kind, bytes int) { p.charge(now, kind, bytes, nil) }
-
-// charge counts bytes, which are those of a message that was received or of the reply to it, if that is given.
-func (p *Port) charge(now peer.Time, kind Kind, bytes int, about *Message) {
-	switch p.Traffic[kind] += uint64(bytes); {
-	case p.Ceiling == nil || about != nil && about.exempt():
-	case about != nil && about.Refused && !about.MayStore:
-		p.Ceiling.TurnAway(now, bytes)
-	default:
+// Count charges the bytes of a message, or those that went round the link on behalf of one.
+func (p *Port) Count(now peer.Time, kind Kind, bytes int) {
+	p.Traffic[kind] += uint64(bytes)
+	if p.Ceiling != nil {
 		p.Ceiling.Charge(now, bytes)
+	}
+}
+
+// countAbout is Count for a message that was received, or for the reply to it.
+func (p *Port) countAbout(now peer.Time, m *Message, kind Kind, bytes int) {
+	if m.exempt() && p.short(now, upkeep.Routine) {
+		p.Traffic[kind] += uint64(bytes)
+	} else {
+		p.Count(now, kind, bytes)
 	}
 }

@@ -153,7 +153,7 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 		}
 		c.set(c.without(m.From.ID), c.whole)
 	}
-	c.pause, c.pollAt = l.pause, now+l.pause
+	c.pause, c.pollAt = l.pause, now+max(l.pause, l.rest)
 	c.inVain, c.early = c.early && len(l.list) <= len(c.had), false
 	switch {
 	case l.covers && m.Role.Keeper && len(l.list) > 0:
@@ -179,7 +179,7 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	default:
 		c.pollAt, c.search = now+c.search, min(2*c.search, minPause)
 	}
-	if wasSource && c.port.Rand.Int64N(int64(sourceLife)) < int64(l.pause) {
+	if wasSource && c.port.Rand.Int64N(int64(sourceLife)) < int64(max(l.pause, l.rest)) {
 		c.source, c.lot = peer.Contact{}, c.lot+1
 	}
 	return l.list

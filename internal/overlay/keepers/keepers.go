@@ -21,7 +21,11 @@ const side = peer.WindowSize + 2
 
 // Storage waits for this view, and drafts laptops if it has holes.
 // Hearsay gets a third try, since a live keeper that is wrongly dropped leaves a hole until its pardon.
-var shape = tman.Shape{Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper }, Calm: 2, Burst: 2 * side, Meets: 4, Tries: 8, HearsayTries: 3}
+var shape = tman.Shape{
+	Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper },
+	Calm: 2, Sweep: gossip.Trickle{Brisk: 20 * time.Second, Longest: 15 * time.Second},
+	Burst: 2 * side, Meets: 4, Priority: upkeep.Ring, Tries: 8, HearsayTries: 3,
+}
 
 // changeTime is the longest that a new keeper waits for its view to fill before it relies on it,
 // and that one that has resigned takes to tell its view.
@@ -45,6 +49,7 @@ type Keepers struct {
 
 	copier    copier
 	followers line
+	resting   resting
 
 	current peer.Keepers
 	version uint64
@@ -79,6 +84,7 @@ func (k *Keepers) Keep(now peer.Time, keeper bool) {
 	if !k.changing && !k.keeping {
 		k.view = nil
 	}
+	k.wakeFollowers(now)
 }
 
 func (k *Keepers) change(now peer.Time, keeper bool) {
@@ -203,7 +209,14 @@ func (k *Keepers) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 func (k *Keepers) Doubt(now peer.Time, id ring.ID) {
 	if k.keeping {
 		k.view.Doubt(now, id)
-	} else if k.copier.index(id) >= 0 && !k.port.Peers.Congested(now) {
+	} else if k.copier.index(id) >= 0 {
+		k.Stir(now)
+	}
+}
+
+// Stir says that some peer has died. The source may have too, and would then tell of no change.
+func (k *Keepers) Stir(now peer.Time) {
+	if !k.keeping && !k.port.Peers.Congested(now) {
 		k.copier.pollBy(max(now, k.copier.polledAt+max(minPause, k.copier.pause/2)))
 	}
 }
@@ -246,6 +259,8 @@ func (k *Keepers) Receive(now peer.Time, m *gossip.Message) {
 	switch {
 	case m.Kind == gossip.Copy:
 		k.serveCopy(now, m)
+	case m.Kind == gossip.CopyNews:
+		k.copier.receiveNews(now, m)
 	case m.Kind == gossip.CopyReply:
 		for _, keeper := range k.copier.receive(now, m) {
 			if k.keeping && k.port.Credit.Believes(now, gossip.SourceOf(m.From.ID)) {

@@ -30,11 +30,12 @@ const (
 
 // listing answers a poll. A keeper that the asker has is written as its place in the asker's list.
 type listing struct {
-	covers    bool // the keeper knows that part of the ring; if not, list names one that may
-	busy      bool // it should, but cannot give the list just now
-	whole     bool // list has every keeper
-	unchanged bool // the asker's list is right, so it is left out
-	pause     time.Duration
+	covers    bool          // the keeper knows that part of the ring; if not, list names one that may
+	busy      bool          // it should, but cannot give the list just now
+	whole     bool          // list has every keeper
+	unchanged bool          // the asker's list is right, so it is left out
+	pause     time.Duration // until its next turn
+	rest      time.Duration // for how long it need not poll, since it will be told of any change
 	list      []peer.Info
 	drained   []byte // places in the asker's list
 }
@@ -43,7 +44,9 @@ const spelledOut = math.MaxUint8
 
 func (l *listing) encode(theirs []uint16, salt uint16) (w wire.Writer) {
 	w.Flags(l.covers, l.busy, l.whole, l.unchanged)
-	if w.U8(uint8(l.pause.Round(time.Second) / time.Second)); l.unchanged {
+	writePause(&w, l.pause)
+	writePause(&w, l.rest)
+	if l.unchanged {
 		return w
 	}
 	w.Uvarint(uint64(len(l.list)))
@@ -63,7 +66,8 @@ func (l *listing) encode(theirs []uint16, salt uint16) (w wire.Writer) {
 func readListing(m *gossip.Message, ours []peer.Info) (l listing, ok bool) {
 	r := &m.Body
 	r.Flags(&l.covers, &l.busy, &l.whole, &l.unchanged)
-	if l.pause = max(minPause, min(time.Duration(r.U8())*time.Second, maxPause)); l.unchanged {
+	l.pause, l.rest = max(minPause, readPause(r)), readPause(r)
+	if l.unchanged {
 		l.list = slices.Clone(ours)
 		return l, r.OK()
 	}
@@ -84,6 +88,10 @@ func readListing(m *gossip.Message, ours []peer.Info) (l listing, ok bool) {
 	l.drained = r.Rest()
 	return l, r.OK()
 }
+
+func writePause(w *wire.Writer, d time.Duration) { w.U8(uint8(d.Round(time.Second) / time.Second)) }
+
+func readPause(r *wire.Reader) time.Duration { return min(time.Duration(r.U8())*time.Second, maxPause) }
 
 func fingerprints(list []peer.Info, salt uint16) (prints []uint16) {
 	for i := range list {
@@ -118,6 +126,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 		l.drained = k.copier.drained.among(theirs, m.Stamp)
 		if Source(list, m.From.ID, lot).ID == k.port.Self.ID { // else the asker moves on
 			l.pause = k.followers.join(now, m.From.ID)
+			l.rest = k.grantRest(now, m.ReplyTo, l.pause)
 		}
 	case len(list) > 0:
 		l.unchanged, l.list = false, []peer.Info{Source(list, m.From.ID, lot)}

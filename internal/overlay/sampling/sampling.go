@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -32,6 +33,9 @@ const (
 	maxKnocks = 16
 )
 
+// Most shuffles cost a handshake, and samples go stale only as members die.
+var quieting = gossip.Trickle{Brisk: 30 * time.Second, Longest: 35 * time.Second}
+
 // View is a node's random sample of the members. All of it is hearsay.
 type View struct {
 	port    *gossip.Port
@@ -42,8 +46,11 @@ type View struct {
 	partner  ring.ID          // whom the latest shuffle went to, until it answers
 	sent     []ring.ID        // what it offered
 	knocked  []netip.AddrPort // where the latest knocks went, until they are answered
+	named    []netip.AddrPort // those of the last round that went by name
 	referred int              // newcomers since the last shuffle
 	doors    []door
+
+	stirredAt, restsUntil peer.Time
 }
 
 type sample struct {
@@ -53,7 +60,7 @@ type sample struct {
 
 // New makes an empty view, which tells rumours of each descriptor that arrives.
 func New(port *gossip.Port, rumours gossip.Rumours, silent *Reservoir) *View {
-	return &View{port: port, rumours: rumours, silent: silent, samples: make([]sample, 0, ViewSize+shuffleSize)}
+	return &View{port: port, rumours: rumours, silent: silent, stirredAt: port.Started, samples: make([]sample, 0, ViewSize+shuffleSize)}
 }
 
 // Len is how many samples there are.
@@ -77,6 +84,12 @@ func (v *View) Drop(id ring.ID) {
 
 // Round shuffles when it is time to, less often while bytes are short, and in every round while the view is under half full.
 func (v *View) Round(now peer.Time, round uint64) {
+	for _, addr := range v.named {
+		if slices.Contains(v.knocked, addr) {
+			v.Knock(now, addr)
+		}
+	}
+	v.named = nil
 	pace := uint64(memberPace)
 	if v.port.Standing == gossip.Guest || v.port.Self.Keeper {
 		pace = guestPace
@@ -86,10 +99,14 @@ func (v *View) Round(now peer.Time, round uint64) {
 	} else if len(v.samples) < ViewSize/2 && v.port.Standing == gossip.Member {
 		pace = 1
 	}
-	if round%pace == 0 {
+	if round%pace == 0 && (pace == 1 || now >= v.restsUntil) {
+		v.restsUntil = now + quieting.Pause(now-v.stirredAt)
 		v.shuffleWithOldest(now)
 	}
 }
+
+// Stir says that a peer has died, as some samples then will have.
+func (v *View) Stir(now peer.Time) { v.stirredAt, v.restsUntil = now, now }
 
 func (v *View) shuffleWithOldest(now peer.Time) {
 	v.partner, v.referred = 0, 0
@@ -117,8 +134,18 @@ func (v *View) Enquire(now peer.Time, to peer.Contact, doors ...netip.AddrPort) 
 // Knock shuffles with whoever is now at an address that has probably gone silent. If it lies beyond a cut
 // that has healed, the samples of the two sides begin to mix, and T-Man does the rest.
 func (v *View) Knock(now peer.Time, addr netip.AddrPort, doors ...netip.AddrPort) {
-	v.knocked = append(v.knocked[max(0, len(v.knocked)+1-maxKnocks):], addr)
-	v.Enquire(now, peer.Contact{Addr: addr}, doors...)
+	v.knock(now, peer.Contact{Addr: addr}, doors...)
+}
+
+// KnockByName first tries the member that used to have the address, which spares a challenge and often the whole handshake.
+func (v *View) KnockByName(now peer.Time, door peer.Contact) {
+	v.named = append(v.named[max(0, len(v.named)+1-maxKnocks):], door.Addr)
+	v.knock(now, door)
+}
+
+func (v *View) knock(now peer.Time, to peer.Contact, doors ...netip.AddrPort) {
+	v.knocked = append(v.knocked[max(0, len(v.knocked)+1-maxKnocks):], to.Addr)
+	v.Enquire(now, to, doors...)
 }
 
 // Read takes the samples out of a shuffle or its reply.

@@ -48,10 +48,11 @@ func (v *View) hurry(now peer.Time) {
 // step is the paper's active thread. It goes at the calm pace, unless selectPeer has a partner and the node can afford more.
 func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
-	partner, rank := v.selectPeer(now)
+	partner, rank := v.selectPeer(now, true)
 	hurries := partner != nil && v.port.Affords(now, upkeep.Ring)
 	if !hurries && now >= v.calmAt {
 		v.calmAt = now + time.Duration(float64(v.port.Round)/v.Calm)
+		partner, rank = v.selectPeer(now, false)
 		// The watch on the successor waits for no other member, however many are in doubt.
 		if idle := v.ranking.idlePeer(now); partner == nil {
 			partner = idle
@@ -62,7 +63,11 @@ func (v *View) step(now peer.Time) {
 	} else if !hurries {
 		partner = nil
 	}
-	if v.nextAt = v.calmAt; partner == nil {
+	v.nextAt = v.calmAt
+	if v.Kind == gossip.Finger && !v.Busy() { // it has no successor to wake for
+		v.nextAt = max(v.calmAt, v.sweepAt)
+	}
+	if partner == nil {
 		return
 	}
 	if v.restsUntil = now + v.port.Round/fastestMeetings; partner.doubted {
@@ -163,6 +168,10 @@ func (v *View) retry(now peer.Time) {
 			default:
 				e.silent = isMember && e.tries >= silentTries && v.port.Answered > e.askedAt
 				v.ask(now, e)
+				if isMember && e.tries == silentTries { // another's answer must show whose fault that is
+					v.calmAt = now
+					v.Stir(now)
+				}
 				v.hurry(now)
 			}
 		}

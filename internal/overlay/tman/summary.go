@@ -62,8 +62,9 @@ func (n *Nearest) answer(now peer.Time, m *gossip.Message, known []Table) []goss
 		return e.ID != m.From.ID && on.Contains(e.ID) && !has.probe(&e.Info, m.Stamp, false)
 	}
 	// That the asker lacks members which it ought to have is a reason to ask them, and no more.
+	// It cannot yet have missed one that has only just spoken.
 	for i, left := 0, maxDoubts; i < len(n.members) && left > 0 && m.Standing == gossip.Member && n.admits(&m.From); i++ {
-		if e := &n.members[i]; e.tries == 0 && now-e.Heard > n.port.Round && lacks(e, vouched) {
+		if e := &n.members[i]; e.tries == 0 && now-e.Heard > silentTries*n.port.Patience(e.Campus) && lacks(e, vouched) {
 			n.doubt(now, e)
 			left--
 		}

@@ -18,7 +18,6 @@ type Entry struct {
 	doubted  bool // it is to be asked as soon as may be
 	silent   bool // it has missed several requests, while other peers have answered theirs
 	answered bool // it has replied to an exchange, so it knows us and has told us its best
-	spent    bool // it has asked to be left alone
 	lent     bool // it is not to be offered as a finger until it has said again that it is not crowded
 }
 

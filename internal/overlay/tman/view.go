@@ -9,12 +9,12 @@
 //   - A peer is hearsay until it speaks to us. Hearsay is never used, passed on or allowed to displace a member,
 //     and only our own timeouts evict. So a lie costs us a few datagrams.
 //   - A request summarises the asker's view and does not list it, so the reply holds only what the asker lacks.
-//   - Exchanges come faster while there is somebody to meet or to check on, up to a fixed bound.
+//   - Exchanges come faster while there is somebody to meet or to check on, up to a fixed bound,
+//     and ever more slowly while nothing changes, as in Trickle (RFC 6206).
 package tman
 
 import (
 	"slices"
-	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -22,9 +22,6 @@ import (
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
-
-// spentRest is how long a member that has no room is left alone: a minute frees its ceiling, and its session lapses at two.
-const spentRest = time.Minute
 
 // A ranking is what tells one view from another.
 type ranking interface {
@@ -48,8 +45,10 @@ type Shape struct {
 	Kind gossip.Kind // of its requests
 	// Admits, if set, picks out the members of the network that the view is of.
 	Admits func(peer.Info) bool
-	// Calm is how many exchanges it begins in a round without news.
+	// Calm is the most exchanges that it begins in a round with nobody to meet or to check on.
 	Calm float64
+	// Sweep paces those with the members that have been unheard for longest. The watch on the successor never slows.
+	Sweep gossip.Trickle
 	// A new peer costs a handshake. Besides those of rank zero, the view meets Burst of them at once and then
 	// Meets in a round, while the node's ceiling has room at this Priority.
 	// At the highest it does not stop without room, but keeps to the calm pace.
@@ -78,14 +77,15 @@ type View struct {
 	changes          uint64
 	hearsayShare     int // how much of the hearsay may come from one member: a whole reply
 
-	meetings       peer.Allowance
-	calmAt, nextAt peer.Time // of its next calm exchange, and of its next step
-	restsUntil     peer.Time // it begins no exchange before, whatever the news
+	meetings           peer.Allowance
+	calmAt, nextAt     peer.Time // of its next calm exchange, and of its next step
+	restsUntil         peer.Time // it begins no exchange before, whatever the news
+	stirredAt, sweepAt peer.Time // when it last had news, and when it next asks its stalest member
 }
 
 func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port, host Host) View {
 	meetings := peer.Allowance{Burst: shape.Burst, Rate: shape.Meets / port.Round.Seconds()}
-	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, nextAt: now, restsUntil: now}
+	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, nextAt: now, restsUntil: now, stirredAt: now}
 }
 
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
@@ -127,7 +127,7 @@ func (v *View) wants(info *peer.Info) bool {
 
 // Heard takes a peer's word about itself, from any message, over all that others have said.
 func (v *View) Heard(now peer.Time, m *gossip.Message) {
-	heard := Entry{Descriptor: gossip.Descriptor{Info: m.From, Heard: now}, spent: m.Spent, lent: m.Crowded, answered: m.Kind == v.Kind+1}
+	heard := Entry{Descriptor: gossip.Descriptor{Info: m.From, Heard: now}, lent: m.Crowded, answered: m.Kind == v.Kind+1}
 	for _, t := range [...]Table{v.members, v.hearsay} {
 		if e := t.Find(v.port.Self.ID, heard.ID); e != nil && e.tries > 0 && heard.Campus != v.port.Self.Campus {
 			// A peer that misses requests is often heard by one of its own first, and must count all the same.
@@ -171,8 +171,16 @@ func (v *View) merge(now peer.Time, e Entry) {
 
 func (v *View) changed(now peer.Time) {
 	v.changes++
+	v.Stir(now)
 	v.ranking.review(now)
 	v.hearsay = slices.DeleteFunc(v.hearsay, func(e Entry) bool { return !v.wants(&e.Info) })
+}
+
+// Stir ends the view's quiet, since where one thing has changed more may have.
+func (v *View) Stir(now peer.Time) {
+	v.stirredAt, v.sweepAt = now, now
+	v.nextAt = min(v.nextAt, max(now, v.calmAt))
+	v.port.WakeAt(v.nextAt)
 }
 
 // Drop takes out a peer that is gone, or that does not belong.
@@ -231,7 +239,8 @@ func (v *View) Forgive() {
 
 // selectPeer picks the partner of the next exchange, if the view has reason to prefer one: the nearest of the members
 // in doubt and the hearsay of rank zero, or else the best of the other hearsay, if it may meet that.
-func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
+// Hearsay that has no room is passed over, but for urgent meetings at the calm pace, for which every node keeps some.
+func (v *View) selectPeer(now peer.Time, hurried bool) (best *Entry, bestRank int) {
 	self, placed := v.port.Self.ID, v.ranking.Placed()
 	consider := func(e *Entry, rank int) {
 		if best == nil || rank < bestRank || rank == bestRank && apart(self, e.ID) < apart(self, best.ID) {
@@ -249,8 +258,14 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	}
 	mayMeet := placed && v.meetings.Allows(now) && (v.Priority == upkeep.Ring || v.port.Ceiling.Fits(now, v.Priority, 0))
 	for i := range v.hearsay {
-		if rank, _ := v.ranking.rank(&v.hearsay[i].Info); v.hearsay[i].tries == 0 && (rank == 0 || mayMeet) {
-			consider(&v.hearsay[i], rank)
+		e, priority := &v.hearsay[i], v.Priority
+		rank, _ := v.ranking.rank(&e.Info)
+		if rank == 0 {
+			priority = upkeep.Ring
+		}
+		welcome := !hurried && priority == upkeep.Ring || v.port.Ceiling.Welcomes(now, e.ID, priority)
+		if e.tries == 0 && welcome && (rank == 0 || mayMeet) {
+			consider(e, rank)
 		}
 	}
 	return best, bestRank
@@ -259,11 +274,14 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 // stalest finds the member with the most staleness, of those not being asked. That can wait in an overload, and
 // while either of the two has no room.
 func (v *View) stalest(now peer.Time, staleness func(*Entry) peer.Time) (found *Entry) {
-	if !v.port.Affords(now, v.Priority) {
+	if now < v.sweepAt || !v.port.Affords(now, v.Priority) {
 		return nil
 	}
+	v.sweepAt = now + v.Sweep.Pause(now-v.stirredAt)
 	for i := range v.members {
-		if e := &v.members[i]; e.tries == 0 && (!e.spent || now-e.Heard > spentRest) && (found == nil || staleness(e) > staleness(found)) {
+		e := &v.members[i]
+		idle := e.tries == 0 && v.port.Ceiling.Welcomes(now, e.ID, v.Priority)
+		if idle && (found == nil || staleness(e) > staleness(found)) {
 			found = e
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/upkeep"
 )
 
 // Stories of what the margin of a spread configuration buys, and what it costs.
@@ -172,7 +173,9 @@ func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 			for _, m := range s.Members() {
 				node := m.Process.Storage
 				if h := node.Index.Vote(partition.ID(m.ID >> 48)).History; !h.Newest().Open && len(h.Newest().Members) == len(s.Machines) {
-					m.Process.Do(func(now peer.Time) { m.Process.Ceiling.TurnAway(now, 1<<30) })
+					m.Process.Do(func(now peer.Time) {
+						m.Process.Ceiling.Charge(now, max(0, m.Process.Ceiling.Room(now, upkeep.Holders)-6000))
+					})
 				}
 			}
 		}

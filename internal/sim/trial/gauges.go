@@ -31,6 +31,7 @@ type phase struct {
 	over, minutes int
 	sum           float64
 	unlimited     bool
+	keepers       means
 
 	dropped, drafted int
 }

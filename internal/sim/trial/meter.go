@@ -1,7 +1,9 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,23 +32,55 @@ func (f *fleet) noteMinute(m *whole.Minute) {
 	if m.Rate() > p.busiest.Rate() {
 		p.busiest = *m
 	}
+	const sampleGap = 10 * time.Second
+	if m.Keeper && m.Ends%sampleGap == 0 {
+		p.keepers.add(m)
+	}
+}
+
+// means averages some minutes, in all and by kind of message.
+type means struct {
+	minutes float64
+	sum     float64
+	shares  []whole.Share
+}
+
+func (a *means) add(m *whole.Minute) {
+	a.minutes, a.sum = a.minutes+1, a.sum+m.Rate()
+	for _, share := range m.Shares() {
+		i := slices.IndexFunc(a.shares, func(s whole.Share) bool { return s.Kind == share.Kind })
+		if i < 0 {
+			a.shares = append(a.shares, share)
+		} else {
+			a.shares[i].Rate += share.Rate
+		}
+	}
+}
+
+func (a *means) rate() float64 { return a.sum / max(1, a.minutes) }
+
+// largest lists the greatest shares, which are sums over some minutes.
+func largest(shares []whole.Share, minutes float64) string {
+	const shown = 12
+	slices.SortStableFunc(shares, func(a, b whole.Share) int { return cmp.Compare(b.Rate, a.Rate) })
+	var list []string
+	for _, share := range shares[:min(shown, len(shares))] {
+		list = append(list, fmt.Sprintf("%s %.0f", share.Kind, share.Rate/minutes))
+	}
+	return strings.Join(list, ", ")
 }
 
 // judgeUpkeep says for each phase what its busiest node spent, and on what.
 func (f *fleet) judgeUpkeep() {
-	const shown = 6
 	f.say(" maintenance in B/s, over every node's every sliding minute; a kind of message has its number in its layer")
 	for _, p := range f.phases {
 		m := &p.busiest
 		if p.unlimited || m.Machine == nil {
 			continue
 		}
-		var shares []string
-		for _, share := range m.Shares()[:min(shown, len(m.Shares()))] {
-			shares = append(shares, fmt.Sprintf("%s %.0f", share.Kind, share.Rate))
-		}
 		f.say("  %s: mean %.0f, and %s over. The busiest was %v (keeper: %v) until %.0f s: %.0f on the wire, less %.0f forgiven; %.0f by its own count\n    %s",
-			p.name, p.sum/float64(p.minutes), percentOf(p.over, p.minutes), m.Machine, m.Keeper, m.Ends.Seconds(), m.Counted+m.Forgiven, m.Forgiven, m.Claimed, strings.Join(shares, ", "))
+			p.name, p.sum/float64(p.minutes), percentOf(p.over, p.minutes), m.Machine, m.Keeper, m.Ends.Seconds(), m.Counted+m.Forgiven, m.Forgiven, m.Claimed, largest(m.Shares(), 1))
+		f.say("    a keeper's mean is %.0f: %s", p.keepers.rate(), largest(p.keepers.shares, p.keepers.minutes))
 		f.measure(p.over == 0, figure{upkeepRate, p.name, m.Rate()}, "no node passes %d B/s in any minute: %s, %.0f", budget, p.name, m.Rate())
 	}
 }

@@ -36,6 +36,7 @@ var All = []Trial{
 	{"busy-split", "under many puts: a split, and as it heals a sixth of the nodes are lost and written off", (*fleet).busySplit},
 	{"hostile", "a tenth of the readers and one keeper in fifty lie, drip, forge, flood and misroute", (*fleet).hostile},
 	{"upkeep", "maintenance traffic while 4% of the nodes are replaced each minute", (*fleet).upkeep},
+	{"quiet", "maintenance traffic with a trickle of puts, while nobody comes or goes", (*fleet).quiet},
 	{"boot", "maintenance traffic after the whole fleet has started within three seconds", (*fleet).boot},
 	{"rush", "thousands of keepers start within half a minute: puts 10 s after the last, and 404s after 60", (*fleet).rush},
 	{"first-day", "the same where nine in ten are laptops, and 667 nodes start each second", (*fleet).firstDay},

@@ -16,6 +16,19 @@ func (f *fleet) upkeep() {
 	f.Run(8 * time.Minute)
 }
 
+// quiet measures what keepers spend when nobody comes or goes, which decides how much room they have for an event.
+func (f *fleet) quiet() {
+	const settling, most = 3 * time.Minute, 1500
+	f.blobSize = 1000
+	f.assemble()
+	var puts tally
+	f.Poisson(putsPerNode*float64(f.Nodes), f.put(&puts))
+	f.Run(settling)
+	calm := f.begin("calm")
+	f.Run(time.Minute)
+	f.judge(calm.keepers.rate() < most, "a calm keeper's mean is under %d B/s: %.0f", most, calm.keepers.rate())
+}
+
 // boot starts everybody at once. Laptops store until enough labs have arrived, so rosters are made and
 // given up by the hundred, and all that must be over soon.
 func (f *fleet) boot() {

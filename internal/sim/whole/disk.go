@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/upkeep"
 )
 
 // disk is what a machine has synced.
@@ -21,6 +22,7 @@ type disk struct {
 	store      map[blob.Key][]byte
 	used       int64
 	remembered []peer.Info
+	spent      upkeep.Statement
 	orders     []member.Order
 
 	// For the judge.

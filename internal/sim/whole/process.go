@@ -92,6 +92,7 @@ func (m *Machine) Start() {
 		p.idle()
 	}
 	p.remember(firstSave)
+	p.saveSpending()
 }
 
 // runNote is a machine's env.RunNote.
@@ -128,7 +129,7 @@ func (p *Process) build(now peer.Time) {
 			Env:     env.Env{Bodies: p.bodies, RunNote: runNote{m}},
 			Journal: p.journal, OutAfter: w.OutAfter, Waits: w.waits, Private: m.Private, Offence: accuse, Excess: accuse,
 		},
-		Authority: authority.Network(), Host: orderHost{p},
+		Authority: authority.Network(), Host: orderHost{p}, Spent: m.disk.spent,
 		Send: send, NewRand: random, Outgoing: p.outgoing, Incoming: p.incoming,
 	})
 	p.Ceiling = p.Mux.Ceiling
@@ -140,6 +141,18 @@ func (p *Process) remember(after time.Duration) {
 			p.m.disk.remembered = members
 		}
 		p.remember(2 * after)
+	})
+}
+
+// saveSpending keeps the pace of a real node's chores.
+func (p *Process) saveSpending() {
+	p.m.w.After(2*time.Second, func() {
+		p.Do(func(now peer.Time) {
+			if spent, isNews := p.Statement(now); isNews && !p.m.DiskFails {
+				p.m.disk.spent = spent
+			}
+			p.saveSpending()
+		})
 	})
 }
 

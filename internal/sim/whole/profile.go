@@ -55,7 +55,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Lookups
 	case mux.Overlay:
 		switch gossip.Kind(message[0]) {
-		case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply:
+		case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews:
 			return KeeperViews
 		}
 		return Ring

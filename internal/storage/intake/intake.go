@@ -208,7 +208,7 @@ func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Reques
 		if waiting--; waiting == 0 {
 			m.Used, m.Limit = n.Bodies.Space()
 			respond(now, m)
-			n.Calls.InVain(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
+			n.Calls.Wasted(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
 		}
 	}})
 	n.advance(now)

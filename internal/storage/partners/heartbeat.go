@@ -25,9 +25,10 @@ type pulse struct {
 	askedAt   peer.Time // when it was last sent a heartbeat, or heard
 	owedFrom  peer.Time // when the first heartbeat began that it has been let off since it was heard, or zero
 	early     bool      // it fell silent in this node's first seconds, and has not been asked since
+	accord    accord
+	firstAt   peer.Time // see putsOff
 	inView    bool
 	calling   bool
-	refused   bool // the last heartbeat, for want of room
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
 	restarted bool // or may have, either of the two, since their digests last agreed or were compared
@@ -40,6 +41,8 @@ const (
 	leastGap, gapPerPartner = budget.Refresh / 2, 500 * time.Millisecond
 	// startUp is how long a node that has started may need to ask all its partners twice.
 	startUp = 4 * budget.Settle
+	// A run asks each partner first between these times. In its first seconds the link challenges every hello.
+	firstHeartbeat, lastFirstHeartbeat = budget.Settle * 4 / 10, budget.Settle * 8 / 10
 	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
 	longestGap = 10 * time.Minute
 	// A node with oversleep between two beats has slept. It is then deaf until it has asked for the authority's orders.
@@ -114,8 +117,12 @@ func (w watcher) beat(now peer.Time) {
 	}
 	// Under lag the view is slow to tell of a death, or never does. Machines fail together, so one miss has the others asked sooner.
 	wary := w.Peers.Lagging(now) && (w.lost > 0 || slices.ContainsFunc(w.list, func(p *partner) bool { return p.owedFrom != 0 }))
+	prompt := w.viewIsPrompt(now)
 	for _, p := range w.list {
-		if !p.calling && (now >= p.beatAt || wary && !p.silent && now-p.askedAt >= max(budget.Settle, round)) {
+		if now >= p.beatAt && prompt && w.isQuiet(now, p) {
+			p.beatAt = now + budget.Call
+		}
+		if !p.calling && !w.putsOff(now, p) && (now >= p.beatAt || wary && !p.silent && now-p.askedAt >= max(budget.Settle, round)) {
 			due = append(due, p)
 		}
 	}
@@ -129,6 +136,10 @@ func (w watcher) beat(now peer.Time) {
 		}
 	}
 }
+
+// putsOff spreads the first heartbeats of a run by lot, over the time before repair begins. If all machines have started together,
+// the partner is up by then, gossip has paid for the handshake, and one of the two has spared the other its call.
+func (w watcher) putsOff(now peer.Time, p *partner) bool { return !p.tried && now < p.firstAt }
 
 // call reports whether it could begin. A partner that may have moved beyond the view is looked up first.
 func (w watcher) call(now peer.Time, p *partner) bool {
@@ -152,23 +163,13 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	due, hearing := p.beatAt, w.heardAnyAt > p.owedFrom
 	p.beatAt = now + w.gap
 	p.calling = rpc.Maintain(w.Calls, now, at, rpc.Heartbeat, priority, w.heartbeatFor(p.ID), heartbeatSize, func(now peer.Time, m heartbeat, reply rpc.Reply) {
-		defer func() { p.refused = reply.Later }()
+		if !reply.OK || m.shared != w.Inventory.Shared(p.ID) {
+			p.accord = accord{}
+		}
 		switch p.calling = false; {
 		case reply.OK:
 			w.heard(now, p, reply.From, m.role, m.off)
 			w.checkDigest(now, p, m.shared)
-		case reply.Later: // it is there, and the view may know the rest
-			if k, inView := w.Directory.InView(p.ID); inView {
-				p.Role = k.Role
-			} else if !p.tried {
-				p.Keeper = true
-			}
-			// It is asked again at its turn, but only once: a refusal costs as much as an answer, and keeps both ceilings full.
-			if w.heard(now, p, reply.From, p.Role, p.off); !p.refused {
-				p.beatAt = min(p.beatAt, now)
-			} else {
-				p.checkWithoutDigest(now, w.Inventory.Shared(p.ID))
-			}
 		case !w.letsOff(now, p, hearing):
 			w.missed(now, p)
 		case p.owedFrom == 0 && w.isLate(now, p):
@@ -226,9 +227,6 @@ func (w watcher) presume(now peer.Time, p *partner) {
 	case inView && p.silent: // it is back, by the view or by its own call
 		p.Role, p.silent, p.absentFrom, p.heldFrom = k.Role, false, 0, 0
 		w.judge(now, p)
-	case inView && p.refused && k.Keeper: // it had no room to tell its role, and may not have been in view then
-		p.Role = k.Role
-		w.judge(now, p)
 	case !p.silent && (missing && held > budget.Call || !p.tried && held > leastGap):
 		w.missed(now, p)
 	}
@@ -241,6 +239,7 @@ func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 	switch p.disagreed = false; {
 	case theirs == mine:
 		p.restarted, p.hearsay = false, false
+		p.accord.renew(now, mine)
 	case theirs.Count > mine.Count && !p.restarted:
 	case mostlyMissing(mine, theirs) && !(p.wholesale && p.comparing()), p.restarted && !p.thorough:
 		p.beginComparing(now, mine, theirs)
@@ -331,13 +330,17 @@ func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.
 // serve counts a heartbeat as this side's too, if all is well. Otherwise this side has its own look.
 func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond rpc.Respond) {
 	mine := w.heartbeatFor(from.ID)
+	if m.shared != mine.shared {
+		w.Stir(from.ID)
+	}
 	switch p := w.find(from.ID); {
 	case p == nil:
 	case p.silent: // A request does not show that the partner can hear this node, so it brings none back to life.
 		p.Addr, p.beatAt = from.Addr, 0
-	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0):
+	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0 || !p.tried):
 		w.heard(now, p, from, m.role, m.off)
 		p.beatAt, p.disagreed, p.restarted, p.hearsay = now+w.gap+budget.Call, false, false, false
+		p.accord.renew(now+2*budget.Call, m.shared) // so that the same side calls again
 	case m.shared != mine.shared && (m.shared.Count <= mine.shared.Count || p.restarted) && now >= p.compareAt && !p.disagreed && !p.comparing():
 		p.beatAt = min(p.beatAt, now)
 	}

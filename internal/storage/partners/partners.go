@@ -85,7 +85,12 @@ func (t *Table) Open(now peer.Time) {
 	t.now, t.openedAt = now, now
 	for _, id := range t.Inventory.Partners() {
 		p := t.meet(id)
-		if t.Restarted(id); p != nil && p.absentFrom != 0 {
+		if p == nil {
+			continue
+		}
+		t.Restarted(id)
+		p.firstAt = now + firstHeartbeat + time.Duration(t.Rand.Int64N(int64(lastFirstHeartbeat-firstHeartbeat)))
+		if p.absentFrom != 0 {
 			p.absentFrom += now
 			if now-p.absentFrom > 2*budget.Settle { // a restart has better uses for the ceiling, and the view shows most that are back
 				p.silent, p.beatAt = true, now+budget.Refresh
@@ -243,7 +248,7 @@ func (t *Table) Beat(now peer.Time) {
 		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
 		// It is remembered for an hour beyond being out, so that its return costs no reconciling.
 		forgotten := p.state == placement.Out && now-p.absentFrom > time.Hour && (!p.Stable || now-p.absentFrom > t.OutAfter+time.Hour)
-		return !p.calling && (idle || forgotten)
+		return !p.calling && (idle && !t.owesWord(p) || forgotten)
 	})
 	watcher{t}.beat(now)
 	t.lost = 0

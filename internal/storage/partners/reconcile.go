@@ -77,14 +77,6 @@ func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
 	}
 }
 
-// checkWithoutDigest is for a partner that keeps having no room for a heartbeat. If it has restarted, its disk may be empty,
-// and third copies must not wait for its ceiling. So a few shared blobs are checked without its digest.
-func (p *partner) checkWithoutDigest(now peer.Time, mine keyset.Digest) {
-	if p.restarted && !p.thorough && mine.Count <= oneCall {
-		p.beginComparing(now, mine, keyset.Digest{})
-	}
-}
-
 func (b *books) priority() upkeep.Priority {
 	if b.yield == barren && !b.thorough {
 		return upkeep.Routine

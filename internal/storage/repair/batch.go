@@ -211,7 +211,8 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests, c
 			requests = first
 			defer r.send(now, to, rest, claims[len(first):])
 		}
-		if r.Calls.InVain(now, m.Waste(reply.Cost, first)); !reply.OK {
+		r.Calls.Wasted(now, m.Waste(reply.Cost, first))
+		if !reply.OK {
 			r.Overlay.Doubt(now, to.ID)
 		}
 		if r.stores.learn(now, to, requests, m) {

@@ -1,0 +1,51 @@
+package partners
+
+import (
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/upkeep"
+)
+
+// Between two keepers that have each other in view, heartbeats are only a second line of defence. The view tells of a death
+// and of a restart, and whoever loses a copy sees its own digest change. So they grow rarer for as long as the two agree.
+
+// longestQuiet bounds how long a restart goes unseen if all word of it was lost.
+const longestQuiet = 2 * budget.Refresh
+
+// An accord is a row of heartbeats at which two partners' digests were the same.
+type accord struct {
+	digest       keyset.Digest // at the last
+	since, until peer.Time     // no heartbeat is needed before until
+}
+
+func (a *accord) renew(now peer.Time, digest keyset.Digest) {
+	if a.until == 0 {
+		a.since = now
+	}
+	a.digest, a.until = digest, now+min(2*(now-a.since), longestQuiet)
+}
+
+// Stir has a partner asked at the usual pace again.
+func (t *Table) Stir(id ring.ID) {
+	if p := t.find(id); p != nil {
+		p.accord = accord{}
+	}
+}
+
+// viewIsPrompt reports whether the keepers' view would tell of a death within seconds.
+func (t *Table) viewIsPrompt(now peer.Time) bool {
+	return !t.Overlay.Keepers().Copied && !t.Peers.Congested(now) && t.Ceiling.Fits(now, upkeep.Holders, 0)
+}
+
+// isQuiet reports whether a heartbeat that is due can be left out, given a prompt view.
+func (t *Table) isQuiet(now peer.Time, p *partner) bool {
+	unchanged := p.inView && p.beatAt != 0 && t.wokeAt <= p.askedAt
+	return unchanged && now < p.accord.until && !t.owesWord(p)
+}
+
+// owesWord reports whether a partner may be resting on a digest that is this node's no longer.
+func (t *Table) owesWord(p *partner) bool {
+	return p.accord.until != 0 && p.accord.digest != t.Inventory.Shared(p.ID)
+}
