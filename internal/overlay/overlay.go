@@ -124,6 +124,9 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		o.heard(now, &m)
 	}
 	switch m.Kind {
+	case gossip.Notice:
+		o.table.Ring.TakeNotice(now, &m)
+		o.keepers.TakeNotice(now, &m)
 	case gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer:
 		o.clones.Receive(now, &m)
 	case gossip.Shuffle, gossip.ShuffleReply:
@@ -155,7 +158,7 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 		o.table.Ring.Heard(now, m)
 	}
 	// A peer that answers anything may fill a slot for nothing. But keepers should be fingers no more often than others.
-	ofKeepers := m.Kind >= gossip.Keeper && m.Kind <= gossip.CopyReply || m.Kind == gossip.CopyNews
+	ofKeepers := m.Kind >= gossip.Keeper && m.Kind <= gossip.CopyReply || m.Kind == gossip.CopyNews || m.Kind == gossip.Notice
 	if m.Kind == gossip.FingerReply || !m.Crowded && !ofKeepers {
 		o.table.Fingers.Heard(now, m)
 	}

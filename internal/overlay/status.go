@@ -91,7 +91,7 @@ func (o *Overlay) Traffic() Traffic {
 	}
 	return Traffic{
 		Sampling: sum(gossip.Shuffle, gossip.ShuffleReply),
-		Ring:     sum(gossip.Ring, gossip.RingReply),
+		Ring:     sum(gossip.Ring, gossip.RingReply, gossip.Notice),
 		Fingers:  sum(gossip.Finger, gossip.FingerReply),
 		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews),
 		Roster:   sum(gossip.Roster, gossip.RosterReply, gossip.RosterNews, gossip.Compare, gossip.CompareReply, gossip.Hail, gossip.HailReply),

@@ -37,7 +37,7 @@ const (
 func (c *Ceiling) Shortage(now peer.Time) Shortage {
 	var s Shortage
 	for p := Routine; !c.FitsAnswer(now, p, 0); p-- {
-		if c.shut || !c.others.lasts(now, p) {
+		if c.shut || p == Ring || !c.others.lasts(now, p) { // the ring's floor is not for meetings
 			s |= shortageOf(p)
 		}
 	}

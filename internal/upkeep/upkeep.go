@@ -46,7 +46,7 @@ var leaves = [priorities]int{Holders: 15_000, Puts: 30_000, Absence: 40_000, Rou
 
 // floorRates are the bytes a second that a priority may spend without room, so that no flood and no churn stops it for good.
 // They are charged like any others. The watch on the copies has the most, since third copies hang on it.
-var floorRates = [priorities]time.Duration{Holders: 400, Puts: 100, Absence: 25}
+var floorRates = [priorities]time.Duration{Ring: 300, Holders: 400, Puts: 100, Absence: 25}
 
 // floorBurst is how far ahead a floor may be used.
 const floorBurst = 10 * time.Second

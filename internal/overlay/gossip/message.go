@@ -39,12 +39,14 @@ const (
 	Hail
 	HailReply
 
-	CopyNews // has no reply
+	// Nor have these.
+	CopyNews
+	Notice
 
 	Kinds // how many there are
 )
 
-func (k Kind) isReply() bool { return (k < DialAsk || k >= Roster) && k%2 == 1 }
+func (k Kind) isReply() bool { return (k < DialAsk || k >= Roster && k <= HailReply) && k%2 == 1 }
 
 // OfRoster picks out the messages of a campus's roster.
 func (k Kind) OfRoster() bool { return k >= RosterNews && k <= HailReply }

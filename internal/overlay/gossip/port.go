@@ -68,6 +68,13 @@ func (p *Port) Affords(now peer.Time, priority upkeep.Priority) bool {
 	return p.Ceiling.Fits(now, priority, maxExchange) && !p.Peers.Congested(now)
 }
 
+// GrantCheck reports whether a neighbour that is in doubt may be asked at once, and if need be pays for that from the floor.
+// So a node without room still hears of a death in seconds.
+func (p *Port) GrantCheck(now peer.Time) bool {
+	const checkBytes = 150
+	return !p.Peers.Congested(now) && p.Ceiling.Grant(now, upkeep.Ring, checkBytes)
+}
+
 func (p *Port) short(now peer.Time, priority upkeep.Priority) bool {
 	return p.Ceiling != nil && !p.Ceiling.Fits(now, priority, maxExchange)
 }

@@ -214,6 +214,13 @@ func (k *Keepers) Doubt(now peer.Time, id ring.ID) {
 	}
 }
 
+// TakeNotice checks on the keepers that another has missed.
+func (k *Keepers) TakeNotice(now peer.Time, m *gossip.Message) {
+	if k.keeping {
+		k.view.TakeNotice(now, m)
+	}
+}
+
 // Stir says that some peer has died. The source may have too, and would then tell of no change.
 func (k *Keepers) Stir(now peer.Time) {
 	if !k.keeping && !k.port.Peers.Congested(now) {

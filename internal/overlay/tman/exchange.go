@@ -49,7 +49,7 @@ func (v *View) hurry(now peer.Time) {
 func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
 	partner, rank := v.selectPeer(now, true)
-	hurries := partner != nil && v.port.Affords(now, upkeep.Ring)
+	hurries := partner != nil && v.mayHurry(now, partner)
 	if !hurries && now >= v.calmAt {
 		v.calmAt = now + time.Duration(float64(v.port.Round)/v.Calm)
 		partner, rank = v.selectPeer(now, false)
@@ -80,6 +80,15 @@ func (v *View) step(now peer.Time) {
 	v.ask(now, partner)
 }
 
+// mayHurry reports whether an exchange can be afforded out of the calm's turn.
+func (v *View) mayHurry(now peer.Time, partner *Entry) bool {
+	if v.port.Affords(now, upkeep.Ring) {
+		return true
+	}
+	isCheck := partner.doubted && v.Kind != gossip.Finger
+	return isCheck && now < v.calmAt && v.port.GrantCheck(now)
+}
+
 // likelySuccessor is the first member, unless the ring's view has been told of a nearer peer, and has yet to ask it.
 // An overloaded node may take only one step a round, and would spend each on a successor that it knows to be wrong.
 func (v *View) likelySuccessor() *Entry {
@@ -106,8 +115,8 @@ func (v *View) ask(now peer.Time, e *Entry) {
 		e.retryAt = now + v.port.Round*time.Duration(1+e.tries/3)
 	}
 	v.port.WakeAt(e.retryAt)
-	// A member in doubt is asked only for a sign of life, unless the summary would tell it of a loss.
-	brief := e.doubted && e.answered && !slices.ContainsFunc(v.members, func(m Entry) bool { return m.silent })
+	// A member in doubt is asked only for a sign of life.
+	brief := e.doubted && e.answered
 	if e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false; (e.tries <= fullTries && !brief || lossy && v.leads(e)) && v.admits(&v.port.Self) {
 		v.Introduce(now, e.Contact)
 	} else {

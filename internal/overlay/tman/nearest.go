@@ -120,11 +120,7 @@ func (n *Nearest) review(now peer.Time) {
 			n.doubt(now, e)
 		}
 	}
-	// A node is the first to miss its successor. It then has an exchange with each member, whose views had that one too.
-	if i := slices.IndexFunc(n.members, func(e Entry) bool { return !e.silent }); i > 0 && n.members[i-1].ID != n.mourned {
-		n.mourned = n.members[i-1].ID
-		n.doubtAll(now)
-	}
+	n.mourn(now)
 }
 
 func (n *Nearest) findWindow() ring.Arc {

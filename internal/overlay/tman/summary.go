@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -16,11 +17,13 @@ import (
 //
 //	the asker's window | the arc that it vouches for | a Bloom filter of the peers that it has
 //
-// Nobody announces a death. A peer that falls silent is left out of its watcher's filter, and whoever
-// finds a member of its own missing from one asks that member itself.
+// A peer that falls silent is left out of the filter, and whoever finds a member of its own missing from one asks that member itself.
 
 // maxDoubts is how many members one summary may put in doubt. It bounds what an ignorant or lying peer can cost.
 const maxDoubts = 3
+
+// unheardWhileShort is for how many rounds a member that has spoken is above such doubt, while the node is short of room.
+const unheardWhileShort = 4
 
 // A filter has a byte for each peer and a few more, so about one test in a hundred finds a peer that was never put in.
 type filter []byte
@@ -62,9 +65,13 @@ func (n *Nearest) answer(now peer.Time, m *gossip.Message, known []Table) []goss
 		return e.ID != m.From.ID && on.Contains(e.ID) && !has.probe(&e.Info, m.Stamp, false)
 	}
 	// That the asker lacks members which it ought to have is a reason to ask them, and no more.
-	// It cannot yet have missed one that has only just spoken.
-	for i, left := 0, maxDoubts; i < len(n.members) && left > 0 && m.Standing == gossip.Member && n.admits(&m.From); i++ {
-		if e := &n.members[i]; e.tries == 0 && now-e.Heard > silentTries*n.port.Patience(e.Campus) && lacks(e, vouched) {
+	// After a shock it is mostly the asker that is wrong, and bytes are short.
+	left, unheard := maxDoubts, n.port.Round
+	if !n.port.Affords(now, upkeep.Routine) {
+		left, unheard = 1, unheardWhileShort*n.port.Round
+	}
+	for i := 0; i < len(n.members) && left > 0 && m.Standing == gossip.Member && n.admits(&m.From); i++ {
+		if e := &n.members[i]; e.tries == 0 && now-e.Heard > unheard && lacks(e, vouched) {
 			n.doubt(now, e)
 			left--
 		}

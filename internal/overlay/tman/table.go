@@ -12,10 +12,11 @@ import (
 type Entry struct {
 	gossip.Descriptor
 	askedAt, retryAt peer.Time     // when the first unanswered request left, and when the latest counts as missed
-	source           gossip.Source // of hearsay
+	source           gossip.Source // of hearsay, or of an accusation
 	tries            uint8         // requests sent since it last spoke
 
 	doubted  bool // it is to be asked as soon as may be
+	accused  bool // a notice has named it
 	silent   bool // it has missed several requests, while other peers have answered theirs
 	answered bool // it has replied to an exchange, so it knows us and has told us its best
 	lent     bool // it is not to be offered as a finger until it has said again that it is not crowded

@@ -46,6 +46,7 @@ type rig struct {
 	delay  time.Duration // of their answers
 	due    []answer
 	asked  map[int]int
+	told   []int // by a notice
 	silent []int
 }
 
@@ -82,6 +83,9 @@ func info(place int) peer.Info {
 
 func (r *rig) Send(now peer.Time, to peer.Contact, message []byte) int {
 	place := int(to.ID >> placeBits)
+	if gossip.Kind(message[0]) == gossip.Notice {
+		r.told = append(r.told, place)
+	}
 	if gossip.Kind(message[0]) == r.view.Kind {
 		if r.asked[place]++; slices.Contains(r.live, place) {
 			r.due = append(r.due, answer{place, now, now + r.delay})
@@ -262,14 +266,14 @@ func TestTheRateRisesUpToABoundAndFallsBack(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSuccessorsSilenceHasEveryMemberAsked(t *testing.T) {
+func TestOnlyTheSuccessorsSilenceHasEveryMemberTold(t *testing.T) {
 	for dead, want := range map[int]bool{1010: true, 1020: false} {
 		r := newRig(full...)
 		r.run(10 * time.Second)
 		r.live = slices.DeleteFunc(slices.Clone(full), func(place int) bool { return place == dead })
 		r.Doubt(r.now, info(dead).ID)
-		if r.exchanges(3*time.Second, func() {}); len(r.asked) == len(full) != want {
-			t.Errorf("with %d dead, it asked %v", dead, r.asked)
+		if r.exchanges(3*time.Second, func() {}); len(r.told) == len(full)-1 != want {
+			t.Errorf("with %d dead, it told %v", dead, r.told)
 		}
 	}
 }

@@ -141,6 +141,9 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 	case m.Standing == gossip.Guest || !v.admits(&heard.Info):
 		v.Drop(now, heard.ID)
 	case e != nil:
+		if e.accused && !v.port.Loss.Heavy(now) {
+			v.port.Credit.Charge(now, e.source)
+		}
 		differs := e.Info != heard.Info
 		heard.askedAt, heard.doubted, heard.answered = e.askedAt, e.doubted, e.answered || heard.answered
 		if *e = heard; differs {
@@ -179,7 +182,7 @@ func (v *View) changed(now peer.Time) {
 // Stir ends the view's quiet, since where one thing has changed more may have.
 func (v *View) Stir(now peer.Time) {
 	v.stirredAt, v.sweepAt = now, now
-	v.nextAt = min(v.nextAt, max(now, v.calmAt))
+	v.nextAt = min(v.nextAt, max(now, v.calmAt, v.restsUntil))
 	v.port.WakeAt(v.nextAt)
 }
 
