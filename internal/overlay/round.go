@@ -5,7 +5,6 @@ import (
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
-	"driftwood/internal/upkeep"
 )
 
 const (
@@ -66,8 +65,9 @@ func (o *Overlay) seek(now peer.Time) {
 		return
 	}
 	if now >= o.seekAt {
-		if o.seekAt = now + seekPause; !o.port.Affords(now, upkeep.Holders) {
-			o.seekAt = now + o.port.Round
+		o.seekAt = now + o.port.Round
+		if granted := o.port.GrantHaste(now, true); granted {
+			o.seekAt = now + seekPause
 		}
 		if to, ok := o.anybody(); ok {
 			o.introduce(now, to)

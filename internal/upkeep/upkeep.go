@@ -44,25 +44,26 @@ const (
 // leaves is what each priority must leave for the more urgent ones.
 var leaves = [priorities]int{Holders: 15_000, Puts: 30_000, Absence: 40_000, Routine: 55_000}
 
-// floorRates are the bytes a second that a priority may spend without room, so that no flood and no churn stops it for good.
-// They are charged like any others. The watch on the copies has the most, since third copies hang on it.
-var floorRates = [priorities]time.Duration{Ring: 300, Holders: 400, Puts: 100, Absence: 25}
+// A floor is what a priority may spend whatever the room, so that no flood, no debt and no earlier process stops it.
+// It is drawn on first, and charged like any other bytes. So it adds nothing to a minute that the priority has filled by itself.
+type floor struct{ rate, burst time.Duration } // bytes a second, and bytes
 
-// floorBurst is how far ahead a floor may be used.
-const floorBurst = 10 * time.Second
+// Third copies hang on the first two, whose bursts meet a whole view of keepers and ask sixty partners.
+var floorOf = [priorities]floor{Ring: {400, 45_000}, Holders: {300, 12_000}, Puts: {100, 1000}, Absence: {25, 1000}}
 
 // floors is until when each has been used.
 type floors [priorities]peer.Time
 
 func (f *floors) lasts(now peer.Time, p Priority) bool {
-	return floorRates[p] > 0 && f[p] < now+floorBurst
+	rate, burst := floorOf[p].rate, floorOf[p].burst
+	return rate > 0 && f[p] < now+burst*time.Second/rate
 }
 
 func (f *floors) draw(now peer.Time, p Priority, bytes int) bool {
 	if !f.lasts(now, p) {
 		return false
 	}
-	f[p] = max(f[p], now) + time.Duration(bytes)*time.Second/floorRates[p]
+	f[p] = max(f[p], now) + time.Duration(bytes)*time.Second/floorOf[p].rate
 	return true
 }
 
@@ -107,14 +108,14 @@ func (c *Ceiling) Affords(now peer.Time, p Priority, bytes int) bool {
 	return c.Fits(now, p, bytes) || c.own.lasts(now, p)
 }
 
-// Grant is Affords for an exchange that will then begin. It draws on the floor if it must.
+// Grant is Affords for an exchange that will then begin.
 func (c *Ceiling) Grant(now peer.Time, p Priority, bytes int) bool {
-	return c.Fits(now, p, bytes) || c.own.draw(now, p, bytes)
+	return c.own.draw(now, p, bytes) || c.Fits(now, p, bytes)
 }
 
 // GrantAnswer is Grant for an exchange that another node has begun.
 func (c *Ceiling) GrantAnswer(now peer.Time, p Priority, bytes int) bool {
-	return c.FitsAnswer(now, p, bytes) || !c.shut && c.others.draw(now, p, bytes)
+	return !c.shut && c.others.draw(now, p, bytes) || c.FitsAnswer(now, p, bytes)
 }
 
 // Charge counts bytes that were sent or received. A negative number takes back bytes that turned out

@@ -68,11 +68,15 @@ func (p *Port) Affords(now peer.Time, priority upkeep.Priority) bool {
 	return p.Ceiling.Fits(now, priority, maxExchange) && !p.Peers.Congested(now)
 }
 
-// GrantCheck reports whether a neighbour that is in doubt may be asked at once, and if need be pays for that from the floor.
-// So a node without room still hears of a death in seconds.
-func (p *Port) GrantCheck(now peer.Time) bool {
-	const checkBytes = 150
-	return !p.Peers.Congested(now) && p.Ceiling.Grant(now, upkeep.Ring, checkBytes)
+// GrantHaste reports whether an exchange with a neighbour may begin out of turn. The ring's floor pays for the first few dozen,
+// so a node without room still fills its views, and hears of a death, in seconds.
+func (p *Port) GrantHaste(now peer.Time, stranger bool) bool {
+	const checkBytes, handshakeBytes = 150, 650
+	bytes := checkBytes
+	if stranger {
+		bytes += handshakeBytes
+	}
+	return !p.Peers.Congested(now) && p.Ceiling.Affords(now, upkeep.Ring, maxExchange) && p.Ceiling.Grant(now, upkeep.Ring, bytes)
 }
 
 func (p *Port) short(now peer.Time, priority upkeep.Priority) bool {
@@ -125,6 +129,9 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 		m.From.Addr = m.Advertised
 	}
 	m.Refused = !m.Answers() && !m.exempt() && p.Ceiling != nil && !p.Ceiling.FitsAnswer(now, upkeep.Ring, maxExchange)
+	if m.Refused {
+		m.Refused = !p.Ceiling.GrantAnswer(now, upkeep.Ring, 2*from.Cost)
+	}
 	p.countAbout(now, m, m.Kind, from.Cost)
 	if m.Kind.isReply() {
 		took := time.Duration(Stamp(now)-m.Stamp) * time.Millisecond

@@ -48,11 +48,11 @@ func (v *View) hurry(now peer.Time) {
 // step is the paper's active thread. It goes at the calm pace, unless selectPeer has a partner and the node can afford more.
 func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
-	partner, rank := v.selectPeer(now, true)
-	hurries := partner != nil && v.mayHurry(now, partner)
+	partner, rank := v.selectPeer(now)
+	hasNews := partner != nil
+	hurries := hasNews && v.mayHurry(now, partner)
 	if !hurries && now >= v.calmAt {
 		v.calmAt = now + time.Duration(float64(v.port.Round)/v.Calm)
-		partner, rank = v.selectPeer(now, false)
 		// The watch on the successor waits for no other member, however many are in doubt.
 		if idle := v.ranking.idlePeer(now); partner == nil {
 			partner = idle
@@ -73,7 +73,7 @@ func (v *View) step(now peer.Time) {
 	if v.restsUntil = now + v.port.Round/fastestMeetings; partner.doubted {
 		v.restsUntil = now + v.port.Round/fastestChecks
 	}
-	if hurries {
+	if hasNews {
 		v.nextAt = v.restsUntil
 	}
 	v.meetings.Spend(now, min(rank, 1))
@@ -82,11 +82,10 @@ func (v *View) step(now peer.Time) {
 
 // mayHurry reports whether an exchange can be afforded out of the calm's turn.
 func (v *View) mayHurry(now peer.Time, partner *Entry) bool {
-	if v.port.Affords(now, upkeep.Ring) {
-		return true
+	if v.Kind == gossip.Finger || now >= v.calmAt {
+		return v.port.Affords(now, upkeep.Ring)
 	}
-	isCheck := partner.doubted && v.Kind != gossip.Finger
-	return isCheck && now < v.calmAt && v.port.GrantCheck(now)
+	return v.port.GrantHaste(now, !partner.doubted)
 }
 
 // likelySuccessor is the first member, unless the ring's view has been told of a nearer peer, and has yet to ask it.

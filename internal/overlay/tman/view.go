@@ -242,8 +242,7 @@ func (v *View) Forgive() {
 
 // selectPeer picks the partner of the next exchange, if the view has reason to prefer one: the nearest of the members
 // in doubt and the hearsay of rank zero, or else the best of the other hearsay, if it may meet that.
-// Hearsay that has no room is passed over, but for urgent meetings at the calm pace, for which every node keeps some.
-func (v *View) selectPeer(now peer.Time, hurried bool) (best *Entry, bestRank int) {
+func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	self, placed := v.port.Self.ID, v.ranking.Placed()
 	consider := func(e *Entry, rank int) {
 		if best == nil || rank < bestRank || rank == bestRank && apart(self, e.ID) < apart(self, best.ID) {
@@ -261,13 +260,10 @@ func (v *View) selectPeer(now peer.Time, hurried bool) (best *Entry, bestRank in
 	}
 	mayMeet := placed && v.meetings.Allows(now) && (v.Priority == upkeep.Ring || v.port.Ceiling.Fits(now, v.Priority, 0))
 	for i := range v.hearsay {
-		e, priority := &v.hearsay[i], v.Priority
+		e := &v.hearsay[i]
 		rank, _ := v.ranking.rank(&e.Info)
-		if rank == 0 {
-			priority = upkeep.Ring
-		}
-		welcome := !hurried && priority == upkeep.Ring || v.port.Ceiling.Welcomes(now, e.ID, priority)
-		if e.tries == 0 && welcome && (rank == 0 || mayMeet) {
+		welcome := v.Priority == upkeep.Ring || v.port.Ceiling.Welcomes(now, e.ID, v.Priority)
+		if e.tries == 0 && (rank == 0 || mayMeet && welcome) {
 			consider(e, rank)
 		}
 	}

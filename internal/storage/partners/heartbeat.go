@@ -291,7 +291,7 @@ func (t *Table) watchView(now peer.Time) {
 		v.largest, v.grownAt = size, now
 	}
 	was := v.slow
-	v.slow = now-t.openedAt < leastGap && now-v.grownAt < 3*budget.Call && !t.Ceiling.Fits(now, upkeep.Holders, 0)
+	v.slow = now-t.openedAt < leastGap && now-v.grownAt < 3*budget.Call && !t.Ceiling.Affords(now, upkeep.Ring, upkeep.MaxExchange)
 	if was && !v.slow {
 		t.ChangedAt = now
 	}
