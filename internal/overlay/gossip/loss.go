@@ -22,6 +22,7 @@ const (
 // so deaths and cuts do not raise it. A full uplink does, though its short queue delays nothing.
 type Loss struct {
 	share          float64
+	steady         float64 // follows share, but not through a run of luck
 	lostAt, nextAt peer.Time
 }
 
@@ -34,6 +35,7 @@ func (l *Loss) Note(now peer.Time, missed bool) {
 	if missed {
 		l.share, l.lostAt = l.share+lossWeight, now
 	}
+	l.steady += (l.share - l.steady) * lossWeight
 }
 
 // Heavy reports whether so many are lost that silence says little, and haste only adds to the loss.
@@ -41,5 +43,5 @@ func (l *Loss) Heavy(now peer.Time) bool { return l.share > lossyAbove && now-l.
 
 // Explains reports whether the loss alone could have left so many requests in a row unanswered.
 func (l *Loss) Explains(now peer.Time, tries int) bool {
-	return now-l.lostAt < lossMemory && math.Pow(l.share+lossError, float64(tries)) > wronglyLost
+	return now-l.lostAt < lossMemory && math.Pow(max(l.share, l.steady)+lossError, float64(tries)) > wronglyLost
 }
