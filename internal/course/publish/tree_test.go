@@ -65,11 +65,17 @@ func TestAFileThatChangesWhileItIsReadIsNotPublished(t *testing.T) {
 	}
 }
 
-// checkFailsAfter makes a change at the first put of a publication.
+// checkFailsAfter makes a change at the first put of a publication. That of the text "old" does not count,
+// for it may come before the next file has been opened, and a change to that would then do no harm.
 func checkFailsAfter(t *testing.T, change func() error, path string) {
 	t.Helper()
 	store, once := coursetest.NewStore(), sync.OnceValue(change)
-	store.Before(func(coursetest.Call) error { return once() })
+	store.Before(func(call coursetest.Call) error {
+		if call.Key == blob.KeyOf([]byte("old")) {
+			return nil
+		}
+		return once()
+	})
 	if result, err := Path(t.Context(), store, path, Options{}); !errors.Is(err, errChanged) {
 		t.Errorf("published %d bytes, %v", result.Root.Size, err)
 	}
