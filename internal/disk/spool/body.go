@@ -36,6 +36,9 @@ type Body struct {
 // Size is the length in bytes.
 func (b *Body) Size() int64 { return b.size }
 
+// InMemory reports whether reading it waits for no disk.
+func (b *Body) InMemory() bool { return b.file == nil }
+
 // Sum is the SHA-256 of the bytes. For a note, that is not its key.
 func (b *Body) Sum() blob.Key { return b.sum }
 

@@ -81,9 +81,8 @@ func (s *Shelf) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done 
 		byTicket(now)
 		return
 	}
-	if body, bytes := s.peek(key); body != nil {
-		defer body.Close()
-		done(now, env.Offer{Size: body.Size(), Body: bytes}, true)
+	if body := s.peekBytes(key); body != nil {
+		done(now, env.Offer{Size: int64(len(body)), Body: body}, true)
 		return
 	}
 	s.enclosing.Add(1)

@@ -20,6 +20,33 @@ func (s *Shelf) peek(key blob.Key) (body *spool.Body, bytes []byte) {
 	return s.Spool.Adopt(key, bytes), bytes
 }
 
+// peekBytes is peek for one who wants only the bytes, which may also be in hand.
+func (s *Shelf) peekBytes(key blob.Key) []byte {
+	if bytes := s.copyFromHand(key); bytes != nil {
+		return bytes
+	}
+	body, bytes := s.peek(key)
+	if body == nil {
+		return nil
+	}
+	body.Close()
+	return bytes
+}
+
+func (s *Shelf) copyFromHand(key blob.Key) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entry := s.inHand[key]
+	if entry == nil || !entry.body.InMemory() || s.banned[key] {
+		return nil
+	}
+	bytes := make([]byte, entry.body.Size())
+	if _, err := entry.body.ReadAt(bytes, 0); err != nil {
+		return nil
+	}
+	return bytes
+}
+
 // takeEnclosed ends a client's fetch with the body that came in its offer, and wakes no thread for it.
 // It reports false, and leaves the case to the usual fetch, if the body is missing or wrong, or another of the key is arriving.
 func (s *Shelf) takeEnclosed(key blob.Key, size int64, from env.Source, done func(peer.Time, env.Fetched)) bool {

@@ -73,6 +73,7 @@ type put struct {
 
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
+	askedAt    peer.Time // when the first of them were
 	holders    []peer.Info
 	lentAt     map[ring.ID]peer.Time // when each keeper last asked this node for the body
 	heardAt    map[ring.ID]peer.Time // when each last said that it has the body
@@ -236,6 +237,7 @@ func (p *put) findKeepers(now peer.Time) {
 		if looking--; !stores.Closed() && (p.candidates == nil || len(p.holders) == 0 && len(news) > peer.WindowSize/2) {
 			p.candidates = keepers
 		}
+		p.askedAt = now
 		stores.Advance(now)
 	}
 	// If this node's own list has brought nothing, a hostile member on the route may have made it up.
@@ -343,8 +345,9 @@ func (p *put) ranked(peer.Time) []peer.Info {
 	return ranked
 }
 
-func (p *put) storeRequest(peer.Contact) rpc.Message {
+func (p *put) storeRequest(to peer.Contact) rpc.Message {
 	request := intake.Request{Key: p.key, Size: p.size, Reason: placement.Put, IfRecordable: !p.insists, Pass: p.Fetcher.PassFor(p.key)}
+	request.Body = p.enclosedBody(to)
 	for _, h := range p.holders {
 		if h.ID != p.Self.ID {
 			request.Holders = append(request.Holders, fetch.Referral{Contact: h.Contact})

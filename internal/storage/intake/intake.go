@@ -374,7 +374,7 @@ func (n *Intake) confirm(now peer.Time, from peer.Identity, r Request, a *arriva
 	n.finish(now, r.Key, a, Stored)
 }
 
-// pull uses the sender's ticket, if it has sent one. Otherwise, or if that fails, it asks every holder.
+// pull uses the ticket or the body that the sender has sent, if any. Otherwise, or if that fails, it asks every holder.
 func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) {
 	f := n.Fetcher.New(r.Key, r.Purpose())
 	a.fetch = f
@@ -403,8 +403,8 @@ func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) 
 			n.finish(now, r.Key, a, Stored)
 		}
 	}
-	if len(r.Ticket) > 0 {
-		f.Consider(now, fetch.Answer{Has: true, Offer: env.Offer{Size: r.Size, Ticket: r.Ticket}}, rpc.Reply{OK: true, From: from})
+	if len(r.Ticket)+len(r.Body) > 0 {
+		f.Consider(now, fetch.Answer{Has: true, Offer: env.Offer{Size: r.Size, Ticket: r.Ticket, Body: r.Body}}, rpc.Reply{OK: true, From: from})
 	}
 	f.Advance(now)
 }

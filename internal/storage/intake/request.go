@@ -19,6 +19,8 @@ type Request struct {
 	Pass         fetch.Pass // the sender's, if it has no durable copy
 	// Ticket, if there is one, admits the keeper to the sender's copy without asking.
 	Ticket []byte
+	// Body, which a tiny put may have in place of a ticket, is the copy itself.
+	Body []byte
 	// Holders are the others that have a copy. Those that cannot be reached have no address.
 	Holders fetch.Referrals
 	// Runs has for each of those the run in which it is known to have had the copy, or zero. See partners.Table.Run.
@@ -38,7 +40,7 @@ func (m Request) Purpose() env.Purpose {
 	return env.ForSpareCopy
 }
 
-const ifRecordableBit = 1 << 6
+const ifRecordableBit, enclosedBit = 1 << 6, 1 << 7
 
 func (m Request) Write(w *wire.Writer) {
 	w.Raw(m.Key[:])
@@ -47,9 +49,13 @@ func (m Request) Write(w *wire.Writer) {
 	if m.IfRecordable {
 		reason |= ifRecordableBit
 	}
+	access := m.Ticket
+	if len(m.Body) > 0 {
+		reason, access = reason|enclosedBit, m.Body
+	}
 	w.U8(reason)
 	w.Uvarint(uint64(m.Pass))
-	w.Bytes(m.Ticket)
+	w.Bytes(access)
 	m.Holders.Write(w)
 	for i := range m.Holders {
 		w.Uvarint(uint64(m.run(i)))
@@ -67,8 +73,11 @@ func (m *Request) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
 	m.Size = fetch.ReadSize(r)
 	reason := r.U8()
-	m.Reason, m.IfRecordable = placement.Reason(reason&^ifRecordableBit), reason&ifRecordableBit != 0
+	m.Reason, m.IfRecordable = placement.Reason(reason&^(ifRecordableBit|enclosedBit)), reason&ifRecordableBit != 0
 	m.Pass, m.Ticket = fetch.Pass(r.Uvarint()), r.Bytes()
+	if reason&enclosedBit != 0 {
+		m.Ticket, m.Body = nil, m.Ticket
+	}
 	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
 		r.Fail()
 	}
