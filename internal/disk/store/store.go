@@ -43,8 +43,9 @@ type Store struct {
 
 	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
 	// it is striped, and apart from mu.
-	naming  [64]sync.Mutex
-	probing sync.Mutex
+	naming     [64]sync.Mutex
+	probing    sync.Mutex
+	committing sharingSyncs
 
 	mu       sync.Mutex
 	sizes    map[blob.Key]uint32
@@ -68,6 +69,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
 		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
 	}
+	s.committing.FS = fsys
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
