@@ -27,7 +27,9 @@ type syncer struct {
 
 	// These are only touched inside loop.enter.
 	waiting []func(peer.Time, error)
-	failure error // of the latest sync
+	covered []func(peer.Time, error) // by the sync under way
+	endedAt peer.Time                // of the latest sync
+	failure error                    // of the latest sync
 	syncs   int64
 	waited  time.Duration // for all of them
 }
@@ -66,36 +68,37 @@ func (s *syncer) run(ctx context.Context) {
 			return
 		case <-s.wake:
 		}
-		var batch []func(peer.Time, error)
-		var began peer.Time
-		s.loop.enter(func(now peer.Time) { batch, s.waiting, began = s.waiting, nil, now })
-		batch, err := s.sync(batch)
-		s.loop.enter(func(now peer.Time) {
-			s.syncs, s.waited = s.syncs+1, s.waited+now-began
-			s.answer(now, batch, err)
-		})
+		s.sync()
 	}
 }
 
-// sync returns the part of its batch that still waits. While the disk hangs it keeps failing all who do, so that they do not pile up.
-func (s *syncer) sync(batch []func(peer.Time, error)) ([]func(peer.Time, error), error) {
-	synced := make(chan error, 1)
-	go func() { synced <- s.Journal.Sync() }()
-	for limit := time.Tick(syncLimit); ; batch = nil {
-		select {
-		case err := <-synced:
-			return batch, err
-		case <-limit:
-			s.loop.enter(func(now peer.Time) {
-				batch, s.waiting = append(batch, s.waiting...), nil
-				s.answer(now, batch, vfs.ErrHung)
-			})
+func (s *syncer) sync() {
+	var began peer.Time
+	s.loop.enter(func(now peer.Time) { s.covered, s.waiting, began = s.waiting, nil, now })
+	watch := time.AfterFunc(syncLimit, func() { s.failWhileHung(began) })
+	err := s.Journal.Sync()
+	watch.Stop()
+	s.loop.enter(func(now peer.Time) {
+		s.syncs, s.waited, s.endedAt = s.syncs+1, s.waited+now-began, now
+		s.answer(now, err)
+	})
+}
+
+// failWhileHung keeps failing all who wait until a sync ends, so that they do not pile up.
+func (s *syncer) failWhileHung(began peer.Time) {
+	s.loop.enter(func(now peer.Time) {
+		if s.endedAt > began {
+			return
 		}
-	}
+		s.covered, s.waiting = append(s.covered, s.waiting...), nil
+		s.answer(now, vfs.ErrHung)
+		time.AfterFunc(syncLimit, func() { s.failWhileHung(began) })
+	})
 }
 
-func (s *syncer) answer(now peer.Time, batch []func(peer.Time, error), err error) {
-	s.failure = err
+func (s *syncer) answer(now peer.Time, err error) {
+	batch := s.covered
+	s.covered, s.failure = nil, err
 	for _, done := range batch {
 		done(now, err)
 	}
