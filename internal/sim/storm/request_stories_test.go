@@ -102,15 +102,24 @@ func TestAGetAsksTwoKeepersAndTheRestOnlyIfThoseFail(t *testing.T) {
 }
 
 func TestAPutDoesNotGoRoundKeepersThatAreAllBusy(t *testing.T) {
+	putAllAtOnce(t, env.MaxEnclosed+1, 20)
+}
+
+// Such a put gets as far as its nine voters in the time.
+func TestAnEnclosedPutDoesNotGoRoundKeepersThatAreAllBusy(t *testing.T) {
+	putAllAtOnce(t, 1000, 2*(3+9))
+}
+
+func putAllAtOnce(t *testing.T, size, mostDatagrams int64) {
 	const puts = 3000
 	s := story(t, shape{Size: 24, Campuses: 4, AlwaysOn: 1})
 	s.Run(time.Minute)
 	before := s.Profile[whole.Puts].Datagrams
 	for range puts {
-		s.Pick(member).Put(s.NewBlob(1000), func(whole.Answer) {})
+		s.Pick(member).Put(s.NewBlob(size), func(whole.Answer) {})
 	}
 	s.Run(300 * time.Millisecond)
-	if each := (s.Profile[whole.Puts].Datagrams - before) / puts; each > 20 {
+	if each := (s.Profile[whole.Puts].Datagrams - before) / puts; int64(each) > mostDatagrams {
 		t.Errorf("a put took %d datagrams", each)
 	}
 }
