@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -27,11 +26,7 @@ func newDownloads(config Config) *downloads {
 }
 
 func (d *downloads) receive(waited time.Duration, datagrams []byte, size int) {
-	d.do(func(now peer.Time) {
-		for datagram := range slices.Chunk(datagrams, size) {
-			d.reader.Receive(now, waited, datagram)
-		}
-	})
+	d.do(func(now peer.Time) { d.reader.Receive(now, waited, datagrams, size) })
 }
 
 // Fetch writes a chain to w, a piece at a time and in order, from as many sources as it takes to fill the downlink.

@@ -68,7 +68,7 @@ func TestWhatAWindowMakesOfALoss(t *testing.T) {
 		"overflow of a small buffer": {0, 150, false, 0.4, 0.71},
 	} {
 		w, now := NewWindow(10_000, base, c.scavenger), time.Second
-		w.Arrived(now, base, 0, 0)
+		w.Arrived(now, 1, base, 0, 0)
 		w.roundLeast = base + c.queue
 		before := w.size
 		for range 2 {
@@ -77,7 +77,7 @@ func TestWhatAWindowMakesOfALoss(t *testing.T) {
 			w.round.lost = c.lost
 			w.round.arrived = size - c.lost
 			now += base + c.queue
-			w.Arrived(now, base+c.queue, 0, 0)
+			w.Arrived(now, 1, base+c.queue, 0, 0)
 		}
 		if ratio := w.size / before; ratio < c.least || ratio > c.most {
 			t.Errorf("%s: two rounds made it %.2f times the size, want %.2f to %.2f", name, ratio, c.least, c.most)

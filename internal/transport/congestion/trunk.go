@@ -150,8 +150,8 @@ func (t *Trunk) Base(floor *Floor, least time.Duration) time.Duration {
 	return floor.Least(least) + min(t.trough, least-floor.Least(least))
 }
 
-// Arrived notes a datagram's round trip, and how far that is above its campus's Floor.
-func (t *Trunk) Arrived(now peer.Time, transfer uint32, rtt, above time.Duration) {
+// Arrived notes some datagrams' round trip, and how far that is above its campus's Floor.
+func (t *Trunk) Arrived(now peer.Time, transfer uint32, count int, rtt, above time.Duration) {
 	first := t.trough == peer.Never && t.crowded
 	t.trough = min(t.trough, above)
 	queue := above - t.trough
@@ -168,18 +168,19 @@ func (t *Trunk) Arrived(now peer.Time, transfer uint32, rtt, above time.Duration
 	} else {
 		t.queued.add(transfer)
 	}
-	t.queue += (queue - t.queue) / queueMemory
-	t.span += (base + allowedQueue - t.span) / queueMemory
+	n := time.Duration(count)
+	t.queue += (queue - t.queue) * n / (queueMemory + n)
+	t.span += (base + allowedQueue - t.span) * n / (queueMemory + n)
 	t.heardAt, t.roundLeast = now, min(t.roundLeast, queue)
-	t.round.arrived++
-	t.takeIdle(now, base, queue)
+	t.round.arrived += count
+	t.takeIdle(now, count, base, queue)
 	if now-t.round.began >= max(t.span-allowedQueue+t.queue, leastRound) {
 		t.endRound(now)
 		t.beginRound(now)
 	}
 }
 
-func (t *Trunk) takeIdle(now peer.Time, base, queue time.Duration) {
+func (t *Trunk) takeIdle(now peer.Time, count int, base, queue time.Duration) {
 	if queue >= allowedQueue || now < t.waryUntil || now-t.filledAt > t.span {
 		return
 	}
@@ -187,7 +188,7 @@ func (t *Trunk) takeIdle(now peer.Time, base, queue time.Duration) {
 	if t.rate < t.peak {
 		growth = mostHeadroom
 	}
-	t.rate += Load(growth*(1-float64(queue)/float64(allowedQueue)), base)
+	t.rate += Load(float64(count)*growth*(1-float64(queue)/float64(allowedQueue)), base)
 }
 
 func (t *Trunk) beginRound(now peer.Time) {

@@ -98,15 +98,15 @@ func (w *Window) Overflows(outstanding int) bool {
 // Lost notes one datagram's loss.
 func (w *Window) Lost() { w.round.lost++ }
 
-// Arrived notes one datagram with its time on the network and in the two machines.
-// Shared is the part of its queue that a Trunk answers for.
-func (w *Window) Arrived(now peer.Time, rtt, hostDelay, shared time.Duration) {
+// Arrived notes datagrams with their time on the network and in the two machines.
+// Shared is the part of their queue that a Trunk answers for.
+func (w *Window) Arrived(now peer.Time, count int, rtt, hostDelay, shared time.Duration) {
 	if !w.measured {
 		w.first, w.base, w.measured = rtt, rtt, true
 		w.round, w.roundLeast, w.cubic = tally{began: now}, rtt, cubic{w.size, now}
 	}
 	w.base, w.roundLeast = min(w.base, rtt), min(w.roundLeast, rtt)
-	w.round.arrived++
+	w.round.arrived += count
 	w.hostDelay = max(w.hostDelay, hostDelay)
 	if now-w.round.began >= max(w.roundLeast, leastRound) {
 		w.queue = w.roundLeast - w.base

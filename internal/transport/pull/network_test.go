@@ -212,7 +212,7 @@ func (h *node) receive(datagram []byte) {
 		if IsPull(datagram) {
 			h.server.Receive(h.now, h.now-arrived, datagram)
 		} else {
-			h.reader.Receive(h.now, h.now-arrived, datagram)
+			h.reader.Receive(h.now, h.now-arrived, datagram, len(datagram))
 		}
 		h.arm()
 	})

@@ -11,7 +11,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
-	"driftwood/internal/wire"
 )
 
 const (
@@ -169,76 +168,6 @@ func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece) {
 	f.drop(liar, Lied)
 	r.send(liar.Addr, liar.pull(now, r.scratch[:], true))
 	r.Tick(now)
-}
-
-// Receive handles a source's datagram, which has waited so long since it reached this machine.
-func (r *Reader) Receive(now peer.Time, waited time.Duration, datagram []byte) {
-	fields := wire.NewReader(datagram)
-	h := readHeader(fields)
-	if h.stream%2 == 1 {
-		r.crossed += int64(len(datagram) + ipHeader)
-	}
-	s := r.streams[h.stream]
-	if !fields.OK() || s == nil || s.fault != NoFault {
-		return
-	}
-	plain, ok := s.sealer.open(r.scratch[:], datagram, headerSize)
-	if !ok {
-		return
-	}
-	s.aliveAt, r.lag = now, waited
-	switch h.kind {
-	case kindData:
-		if d, ok := parseData(plain); ok && s.fetch.fits(d) {
-			r.accept(now, waited, s, h.number, d)
-		}
-	case kindNote:
-		if n, ok := parseNote(plain); ok {
-			r.heed(s, n)
-		}
-	case kindRefusal:
-		s.fetch.drop(s, Refused)
-	}
-	if r.arrivals++; r.arrivals >= tickArrivals {
-		r.Tick(now)
-	}
-}
-
-// heed has a fetch that was waiting for a relay ask at once.
-func (r *Reader) heed(s *stream, n note) {
-	if s.pieces <= s.fetch.fresh && s.fetch.fresh < n.pieces {
-		r.arrivals = tickArrivals
-	}
-	s.pieces = max(s.pieces, n.pieces)
-}
-
-func (r *Reader) accept(now peer.Time, waited time.Duration, s *stream, number uint32, d data) {
-	f := s.fetch
-	r.received += int64(len(d.bytes))
-	ready := f.ready()
-	if f.put(s, d) {
-		f.movedAt, f.firstByte = now, cmp.Or(f.firstByte, now-f.began)
-		f.behind = max(f.behind-f.patience.dripGap, 0)
-		if !ready && f.ready() {
-			f.wake()
-		}
-	}
-	// A source that answers with another chunk than it was asked for must not settle the ask.
-	if i := number - s.firstAsk; i < uint32(len(s.asks)) && s.asks[i].chunk == d.chunk {
-		if queue, ok := s.answered(now-waited, number, d.held, waited); ok {
-			r.gauge(now-waited, s, queue)
-		}
-	}
-}
-
-// gauge tells the downlink of an arrival, and of the stream's losses since its last.
-func (r *Reader) gauge(now peer.Time, s *stream, queue time.Duration) {
-	lost := int(s.lost - s.gauged)
-	r.downlink.Report(now, s.ID, 1, lost, queue)
-	if s.fetch.class.AtRisk() {
-		r.downlink.AtRisk(now, lost)
-	}
-	s.gauged = s.lost
 }
 
 // Tick finds what was lost, asks for as much as the downlink has room for, and sends the pulls.

@@ -234,8 +234,8 @@ func FuzzReader(f *testing.F) {
 		r.AddSource(0, fetch, Source{Ticket: granted.bytes(), RTT: ms})
 		r.AddSource(0, fetch, Source{Ticket: plain, RTT: ms})
 		r.Tick(0)
-		r.Receive(ms, 0, plain)
-		r.Receive(ms, 0, new(newSealer(granted.secret)).seal(append(header{kind, fetch.streams[0].id, number}.append(nil), plain...), headerSize))
+		r.Receive(ms, 0, plain, peer.MaxDatagram)
+		r.Receive(ms, 0, new(newSealer(granted.secret)).seal(append(header{kind, fetch.streams[0].id, number}.append(nil), plain...), headerSize), peer.MaxDatagram)
 		for now := ms; r.Deadline() != peer.Never; now += 50 * ms {
 			if r.Tick(now); now > 5*time.Second {
 				t.Fatal("the fetch neither ends nor stalls")

@@ -227,36 +227,32 @@ func (s *stream) askAgain(a ask) {
 	}
 }
 
-// answered settles an ask and returns the queue that its answer met, or false if it was settled before.
-func (s *stream) answered(now peer.Time, number uint32, held, waited time.Duration) (time.Duration, bool) {
+// settle returns when an ask was made, or false if it was settled before or was for another chunk.
+func (s *stream) settle(now peer.Time, number uint32, chunk int) (peer.Time, bool) {
 	i := int64(number) - int64(s.firstAsk)
-	if i < 0 || i >= int64(len(s.asks)) || s.asks[i].settled {
+	if i < 0 || i >= int64(len(s.asks)) || s.asks[i].settled || s.asks[i].chunk != chunk {
 		return 0, false
 	}
-	a := &s.asks[i]
-	a.settled = true
+	s.asks[i].settled = true
 	s.outstanding--
 	for ; s.passed <= int(i); s.passed++ {
 		s.asks[s.passed].overtaken = now
 	}
-	rtt := max(now-a.at-held, 0)
-	standing := s.trunk.Standing(now)
-	met := s.floor.Queue(now, rtt, standing)
-	if s.fetch.class == traffic.Background {
-		standing = 0
-	}
-	s.window.Arrived(now, rtt, held+waited, standing)
-	s.inHosts += (held + waited - s.inHosts) / time.Duration(min(s.arrived+1, gapMemory))
-	queue := rtt - s.window.Base()
-	s.trunk.Arrived(now, s.id, rtt, met)
-	s.gap += (now - max(s.heardAt, a.at+s.window.Base()) - s.gap) / gapMemory
+	return s.asks[i].at, true
+}
+
+// heard notes count answers that came together.
+func (s *stream) heard(now, askedAt peer.Time, count int, queue, inHosts time.Duration) {
+	n := time.Duration(count)
+	s.arrived += uint32(count)
+	s.inHosts += (inHosts - s.inHosts) * n / min(time.Duration(s.arrived), gapMemory+n)
+	s.gap += (now - max(s.heardAt, askedAt+s.window.Base()) - n*s.gap) / (gapMemory + n)
 	s.heardAt, s.probes = now, 0
-	if s.pause -= s.pause / pauseMemory; s.pause < leastPause {
+	s.queueSum += n * queue
+	s.pause -= s.pause * n / (pauseMemory + n)
+	if s.pause < leastPause {
 		s.pause = 0
 	}
-	s.arrived++
-	s.queueSum += queue
-	return queue, true
 }
 
 // findLosses gives up asks that were overtaken longer ago than reordering explains.

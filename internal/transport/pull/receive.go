@@ -1,0 +1,117 @@
+package pull
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
+	"driftwood/internal/wire"
+)
+
+// A sample is answers that were asked for, sent and received together, and so are measured as one.
+type sample struct {
+	stream  *stream
+	askedAt peer.Time
+	held    time.Duration
+}
+
+// Receive handles sources' datagrams, which have waited so long since they reached this machine.
+// They lie end to end, and all but the last are of one size.
+func (r *Reader) Receive(now peer.Time, waited time.Duration, datagrams []byte, size int) {
+	var last sample
+	var count int
+	for datagram := range slices.Chunk(datagrams, max(size, 1)) {
+		next, answers := r.receive(now, waited, datagram)
+		if answers && next != last {
+			r.measure(now-waited, waited, last, count)
+			last, count = next, 0
+		}
+		if answers {
+			count++
+		}
+	}
+	r.measure(now-waited, waited, last, count)
+	if r.arrivals >= tickArrivals {
+		r.Tick(now)
+	}
+}
+
+// receive reports whether the datagram answers an ask.
+func (r *Reader) receive(now peer.Time, waited time.Duration, datagram []byte) (_ sample, answers bool) {
+	fields := wire.NewReader(datagram)
+	h := readHeader(fields)
+	if h.stream%2 == 1 {
+		r.crossed += int64(len(datagram) + ipHeader)
+	}
+	s := r.streams[h.stream]
+	if !fields.OK() || s == nil || s.fault != NoFault {
+		return sample{}, false
+	}
+	plain, ok := s.sealer.open(r.scratch[:], datagram, headerSize)
+	if !ok {
+		return sample{}, false
+	}
+	s.aliveAt, r.lag = now, waited
+	r.arrivals++
+	switch h.kind {
+	case kindData:
+		if d, ok := parseData(plain); ok && s.fetch.fits(d) {
+			r.accept(now, s, d)
+			askedAt, ok := s.settle(now-waited, h.number, d.chunk)
+			return sample{s, askedAt, d.held}, ok
+		}
+	case kindNote:
+		if n, ok := parseNote(plain); ok {
+			r.heed(s, n)
+		}
+	case kindRefusal:
+		s.fetch.drop(s, Refused)
+	}
+	return sample{}, false
+}
+
+// heed has a fetch that was waiting for a relay ask at once.
+func (r *Reader) heed(s *stream, n note) {
+	if s.pieces <= s.fetch.fresh && s.fetch.fresh < n.pieces {
+		r.arrivals = tickArrivals
+	}
+	s.pieces = max(s.pieces, n.pieces)
+}
+
+func (r *Reader) accept(now peer.Time, s *stream, d data) {
+	f, ready := s.fetch, s.fetch.ready()
+	r.received += int64(len(d.bytes))
+	if !f.put(s, d) {
+		return
+	}
+	f.movedAt, f.firstByte = now, cmp.Or(f.firstByte, now-f.began)
+	f.behind = max(f.behind-f.patience.dripGap, 0)
+	if !ready && f.ready() {
+		f.wake()
+	}
+}
+
+// measure tells the path's window, its trunk and the downlink of count datagrams.
+func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count int) {
+	if count == 0 {
+		return
+	}
+	s, rtt := m.stream, max(now-m.askedAt-m.held, 0)
+	standing := s.trunk.Standing(now)
+	s.trunk.Arrived(now, s.id, count, rtt, s.floor.Queue(now, rtt, standing))
+	if s.fetch.class == traffic.Background { // which yields to any queue
+		standing = 0
+	}
+	s.window.Arrived(now, count, rtt, m.held+waited, standing)
+	queue := rtt - s.window.Base()
+	s.heard(now, m.askedAt, count, queue, m.held+waited)
+
+	lost := int(s.lost - s.gauged)
+	r.downlink.Report(now, s.ID, count, lost, queue)
+	if s.fetch.class.AtRisk() {
+		r.downlink.AtRisk(now, lost)
+	}
+	s.gauged = s.lost
+}
