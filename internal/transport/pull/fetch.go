@@ -1,7 +1,6 @@
 package pull
 
 import (
-	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -119,11 +118,16 @@ func (f *Fetch) checkProgress(now peer.Time) {
 	}
 }
 
-// chargeSources counts time in which the downlink had room to spare, if the fetch was waiting for them.
+// chargeSources counts time in which there was room to spare, unless the fetch was waiting only for its caller.
 func (f *Fetch) chargeSources(now peer.Time, elapsed time.Duration) {
-	opening := f.class != traffic.Client && f.firstByte == 0 // which has a limit of its own
-	if !opening && slices.ContainsFunc(f.streams, func(s *stream) bool { return s.awaited() && s.trunk.HasRoom(now) }) {
-		f.behind += elapsed
+	if f.class != traffic.Client && f.firstByte == 0 { // opening the body has a limit of its own
+		return
+	}
+	for _, s := range f.streams {
+		if s.trunk.HasRoom(now) && (s.awaited() || f.class == traffic.Client && !f.ready()) {
+			f.behind += elapsed
+			return
+		}
 	}
 }
 

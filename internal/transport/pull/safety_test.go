@@ -348,3 +348,19 @@ func TestAFewReadersCannotKeepAllOfASourcesBodiesOpen(t *testing.T) {
 		t.Error("another member was refused")
 	}
 }
+
+// The time that a datagram has waited is by the wall clock, and is read before this one, so arrivals can seem to go backwards.
+func TestArrivalsOutOfTimeDoNotStopAFetch(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, source := n.add(lab, 0), n.add(lab, ms)
+	tr := reader.get(twoMB, source)
+	n.runFor(5 * ms)
+	for range 100 {
+		tr.streams[0].heard(n.now-time.Second, n.now, 1, 0, 0)
+		n.runFor(ms)
+	}
+	if n.runFor(time.Minute); !tr.whole() {
+		t.Errorf("it has %d bytes, and has stalled: %v", tr.got, tr.Stalled())
+	}
+}

@@ -246,7 +246,7 @@ func (s *stream) heard(now, askedAt peer.Time, count int, queue, inHosts time.Du
 	n := time.Duration(count)
 	s.arrived += uint32(count)
 	s.inHosts += (inHosts - s.inHosts) * n / min(time.Duration(s.arrived), gapMemory+n)
-	s.gap += (now - max(s.heardAt, askedAt+s.window.Base()) - n*s.gap) / (gapMemory + n)
+	s.gap += (max(now-max(s.heardAt, askedAt+s.window.Base()), 0) - n*s.gap) / (gapMemory + n)
 	s.heardAt, s.probes = now, 0
 	s.queueSum += n * queue
 	s.pause -= s.pause * n / (pauseMemory + n)
