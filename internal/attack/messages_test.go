@@ -170,7 +170,7 @@ func ticketIn(answer []byte) *ticket {
 	r := wire.NewReader(answer)
 	r.Raw(7)    // the frame's head
 	r.Uvarint() // its process
-	r.U16() // the answer's flags, and the offer's
+	r.U16()     // the answer's flags, and the offer's
 	r.Uvarint() // size
 	t := r.Bytes()
 	if !r.OK() || len(t) == 0 {

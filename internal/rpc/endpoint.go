@@ -36,8 +36,6 @@ type Config struct {
 type Endpoint struct {
 	Config
 	Processes
-	// Paced is set while calls of the class Reconfiguration take room under the ceiling.
-	Paced bool
 
 	handlers map[Kind]handler
 	number   uint32
@@ -92,12 +90,9 @@ func (e *Endpoint) Bytes(class Class) int64 { return e.bytes[class] }
 
 func (e *Endpoint) count(now peer.Time, kind Kind, bytes int) {
 	class := rules[kind].class
-	if e.bytes[class] += int64(bytes); class == Maintenance {
+	e.bytes[class] += int64(bytes)
+	if class == Maintenance {
 		e.Ceiling.Charge(now, bytes)
-	} else if class == Reconfiguration && e.Paced {
-		e.Ceiling.Charge(now, max(0, min(bytes, e.Ceiling.Room(now, upkeep.Puts))))
-	} else if class == Reconfiguration {
-		e.Ceiling.Count(now, bytes)
 	}
 }
 

@@ -57,8 +57,6 @@ const (
 	Client Class = iota
 	Repair
 	Maintenance
-	// Reconfiguration is maintenance too, but only its caller waits for the ceiling, and not always (journal/decisions/reports.md).
-	Reconfiguration
 
 	classes
 )
@@ -143,13 +141,13 @@ var rules = [kinds]rule{
 	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true, vital: true},
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
-	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
-	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
-	Post:      {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration},
-	Poster:    {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration},
-	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
+	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Post:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance},
+	Poster:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance},
+	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, vital: true},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Reconfiguration, work: brief},
+	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief},
 }

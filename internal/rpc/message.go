@@ -69,12 +69,14 @@ func opening(kind Kind) wire.Writer {
 }
 
 // Tell sends a request once, and expects no reply.
-func (e *Endpoint) Tell(now peer.Time, to peer.Contact, kind Kind, request Message) {
+func (e *Endpoint) Tell(now peer.Time, to peer.Contact, kind Kind, request Message) (cost int) {
 	w := opening(kind)
 	e.writeProcess(&w)
 	request.Write(&w)
 	e.number++
-	e.count(now, kind, e.send(now, to, frameRequest, kind, e.number, w))
+	cost = e.send(now, to, frameRequest, kind, e.number, w)
+	e.count(now, kind, cost)
+	return cost
 }
 
 // Handle has serve answer the requests of one kind that are well formed, from those who may make them.

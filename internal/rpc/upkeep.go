@@ -139,9 +139,6 @@ func (e *Endpoint) Wasted(now peer.Time, bytes int) {
 	e.Ceiling.Charge(now, bytes)
 }
 
-// CountAsReconfiguration is Wasted for the lookups and pulls that a change of configuration needs.
-func (e *Endpoint) CountAsReconfiguration(now peer.Time, bytes int) { e.count(now, Report, bytes) }
-
 // Delivered takes back bytes of upkeep that were repair after all, since they brought keys to a node that lacked them.
 func (e *Endpoint) Delivered(now peer.Time, bytes int) {
 	e.bytes[Repair] += int64(bytes)

@@ -9,7 +9,7 @@
 //	role         directory  wal       its place among the keepers; finding others; its log
 //	env                               the host's interfaces
 //	placement    quorum               the pure rules on where copies go, and when a key is recorded or absent
-//	budget       partition  keyset    every rate limit; ranges of the ring; sets of keys
+//	budget       partition  keyset    the quotas of members; ranges of the ring; sets of keys
 package storage
 
 import (
@@ -326,7 +326,7 @@ func (n *Node) Stats() Stats {
 	return Stats{
 		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
 		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
-		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance) + n.env.Calls.Bytes(rpc.Reconfiguration),
+		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance),
 		RepairBytes:      n.env.Calls.Bytes(rpc.Repair),
 	}
 }

@@ -70,7 +70,6 @@ func (f *floors) draw(now peer.Time, p Priority, bytes int) bool {
 // Ceiling is one node's account. The zero Ceiling has had nothing charged.
 type Ceiling struct {
 	seconds [61]int32 // the bytes of each, the latest first
-	beside  [61]int32 // the same, of bytes that took no room
 	second  int64     // the latest, which has yet to end
 	spare   int       // the room that there was at its start
 	invited int
@@ -156,8 +155,6 @@ func (c *Ceiling) refill(now peer.Time) {
 	passed := min(second-c.second, int64(len(c.seconds)))
 	copy(c.seconds[passed:], c.seconds[:])
 	clear(c.seconds[:passed])
-	copy(c.beside[passed:], c.beside[:])
-	clear(c.beside[:passed])
 	c.second = second
 	c.reckon()
 }

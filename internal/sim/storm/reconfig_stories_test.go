@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -219,13 +219,13 @@ func (s *storm) cutPowerAndLoseOne(campus int) {
 
 // Storm 12003136. A leader that is close to the limit on upkeep retires the old list, and then puts its next review off.
 func TestALeaderThatSavesUpkeepReportsNoDoubtThatHasEnded(t *testing.T) {
-	known.Issue(t, "has reported a doubt for 15 s")
 	university(t, 30, 3, func(t *testing.T, s *storm) {
 		s.isolate(s.Machines[21:], time.Hour)
 		s.Run(time.Minute)
 		s.Poisson(2, func() {
 			for _, m := range s.Machines {
-				m.Process.Do(func(now peer.Time) { m.Process.Ceiling.Count(now, 20_000) })
+				ceiling := m.Process.Ceiling
+				m.Process.Do(func(now peer.Time) { ceiling.Charge(now, max(0, ceiling.Room(now, upkeep.Holders))) })
 			}
 		})
 		s.Run(10 * time.Second)

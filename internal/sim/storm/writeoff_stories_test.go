@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // A keeper with keys that its leaders lack must search theirs, finds nothing, and says "catching up" until it has done.
@@ -36,7 +37,8 @@ func TestAWriteOffWaitsForNoFollowersBudget(t *testing.T) {
 	slow := s.Machines[0]
 	var spend func()
 	spend = func() {
-		slow.Process.Do(func(now peer.Time) { slow.Process.Storage.Blobs.Budget.Spend(now, budget.AntiEntropy, 1<<30) })
+		ceiling := slow.Process.Ceiling
+		slow.Process.Do(func(now peer.Time) { ceiling.Charge(now, max(0, ceiling.Room(now, upkeep.Holders))) })
 		s.After(time.Second, spend)
 	}
 	spend()

@@ -27,8 +27,19 @@ func (f *fleet) rush() {
 }
 
 // firstDay starts nodes as the lab started 60,000 real ones: each host one at a time, and all hosts their labs together.
-// Many laptops are drafted, and resign again.
-func (f *fleet) firstDay() {
+func (f *fleet) firstDay() { f.startInWaves(func(*whole.Machine) {}) }
+
+// drafted is firstDay with the mistake that the real fleet made: half of the laptops keep for ten seconds, and resign again.
+func (f *fleet) drafted() {
+	const draftedAfter = 3 * time.Second
+	f.startInWaves(func(m *whole.Machine) {
+		if !m.AlwaysOn && f.Chance(0.5) {
+			f.After(draftedAfter, func() { m.Process.Do(m.Process.Storage.Role.Volunteer) })
+		}
+	})
+}
+
+func (f *fleet) startInWaves(started func(*whole.Machine)) {
 	const mostHosts, leastWaves, labEvery, waveGap = 200, 15, 10, 300 * time.Millisecond
 	hosts := make([][]*whole.Machine, min(mostHosts, f.Nodes/leastWaves))
 	for i := range f.Nodes {
@@ -40,6 +51,7 @@ func (f *fleet) firstDay() {
 		}
 		m := f.Add(whole.Spec{Campus: host * campuses / len(hosts), AlwaysOn: wave%labEvery == 0}, join...)
 		m.Start()
+		started(m)
 		hosts[host] = append(hosts[host], m)
 		f.Run(waveGap / time.Duration(len(hosts)))
 	}

@@ -61,6 +61,7 @@ var shortfalls = map[string][]shortfall{
 	"boot":            {upkeepOver(bounds{"cold start": 6900})},
 	"rush":            {upkeepOver(bounds{"cold start": 7400})},
 	"first-day":       {upkeepOver(assembled)},
+	"drafted":         {upkeepOver(assembled)},
 	"roll-out":        {upkeepOver(assembled)},
 	"young":           {upkeepOver(bounds{"cold start": 7600})},
 	"busy-split":      {upkeepOver(bounds{"cold start": 16_000})},

@@ -40,6 +40,7 @@ var All = []Trial{
 	{"boot", "maintenance traffic after the whole fleet has started within three seconds", (*fleet).boot},
 	{"rush", "thousands of keepers start within half a minute: puts 10 s after the last, and 404s after 60", (*fleet).rush},
 	{"first-day", "the same where nine in ten are laptops, and 667 nodes start each second", (*fleet).firstDay},
+	{"drafted", "the same where half of the laptops keep for ten seconds, and resign again", (*fleet).drafted},
 	{"roll-out", "the same where a pilot of twelve labs has blobs already, and its founder is gone", (*fleet).rollOut},
 	{"consortium", "maintenance traffic through churn, a crowd of newcomers, a lost site, a split and its heal", (*fleet).consortium},
 	{"full-stores", "maintenance traffic with --blobs already on the disks, as lab machines reboot and are replaced", (*fleet).fullStores},

@@ -25,7 +25,7 @@ func (k *keeper) stock(has func(i int) bool) {
 	}
 }
 
-func (k *keeper) upkeep() int { return int(k.Calls.Bytes(rpc.Reconfiguration)) }
+func (k *keeper) upkeep() int { return int(k.Calls.Bytes(rpc.Maintenance)) }
 
 func newLossyPair() *pair {
 	p := newPair()

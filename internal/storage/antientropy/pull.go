@@ -1,7 +1,7 @@
 // Package antientropy spreads key records among their keepers. New ones are relayed at once, unreliably.
 // A pull makes sure: it takes over all that another keeper has of a span, by range-based set reconciliation.
 //
-// Records that a keeper lacked come as fast as the link allows. Only the search for them is on a budget.
+// Records that a keeper lacked come as fast as the link allows. Only the search for them is upkeep, and waits for room.
 // A pull compares keys alone, for a 404 waits for it. Locations are hints, of which a repair can change a whole
 // store's at once, so a second pull brings them up to date at its leisure.
 package antientropy
@@ -19,27 +19,27 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
 )
 
 // Source is a keeper's records of a span, as it described them at some instant.
 type Source struct {
 	peer.Contact
 	Span          partition.Span
-	Keys, Located keyset.Digest // without and with the locations
-	Serial        uint32        // see keyindex.Index
-	Awaited       bool          // puts are waiting for the pull, so it waits for no budget
-	Refused       func()        // may be nil. It is called before a pull fails because the source takes this node for a stranger
+	Keys, Located keyset.Digest   // without and with the locations
+	Serial        uint32          // see keyindex.Index
+	Priority      upkeep.Priority // of the search for keys
+	Refused       func()          // may be nil. It is called before a pull fails because the source takes this node for a stranger
 }
 
 // Puller runs one node's pulls, and serves those of others.
 type Puller struct {
 	*env.Env
-	index  *keyindex.Index
-	pulls  []*pull // the first in line first
-	window int     // see maxWindow
+	index    *keyindex.Index
+	pulls    []*pull   // the first in line first
+	window   int       // see maxWindow
+	locateAt peer.Time // when the search for locations may go on
 
-	// HurryUntil is for how long no search for keys waits for the budget.
-	HurryUntil peer.Time
 	// MayList, if set, reports whether a member may be told the keys of a partition.
 	MayList func(id ring.ID, p partition.ID) bool
 }
@@ -74,16 +74,18 @@ const (
 	maxPulls, maxCalling = 128, 4
 	// listBelow is the count of fingerprints that cost as much as one more split.
 	listBelow = 96
+	// stepBytes is about what one call of a search takes.
+	stepBytes = 1000
 	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
-	freeWaste = 6000
+	freeWaste = 3000
+	// locateRate is the bytes a second at which locations are searched for. A repair may leave hours of that to do.
+	locateRate = 150
 	// longestTurn is for how long one source is asked about a span before another is. That one must first search
 	// for where to go on, so a pull that flows has several turns in a row.
 	longestTurn, flowingTurns = 2 * budget.Call, 8
 	// lowQuota is the records of a few pages of notes.
 	lowQuota = 16 * keyset.MaxKeys
 )
-
-var accounts = [...]budget.Account{keyset.KeysAlone: budget.AntiEntropy, keyset.WithValues: budget.Locations}
 
 // NewPuller begins to serve.
 func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
@@ -122,7 +124,7 @@ func newPull(from Source, depth keyset.Depth, theirs keyset.Digest, done func(pe
 
 // pullLocations starts the second pull, unless one is under way on the span, or the keys are more pressing.
 func (p *Puller) pullLocations(now peer.Time, from Source) {
-	from.Refused = nil
+	from.Refused, from.Priority = nil, upkeep.Routine
 	next := newPull(from, keyset.WithValues, from.Located, func(peer.Time, bool) {})
 	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(next.overlaps) && !p.isAhead(next) {
 		p.pulls = append(p.pulls, next)
@@ -167,15 +169,14 @@ func (p *Puller) Advance(now peer.Time) {
 	}
 }
 
+// mayCall reports whether both ends have room for a pull's next call. It then goes through, since a pull cannot take "later".
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
+	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.Priority, stepBytes)
 	if next.depth == keyset.KeysAlone {
-		affordable := next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)
-		return p.hurries(now, next) || affordable && now >= next.yieldsUntil
+		return (room || next.wasted < freeWaste) && now >= next.yieldsUntil
 	}
-	return p.Budget.Allows(now, budget.Locations) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
+	return room && now >= p.locateAt && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }
-
-func (p *Puller) hurries(now peer.Time, next *pull) bool { return next.Awaited || now < p.HurryUntil }
 
 // complete drops the differences that are gone by now, and reports whether none is left.
 func (p *Puller) complete(next *pull) bool {
@@ -254,7 +255,7 @@ func (p *Puller) list(began peer.Time, next *pull, l listing, judge func(m page,
 			news, ok = p.index.Learn(now, next.ID, budget.Hearsay, m.records...)
 		}
 		wasted := next.settle(l, reply.Cost, news)
-		p.Calls.CountAsReconfiguration(now, wasted)
+		p.Calls.Wasted(now, wasted)
 		p.noteDelay(m, reply)
 		p.stepped(now, next, now-began, wasted, ok && judge(m, len(news)))
 	})
@@ -340,11 +341,13 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 		took /= flowingTurns * time.Duration(next.calls)
 	}
 	next.calls, next.turn, next.wasted = next.calls-1, next.turn+took, next.wasted+wasted
-	p.Budget.Spend(now, accounts[next.depth], wasted)
-	overdrawn := !next.flowing && !p.Budget.Allows(now, budget.AntiEntropy)
+	p.Ceiling.Grant(now, next.Priority, wasted) // only now is the price known
+	if next.depth == keyset.WithValues {
+		p.locateAt = max(p.locateAt, now) + time.Duration(wasted)*time.Second/locateRate
+	}
 	if next.failed && next.calls == 0 {
 		p.end(now, next, false)
-	} else if next.turn > longestTurn && next.calls == 0 || overdrawn { // no source may keep others from a span, or from the budget
+	} else if next.turn > longestTurn && next.calls == 0 || !p.mayCall(now, next) { // no source may keep others from a span, or from the room
 		next.turn = 0
 		p.pulls = append(slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == next }), next)
 	}
@@ -378,7 +381,7 @@ func (p *Puller) serveList(now peer.Time, from peer.Identity, l listing, respond
 	if p.MayList != nil && slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !p.MayList(from.ID, partition.Of(r.Key)) }) {
 		m = page{refused: true}
 	}
-	p.Calls.CountAsReconfiguration(now, max(l.sketchBytes(), rpc.Size(l)+rpc.Size(m)-worth(m.records)))
+	p.Calls.Wasted(now, max(l.sketchBytes(), rpc.Size(l)+rpc.Size(m)-worth(m.records)))
 	respond(now, m)
 }
 

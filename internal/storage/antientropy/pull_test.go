@@ -43,8 +43,8 @@ func newPair() *pair {
 	p.taker.other, p.giver.other = p.giver, p.taker
 	for i, k := range []*keeper{p.taker, p.giver} {
 		self := peer.Identity{Contact: peer.Contact{ID: ring.ID(1 + i)}, MayStore: true}
-		e := &env.Env{Self: self, Notary: trusting{}, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New()}
-		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
+		e := &env.Env{Self: self, Notary: trusting{}, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New(), Ceiling: new(upkeep.Ceiling)}
+		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: e.Ceiling})
 		k.Puller = NewPuller(e, keyindex.New(e, wal.New(k)))
 	}
 	return p
@@ -72,7 +72,7 @@ func (k *keeper) Send(now peer.Time, _ peer.Contact, frame []byte) int {
 // pull has the taker pull everything, with a beat as a node has.
 func (p *pair) pull(t *testing.T) (ok bool) {
 	ends, theirs := 0, p.giver.index
-	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial}
+	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial, Priority: upkeep.Absence}
 	source.Keys, source.Located = theirs.Digest(ring.Whole, keyset.KeysAlone), theirs.Digest(ring.Whole, keyset.WithValues)
 	if p.keysAlone {
 		source.Located = keyset.Digest{}
@@ -153,7 +153,7 @@ func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	p.alarms.Set(budget.Beat, func(peer.Time) { p.taker.pulls[0].wasted = freeWaste })
 	var spend func(peer.Time)
 	spend = func(now peer.Time) {
-		p.taker.Budget.Spend(now, budget.AntiEntropy, 1<<30)
+		p.taker.Ceiling.Charge(now, 1<<30)
 		p.alarms.Set(now+time.Second, spend)
 	}
 	spend(0)
@@ -175,7 +175,7 @@ func TestASearchEndsOnceItsSourceHasCaughtUp(t *testing.T) {
 	p.alarms.Set(budget.Settle, func(peer.Time) { learn(p.giver, 1) })
 	var spend func(peer.Time) // other searches leave it a call or two in half a minute
 	spend = func(now peer.Time) {
-		p.taker.Budget.Spend(now, budget.AntiEntropy, 1<<30)
+		p.taker.Ceiling.Charge(now, 1<<30)
 		p.alarms.Set(now+31*time.Second, spend)
 	}
 	spend(0)

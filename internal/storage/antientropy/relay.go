@@ -26,15 +26,16 @@ type Relay struct {
 	role      *role.Role
 	directory *directory.Directory
 	waiting   keyset.Table[keyindex.Location]
-	at        peer.Time // the earliest time of the next batch
+	told      map[blob.Key][]peer.Info // the keepers that have a waiting record already
+	at        peer.Time                // the earliest time of the next batch
 	calling   int
 	// orphans counts how often a keeper has not known a note that this node holds. Its put may have been refused.
 	orphans map[blob.Key]int
 }
 
 const (
-	// relayGap gathers a busy partition's records into batches. A quiet one's go at once.
-	relayGap = time.Second
+	// A quiet keeper's records go at once. A busy one's are gathered, so that their envelopes take about relayRate bytes a second.
+	leastGap, longestGap, relayRate = time.Second, 8 * time.Second, 400
 	// maxWaiting is more than a keeper can sync, or a holder can repair, between two batches.
 	maxWaiting = 64 * keyset.MaxKeys
 	// A note is given up after so many keepers have not known it. One or two may be catching up.
@@ -43,7 +44,7 @@ const (
 
 // NewRelay begins to serve.
 func NewRelay(e *env.Env, index *keyindex.Index, role *role.Role, directory *directory.Directory) *Relay {
-	r := &Relay{Env: e, index: index, role: role, directory: directory, orphans: map[blob.Key]int{}}
+	r := &Relay{Env: e, index: index, role: role, directory: directory, told: map[blob.Key][]peer.Info{}, orphans: map[blob.Key]int{}}
 	rpc.Handle(e.Calls, rpc.Relay, r.serveRelay)
 	rpc.Handle(e.Calls, rpc.Publish, r.servePublish)
 	return r
@@ -60,26 +61,68 @@ func (r *Relay) Send(record keyindex.Record) {
 	}
 	if r.waiting.Len() < maxWaiting {
 		r.waiting.Put(record.Key, record.Location)
+		delete(r.told, record.Key)
 	}
 }
 
-// Flush sends what waits, if it is time.
+// Announce is Send for the record of a put, which the first few voters have from its publisher.
+func (r *Relay) Announce(record keyindex.Record, voters int) {
+	r.Send(record)
+	own := r.role.Ranges().At(partition.Of(record.Key))
+	if own == nil || len(r.told) >= maxWaiting {
+		return
+	}
+	holders := slices.DeleteFunc(slices.Clone(own.Keepers), func(k peer.Info) bool { return !slices.Contains(record.Holders(), k.ID) })
+	if len(holders) == len(record.Holders()) { // else the publisher had another list
+		r.told[record.Key] = append(holders, placement.Rank(record.Key, own.Keepers, holders, voters-len(holders))...)
+	}
+}
+
+// Flush sends what waits, if it is time: one batch to each keeper, whichever lists they share.
 func (r *Relay) Flush(now peer.Time) {
 	if r.waiting.Len() == 0 || now < r.at {
 		return
 	}
-	r.at = now + relayGap
+	var keepers []peer.Contact
+	batches, wasted := map[ring.ID]keyindex.Records{}, 0
+	tell := func(to peer.Contact) {
+		wasted += max(0, r.Calls.Tell(now, to, rpc.Relay, batches[to.ID])-worth(batches[to.ID]))
+		batches[to.ID] = nil
+	}
 	for _, own := range r.role.Ranges() {
-		for batch := r.take(own.Arc()); len(batch) > 0; batch = r.take(own.Arc()) {
-			r.index.Learn(now, r.Self.ID, budget.Writes, batch...)
-			for _, keeper := range own.Keepers {
-				if keeper.ID != r.Self.ID {
-					r.Calls.Tell(now, keeper.Contact, rpc.Relay, batch)
+		for _, record := range r.learnWaiting(now, own.Arc()) {
+			for _, k := range own.Keepers {
+				if k.ID == r.Self.ID || placement.Includes(r.told[record.Key], k.ID) {
+					continue
+				}
+				if _, begun := batches[k.ID]; !begun {
+					keepers = append(keepers, k.Contact)
+				}
+				batches[k.ID] = append(batches[k.ID], record)
+				if batches[k.ID].Full() {
+					tell(k.Contact)
 				}
 			}
 		}
 	}
+	for _, k := range keepers {
+		if len(batches[k.ID]) > 0 {
+			tell(k)
+		}
+	}
+	clear(r.told)
+	r.Calls.Wasted(now, wasted)
+	r.at = now + min(max(time.Duration(wasted)*time.Second/relayRate, leastGap), longestGap)
 	r.publish(now)
+}
+
+// learnWaiting takes the records that wait on an arc into this node's own index, and returns them.
+func (r *Relay) learnWaiting(now peer.Time, arc ring.Arc) (records []keyindex.Record) {
+	for batch := r.take(arc); len(batch) > 0; batch = r.take(arc) {
+		r.index.Learn(now, r.Self.ID, budget.Writes, batch...)
+		records = append(records, batch...)
+	}
+	return records
 }
 
 func (r *Relay) take(arc ring.Arc) (batch keyindex.Records) {
@@ -143,8 +186,9 @@ func (r *Relay) servePublish(now peer.Time, from peer.Identity, records keyindex
 
 // serveRelay hears a fellow keeper, on the partitions that both keep.
 func (r *Relay) serveRelay(now peer.Time, from peer.Identity, records keyindex.Records, _ rpc.Respond) {
-	r.index.Learn(now, from.ID, budget.Hearsay, slices.DeleteFunc(records, func(record keyindex.Record) bool {
+	news, _ := r.index.Learn(now, from.ID, budget.Hearsay, slices.DeleteFunc(records, func(record keyindex.Record) bool {
 		own := r.role.Ranges().At(partition.Of(record.Key))
 		return own == nil || !placement.Includes(own.Keepers, from.ID)
 	})...)
+	r.Calls.Wasted(now, max(0, from.Cost-worth(news)))
 }

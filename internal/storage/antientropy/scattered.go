@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/upkeep"
 )
 
 // A keeper that has been away lacks a few keys among very many. To find each by splits would cost ten times its
@@ -120,7 +121,7 @@ func (p *Puller) spare(now peer.Time, next *pull) {
 	if theirs > maxFingerprints && theirs < mine {
 		next.Located = keyset.Digest{} // a search for locations would only find the keys that it lacks
 	}
-	if isFarBehind(theirs, mine) {
+	if isFarBehind(theirs, mine) && next.Priority > upkeep.Puts {
 		next.yieldsUntil = now + firstLook
 	}
 }
@@ -135,7 +136,7 @@ func (p *Puller) yield(began peer.Time, next *pull) (calling bool) {
 	next.calls++
 	rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(whole.arc()), next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
 		ok, waited := reply.OK && m.serial == next.Serial, now-next.freshAt
-		if isFarBehind(m.count(), p.index.Count(whole.arc())) && waited < longestYield && !p.hurries(now, next) {
+		if isFarBehind(m.count(), p.index.Count(whole.arc())) && waited < longestYield {
 			next.yieldsUntil = now + min(waited, budget.Refresh/2)
 		} else {
 			next.yieldsUntil, next.freshAt, next.todo = 0, now, nil

@@ -218,7 +218,7 @@ func (s *Service) serveWrite(now peer.Time, from peer.Identity, m write, respond
 		}
 	}
 	if record, _ := s.Index.Get(key); m.relay {
-		s.Relay.Send(record)
+		s.Relay.Announce(record, firstVoters)
 	}
 	s.Intake.Written(now, from.ID, m.record)
 	s.cast(now, key, ballot{}, respond)

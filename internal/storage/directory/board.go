@@ -80,7 +80,7 @@ func (d *Directory) Posters(now peer.Time, p partition.ID, try int, found func(p
 func (d *Directory) findBoard(now peer.Time, first int, found func(peer.Time, peer.Contact)) {
 	d.Leader(now, partition.ID(first), func(now peer.Time, list Located) {
 		if !list.FirstHand && !list.Recalled {
-			d.Calls.CountAsReconfiguration(now, budget.LookupBytes)
+			d.Calls.Wasted(now, budget.LookupBytes)
 		}
 		if len(list.Keepers) > 0 {
 			found(now, list.Keepers[0].Contact)

@@ -69,6 +69,16 @@ func (d *Directory) Address(now peer.Time, id ring.ID) (addr netip.AddrPort, gon
 	return keeper.Addr, false
 }
 
+// NoteAddress spares a search for a member that has just been heard.
+func (d *Directory) NoteAddress(now peer.Time, at peer.Contact) {
+	if _, inView := d.InView(at.ID); inView {
+		return
+	}
+	if w := d.entry(now, at.ID); w != nil {
+		w.addr, w.seenAt, w.found, w.until, w.misses = at.Addr, now, true, now+budget.Refresh, 0
+	}
+}
+
 // LeftAt is when a member last left the view, or zero.
 func (d *Directory) LeftAt(id ring.ID) peer.Time {
 	if w := d.whereabouts[id]; w != nil {

@@ -68,7 +68,10 @@ func (x *exchanger) hasSay(theirs *report) bool {
 		awaitsSelf := func(told run) bool {
 			return hasID(told.Value.History.Pending(), x.Self.ID) || hasID(told.Value.History.Succeeded(), x.Self.ID)
 		}
-		return slices.ContainsFunc(theirs.runs, awaitsSelf) || !x.anyHistory(span, quorum.History.Empty)
+		// A new keeper's first picture shows only those after it, and its leaders are before it.
+		near := ring.Arc{First: span.First.Start(), Last: x.Self.ID}
+		mayFollow := view.Copied && x.Role.Current().Keeper && near.Contains(teller.ID) && near.Share() < 2*view.Arc.Share()
+		return mayFollow || slices.ContainsFunc(theirs.runs, awaitsSelf) || !x.anyHistory(span, quorum.History.Empty)
 	}
 	list, _ := placement.PreferenceList(view, span.First)
 	leads := func(id ring.ID) bool {

@@ -59,12 +59,14 @@ func (l *leader) decide(now peer.Time) {
 			newest.Open = true
 			l.enter(p.span, newest)
 			l.stats.Opened++
+			l.busyUntil = now + budget.Call
 		}
 	}
 	if len(next.Members) < quorum.MinMembers {
 		return
 	}
-	if l.mayRefound(now, lost) && l.reportsFresh(now) {
+	refounding := l.mayRefound(now, lost)
+	if refounding && l.reportsFresh(now) {
 		next.Epoch = max(next.Epoch, l.writeOffs.epoch())
 		afresh := quorum.Found(next)
 		afresh.WrittenOff = true
@@ -72,10 +74,14 @@ func (l *leader) decide(now peer.Time) {
 			l.Index.Amend(p.span, func(quorum.History) quorum.History { return afresh })
 			l.stats.Refounded++
 		}
+		l.dueAt = 0
 		return
 	}
 	replaceable, next = l.spareDistant(replaceable, next)
 	if l.shrinksTooFar(replaceable, next) || !l.due(now, replaceable, next) {
+		if !refounding {
+			l.dueAt = 0
+		}
 		return
 	}
 	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now)) && sought {
@@ -115,8 +121,11 @@ func (l *leader) count(pieces []piece) {
 
 // propose enters a configuration for all of some pieces, so that they become one run.
 func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
-	l.openedAt, l.outgrownAt, l.canvassing = now, 0, true
+	l.openedAt, l.outgrownAt, l.dueAt, l.canvassing = now, 0, 0, true
 	l.stirredAt = now
+	if pieces[0].history().Newest().Epoch <= l.refusedEpoch {
+		l.outbidAt = now + outbidGap
+	}
 	if id := soleChange(pieces, next); id == l.restless {
 		l.restlessFor++
 	} else {

@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // A keeper in a crash loop stays first in its list, and never finishes a change. So the second keeper, its deputy,
@@ -105,7 +106,8 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 			heirWaits, stalled = true, stalled || !slices.ContainsFunc(able, d.staysUp)
 		}
 	}
-	changed = d.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected), stalled)
+	neglected := slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.neglected(now, own) })
+	changed = d.review(now, neglected, stalled)
 	watching := heirWaits || d.troubledAt != 0 || d.until != 0
 	if !watching || now < d.probeAt {
 		return changed
@@ -152,7 +154,11 @@ func (x *exchanger) isDeputyOf(id ring.ID) bool {
 
 // Restarted is told when a node's messages show a new process.
 func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
-	r.thrift.notUntil = max(r.thrift.notUntil, now+budget.Refresh/2)
+	for _, l := range r.leaders {
+		if f := find(l.followers, id); f != nil {
+			f.changedAt = cmp.Or(f.changedAt, now)
+		}
+	}
 	if placement.Includes(r.justAhead(), id) {
 		r.deputy.unfit[id] = now
 		r.deputy.restarts[id] = [2]peer.Time{now, r.deputy.restarts[id][0]}
@@ -163,12 +169,17 @@ func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
 }
 
 // neglected reports whether a range's newest configuration has more dead members than a leader would leave.
-func (r *Reconfigurer) neglected(own placement.Range) bool {
-	if _, is := r.isDeputy(own); !is {
+func (r *Reconfigurer) neglected(now peer.Time, own placement.Range) bool {
+	leader, is := r.isDeputy(own)
+	if !is {
 		return false
 	}
-	dead := r.countGone(r.Index.Vote(own.Last).History.Newest().Members)
-	return dead > deadMembers || dead == deadMembers && r.Role.Stable
+	c := r.Index.Vote(own.Last).History.Newest()
+	if dead := r.countGone(c.Members); dead < deadMembers || dead == deadMembers && !r.Role.Stable {
+		return false
+	}
+	present := slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return r.hasLeftView(m.ID) })
+	return c.RetirableBy(present) || r.Ceiling.Welcomes(now, leader, upkeep.Routine) // else the change is in no hurry
 }
 
 // hasRebooted reports whether this node has met an heir to some member of the current configuration.

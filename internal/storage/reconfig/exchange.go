@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
@@ -39,7 +40,6 @@ type exchanger struct {
 	met       map[ring.ID]quorum.Member // see belief.go
 	fellows   map[ring.ID]bool          // see fellows.go
 	outbox    map[peer.Contact]*letter  // see pair.go
-	thrift    thrift                    // see pace.go
 	inquiries []*rumour                 // under way
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
@@ -54,23 +54,16 @@ type exchanger struct {
 	untold partition.Map[flag]
 }
 
-// replyWithin is how long a reply waits for the pull. After that it says "catching up".
-const replyWithin = 900 * time.Millisecond
+const (
+	// replyWithin is how long a reply waits for the pull. After that it says "catching up".
+	replyWithin = 900 * time.Millisecond
+	// exchangeBytes is about what one takes.
+	exchangeBytes = 350
+)
 
 // anyHistory reports whether this node's history of some partition of a span passes a test.
 func (x *exchanger) anyHistory(span partition.Span, test func(quorum.History) bool) bool {
 	return slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return test(mine.Value.History) })
-}
-
-// affords reports whether the ceiling has room for so many exchanges.
-func (x *exchanger) affords(now peer.Time, exchanges int) bool {
-	const exchangeBytes = 350
-	return x.Ceiling.Fits(now, upkeep.Absence, exchanges*exchangeBytes)
-}
-
-// lacksRoom reports whether so many exchanges must wait, as they do only in a large fleet.
-func (x *exchanger) lacksRoom(now peer.Time, exchanges int) bool {
-	return x.Calls.Paced && !x.affords(now, exchanges)
 }
 
 // knownTo guesses that a node knows the configurations that it is a member of. If not, its reply shows it.
@@ -81,7 +74,7 @@ func (x *exchanger) knownTo(id ring.ID, span partition.Span) []quorum.History {
 // compose reads this node's state on a span.
 func (x *exchanger) compose(span partition.Span, known []quorum.History) report {
 	m := report{member: x.Index.Member, serial: x.Index.Serial, keeper: x.Role.Current().Keeper, draining: x.Role.Draining, known: known}
-	m.obeyed, m.runs = x.Index.Obeyed(), x.Index.In(span)
+	m.obeyed, m.runs, m.priority = x.Index.Obeyed(), x.Index.In(span), upkeep.Absence
 	m.runs = m.runs[:min(len(m.runs), maxRuns)]
 	for len(m.runs) > 1 && rpc.Size(m) > rpc.MaxBody/2 {
 		m.runs = m.runs[:len(m.runs)/2]
@@ -105,6 +98,9 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, reques
 		if changed {
 			x.renewed(now, m.member)
 		}
+		if !m.asLeader {
+			x.Directory.NoteAddress(now, from.Contact)
+		}
 		x.writeOffs.noteDrain(now, from.ID, m.draining)
 	}
 	return &m, ok
@@ -116,7 +112,8 @@ func (x *exchanger) knownNear(p partition.ID) *quorum.Known {
 	return &quorum.Known{Histories: historiesOf(x.Index.Around(p, 2*maxRuns)), Others: maps.Values(x.met)}
 }
 
-// call sends a report, and calls done with the one that comes back, or with nil.
+// call sends a report, and calls done with the one that comes back, or with nil. The caller has seen to it that there is room.
+// The callee cannot put it off, since that would cost nearly as much as to answer.
 func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
 	if x.Role.Ranges().At(mine.span.First) != nil {
 		x.noteFellow(to.ID)
@@ -212,7 +209,9 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 		}
 	}
 	source := theirs.source(from)
-	source.Awaited = slices.ContainsFunc(theirs.runs, func(told run) bool { return x.awaited(told.Value.History) })
+	if own := x.Role.Ranges().At(theirs.span.Last); own == nil || !placement.Includes(own.Keepers, from.ID) {
+		source.Located = keyset.Digest{} // only the preference list is asked where a blob is, and is told when that changes
+	}
 	source.Refused = func() { x.withdraw(theirs) }
 	x.Puller.Pull(now, source, urgent, proceed)
 }

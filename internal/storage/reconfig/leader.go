@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // A leader looks after the partitions whose first keeper this node is. It keeps each follower's last report,
@@ -21,19 +23,23 @@ type leader struct {
 	followers []*follower // the list in order, then the members outside it
 	stir                  // of the list
 
+	priority          upkeep.Priority // of its calls
+	patience          patience
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
 
 	openedAt   peer.Time // when it last proposed
-	busyUntil  peer.Time // a change that has begun is seen through until then
-	outgrownAt peer.Time // since when a new configuration has been due, or zero
+	busyUntil  peer.Time // a change that has begun is seen through until then, room or not: half of one refuses puts
+	outgrownAt peer.Time // since when a new configuration has been wanted, or zero
+	dueAt      peer.Time // since when it has waited only for fresh reports, or zero
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
 
 	fetching   wait // for a history
 	canvassing bool // its proposal is with the backers alone
 
-	refusedEpoch uint32 // its next proposal must be newer: see outbid
+	refusedEpoch uint32    // its next proposal must be newer: see outbid
+	outbidAt     peer.Time // when it may make one for that alone
 
 	restless    ring.ID // the one node for which its last proposals were made
 	restlessFor int
@@ -54,6 +60,7 @@ type follower struct {
 	notUntil peer.Time
 	floor    uint32 // the leader's highest, when tries was last reset
 
+	changedAt   peer.Time // when it was first seen to have restarted, or the span to have other keys, since it reported
 	overheardAt peer.Time // when it last called as a leader itself, and was as it had reported
 	announced   bool      // it has reported unasked, so it is there
 	stale       bool      // a proposal waits for it to report again
@@ -69,13 +76,18 @@ func (l *leader) work(now peer.Time) {
 	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
 		return
 	}
-	if l.pace().putsOff(now) {
+	l.enrol(now)
+	l.priority = l.urgency()
+	if now >= l.busyUntil && l.waitsForList(now) {
 		return
 	}
 	l.reviewAt = now + budget.Call
-	if l.enrol(now); l.heardEnough(now) {
+	if l.heardEnough(now) {
 		l.canvassing = false
 		l.decide(now)
+		l.priority = l.urgency()
+	} else if l.doubting > 0 && l.seemsCovered() { // its followers may wait for room for long
+		l.doubting = 0
 	}
 	l.revision = l.Index.Revision
 	l.fetchHistory(now)
@@ -111,7 +123,7 @@ func (l *leader) enrol(now peer.Time) {
 		case f == nil || listed && (!f.listed || f.Addr != contact.Addr):
 			healed = healed || f != nil && f.silent
 			f = &follower{Contact: contact} // what was known of it is out of date
-		case f.listed && !listed && !f.silent && !l.pace().isPushedOut(f): // it may have died or resigned: a call is cheaper than a search
+		case f.listed && !listed && !f.silent && !l.isPushedOut(f): // it may have died or resigned: a call is cheaper than a search
 			f = &follower{Contact: f.Contact}
 		}
 		f.listed = listed
@@ -168,45 +180,82 @@ func (l *leader) chooseBackers() {
 	}
 	for _, run := range l.Index.In(l.span) {
 		c := run.Value.History.Current()
-		backers, _ := c.Backers(voters)
+		backers, _ := c.Backers(l.asMembers(c, voters))
 		for _, f := range l.followers {
-			f.spared = f.spared && len(c.Members) >= smallestConfig && c.Includes(f.report.member) && !slices.Contains(backers, f.report.member)
+			f.spared = f.spared && len(c.Members) >= smallestConfig && c.Includes(f.report.member) && !hasID(backers, f.ID)
 		}
 	}
 }
 
-// holdRound calls every follower that has something to learn, or has not been heard for too long. In a large fleet
-// that waits for room under the ceiling, unless puts do.
-func (l *leader) holdRound(now peer.Time) {
-	mine := l.Index.In(l.span)
-	atLeisure := l.Calls.Paced && l.refusing == 0 && !l.anyHistory(l.span, l.looksStuck) && !l.anyHistory(l.span, l.hasOutrunSome)
-	if atLeisure && !l.affords(now, len(l.followers)) { // whole, for no decision can rest on answers that trickle in
-		return
+// asMembers puts the members of a configuration in the places of their heirs that are vouched for.
+func (l *leader) asMembers(c quorum.Config, voters []quorum.Member) []quorum.Member {
+	members, orders := slices.Clone(voters), l.Index.Orders
+	for i, voter := range voters {
+		if place := slices.IndexFunc(c.Members, voter.HeirOf); place >= 0 && (orders.Standing || orders.Vouched[voter.Incarnation]) {
+			members[i] = c.Members[place]
+		}
 	}
+	return members
+}
+
+// holdRound calls every follower that has something to learn, or has not been heard for too long.
+func (l *leader) holdRound(now peer.Time) {
+	mine, keys := l.Index.In(l.span), l.Index.Count(l.span.Arc())
 	for _, f := range l.followers {
+		if f.report != nil && f.report.keys.Count != keys {
+			f.changedAt = cmp.Or(f.changedAt, now)
+		}
 		if f.silent && !f.listed && l.mayBeThronged(f) {
 			f.notUntil = min(f.notUntil, f.heardAt+budget.Call+budget.Beat<<f.tries)
 		}
 		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
-		case f.calling, f.spared && l.canvassing, !wanted && now-f.heardAt < budget.Refresh && l.agreesWith(f, mine):
+		case f.calling, f.spared && l.canvassing, !wanted && now < l.refreshAt(f) && l.agreesWith(f, mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
-		case !f.listed && f.silent && l.pace().sparesSearch(now, f): // it reports by itself if it returns
-		case !f.listed && f.heardAt == 0 && !f.announced && atLeisure && l.hasLeftView(f.ID): // so does one that has only resigned
-			f.silent, f.heardAt, f.notUntil, l.reviewAt = true, now, now+budget.Refresh, 0
-		case !f.listed && f.heardAt == 0 && !f.announced && l.pace().wentWithOthers(now, f.ID):
+		case !f.listed && f.heardAt == 0 && !f.announced && l.wentWithOthers(now, f.ID):
 			l.heard(now, f, nil)
-		case !f.listed && f.silent && !l.pace().maySearch(now, f):
+		case !f.listed && f.silent && !l.maySearch(now, f):
 		default:
 			l.contact(now, f)
 		}
 	}
 }
 
-// looksStuck reports whether puts may be refused, for a leader that has yet to ask. Without a margin, reboots can do that.
-func (l *leader) looksStuck(h quorum.History) bool {
-	c := h.Current()
-	return c.Margin() == 0 || len(c.Members)-l.countGone(c.Members) < c.Quorum()
+// refreshAt is when to compare records with a follower although no history has changed.
+func (l *leader) refreshAt(f *follower) peer.Time {
+	switch soon := f.heardAt + budget.Refresh; {
+	case l.priority != upkeep.Routine:
+		return soon
+	case f.changedAt != 0: // a relay has its chance first
+		return max(soon, f.changedAt+budget.Settle)
+	}
+	return f.heardAt + quietFor(f.heardAt-l.openedAt)
+}
+
+// isPushedOut reports whether a follower is still a keeper, as it was, though newcomers have its place in the list.
+func (l *leader) isPushedOut(f *follower) bool {
+	k, inView := l.Directory.InView(f.ID)
+	return inView && k.Contact == f.Contact && !k.Failing
+}
+
+// wentWithOthers reports whether a lab machine has left the view in a cut or a mass failure. The view has then called it
+// often enough. If it has only resigned, it reports.
+func (l *leader) wentWithOthers(now peer.Time, id ring.ID) bool {
+	manyGone := func(h quorum.History) bool { return l.countGone(h.Newest().Members) > deadMembers }
+	return l.Directory.IsLost(id) && l.hasLeftView(id) && !l.Peers.Congested(now) && l.anyHistory(l.span, manyGone)
+}
+
+// maySearch reports whether the leader may look up a silent member now. A lab machine that returns shows in the view, or reports.
+// All leaders seek the same ones, and so ask the same few nodes.
+func (l *leader) maySearch(now peer.Time, f *follower) bool {
+	if !l.Directory.IsLost(f.ID) || !l.hasLeftView(f.ID) || !l.Directory.NeedsLookup(now, f.ID) {
+		return true
+	}
+	if now < l.searchAt || !l.Ceiling.Fits(now, upkeep.Routine, budget.LookupBytes) {
+		return false
+	}
+	l.searchAt = now + 2*budget.Call
+	return true
 }
 
 // agreesWith reports whether the leader, with these histories, has nothing pressing to tell the follower, or to hear from it.
@@ -273,8 +322,13 @@ func isNews(mine, theirs quorum.History, them quorum.Member) bool {
 
 // contact exchanges reports with a follower, and first looks for it if its address is in doubt.
 func (l *leader) contact(now peer.Time, f *follower) {
+	granted := now < l.busyUntil && !f.silent || l.patience.ask(now, l.Ceiling, f.ID, l.priorityFor(f), 1)
+	if !granted {
+		l.reviewAt = min(l.reviewAt, now+budget.Call/2)
+		return
+	}
 	f.calling, f.calledAt = true, now
-	if !f.Addr.IsValid() && !f.silent && l.Directory.IsLost(f.ID) {
+	if !f.Addr.IsValid() && !f.silent {
 		f.Addr, _ = l.Directory.Address(now, f.ID)
 	}
 	if f.listed || f.Addr.IsValid() && !f.silent {
@@ -282,7 +336,7 @@ func (l *leader) contact(now peer.Time, f *follower) {
 		return
 	}
 	if l.Directory.NeedsLookup(now, f.ID) {
-		l.Calls.CountAsReconfiguration(now, budget.LookupBytes)
+		l.Calls.Wasted(now, budget.LookupBytes)
 	}
 	missedAt := l.Directory.MissedAt(now, f.ID)
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
@@ -304,8 +358,7 @@ func (l *leader) call(now peer.Time, f *follower) {
 		known = configsWhere(f.report.runs, func(c quorum.Config) bool { return c.Members != nil })
 	}
 	mine := l.compose(l.span, known)
-	mine.asLeader = true
-	mine.sought = l.sought(now)
+	mine.asLeader, mine.priority, mine.sought = true, l.priority, l.sought(now)
 	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
 }
 
@@ -315,7 +368,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		l.searchAfresh()
 	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
-	f.disbelieved, f.stale = f.disbelieved && f.silent, false
+	f.disbelieved, f.stale, f.changedAt = f.disbelieved && f.silent, false, 0
 	mine, floor := l.Index.In(l.span), uint32(0)
 	for _, run := range mine {
 		floor = max(floor, run.Value.History.Floor)
@@ -323,12 +376,11 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	if l.agreesWith(f, mine) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
 		f.tries, f.floor = 0, floor
 	}
-	isFounder := func(h quorum.History) bool {
-		return len(h.Current().Members) == 1 && h.Current().Members[0].ID == f.ID
-	}
 	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
+	const fewKeys = 32
 	switch {
-	case !f.silent && theirs.catchingUp && l.anyHistory(l.span, isFounder): // it may only have asked a witness too early
+	case !f.silent && theirs.catchingUp && theirs.keys.Count+fewKeys >= l.Index.Count(theirs.span.Arc()): // its view lags, and it will not report
+		f.notUntil += budget.Answer
 	case !f.silent && theirs.catchingUp: // it reports by itself once it has
 		f.notUntil += budget.Settle / 2
 	case f.silent && f.listed:

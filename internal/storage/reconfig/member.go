@@ -8,9 +8,9 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
-	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // member makes sure that a partition's leader hears of this node when it might not think to ask: the node
@@ -21,9 +21,12 @@ type member struct {
 	readyAt   peer.Time // when this run first worked
 	stir                // of its ranges
 	orderedAt peer.Time // when the last fresh write-off came
+	keys      int       // in its index
+	learntAt  peer.Time // when that last changed
 	lookAt    peer.Time
 	locating  bool
 	reporting int
+	patience  patience
 
 	advertiseAt peer.Time
 	posting     wait // for leaders that it has to be found by
@@ -38,7 +41,11 @@ type member struct {
 type spoken struct {
 	at     peer.Time
 	gap    time.Duration
-	called bool // by the leader, who has therefore met this run
+	quiet  time.Duration // how long the leader may now say nothing
+	called bool          // by the leader, who has therefore met this run
+
+	span partition.Span // that they spoke of
+	keys uint32         // that this node had there
 }
 
 func (s spoken) Equal(other spoken) bool { return s == other }
@@ -48,8 +55,6 @@ type flag bool
 func (f flag) Equal(other flag) bool { return f == other }
 
 const (
-	// neglect is when a keeper stops waiting for its leader to call.
-	neglect      = budget.Refresh * 5 / 2
 	maxReporting = 8
 	// forgetAfter outlasts a night, in which preference lists reach twice as far.
 	forgetAfter = 24 * time.Hour
@@ -65,23 +70,24 @@ func (m *member) follow(now peer.Time) {
 
 // spoke notes a call from the leader, or to it.
 func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
-	gap := min(max(2*m.spoken.At(span.First).gap, budget.Call), budget.Refresh)
+	last := m.spoken.At(span.First)
+	gap := min(max(2*last.gap, budget.Call), budget.Refresh)
 	if called && m.Role.Ranges().At(span.First) != nil {
 		gap = budget.Call
 	}
 	if called && m.posting.since != 0 && m.Role.Ranges().At(span.First) == nil {
 		m.posting.since = now
 	}
-	m.spoken.Set(span, spoken{now, gap, called})
+	m.spoken.Set(span, spoken{at: now, gap: gap, quiet: quietFor(now - cmp.Or(last.at, now)), called: called, span: span, keys: m.Index.Count(span.Arc())})
 }
 
 func (m *member) work(now peer.Time) {
-	if m.readyAt == 0 && m.Index.Start != keyindex.FirstStart {
-		m.thrift.notUntil = now + budget.Refresh
-	}
 	m.readyAt, m.forgetAt = cmp.Or(m.readyAt, now), cmp.Or(m.forgetAt, now+forgetAfter)
 	if now >= m.forgetAt {
 		m.forget(now)
+	}
+	if keys := m.Index.Len(); keys != m.keys {
+		m.keys, m.learntAt = keys, now
 	}
 	leaving := m.isAboutToGo() && !m.Role.Current().Keeper
 	if leaving && !m.leaving {
@@ -125,16 +131,17 @@ func (m *member) report(now peer.Time) {
 	if m.Role.Current().Keeper && m.Overlay.Keepers().Copied && now < m.readyAt+budget.Settle/2 {
 		return // its own view is about to name the leaders, each of whom would now take a lookup
 	}
-	first, due := m.next(now)
-	if !due {
-		m.lookAt = now + budget.Call/2
+	first, dueAt, priority := m.next(now)
+	granted := dueAt <= now && m.patience.ask(now, m.Ceiling, 0, priority, 1)
+	if !granted {
+		m.lookAt = min(max(dueAt, now+budget.Answer), now+budget.Call)
 		return
 	}
 	m.locating = true
 	m.Directory.Leader(now, first, func(now peer.Time, found directory.Located) {
 		m.locating = false
 		if !found.FirstHand && !found.Recalled {
-			m.Calls.CountAsReconfiguration(now, budget.LookupBytes)
+			m.Calls.Wasted(now, budget.LookupBytes)
 		}
 		if len(found.Keepers) == 0 {
 			m.lookAt = now + budget.Call
@@ -145,6 +152,7 @@ func (m *member) report(now peer.Time) {
 		if last := m.spoken.At(first); last.gap == 0 || last.called { // if the guess is wrong, the next report makes up for it
 			mine = m.compose(span, m.knownTo(leader.ID, span))
 		}
+		mine.priority = priority
 		m.spoke(now, mine.span, false)
 		if leader.ID != m.Self.ID {
 			m.reporting++
@@ -157,13 +165,34 @@ func (m *member) report(now peer.Time) {
 	})
 }
 
-// mustWait reports whether a report has to wait for room, of which it leaves leaders their rounds. One that puts or a drain may be waiting for does not.
-func (m *member) mustWait(now peer.Time, h quorum.History) bool {
-	needed := m.awaited(h) && (h.Current().Margin() == 0 || len(h.Current().Members) < largeConfig)
-	if needed || m.Role.Draining {
-		return false
+// urgencyOf is the priority of a report on a partition.
+func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
+	h, last := m.Index.Vote(p).History, m.spoken.At(p)
+	listed := m.Role.Ranges().At(p) != nil
+	switch {
+	case m.awaited(h) && last.gap == 0:
+		return upkeep.Vital
+	case m.awaited(h), !listed && last.at < m.orderedAt:
+		return upkeep.Puts
+	case listed && h.Empty() && m.movedAt < m.readyAt+budget.Refresh: // it may have lost its disk, and its leader not know
+		return upkeep.Puts
+	case listed, m.isOnlyPushedOut(h, last):
+		return upkeep.Routine
 	}
-	return m.lacksRoom(now, 2*peer.WindowSize) || m.Role.Current().Keeper && m.thrift.waitsForSlack(m.exchanger, now, h)
+	return upkeep.Absence
+}
+
+// isOnlyPushedOut reports whether newcomers have this node's place in a list, as its leader knows.
+func (m *member) isOnlyPushedOut(h quorum.History, last spoken) bool {
+	return last.called && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h)
+}
+
+// calledBy is when a leader should have called, about something that has shown in its view as in this node's.
+func (m *member) calledBy(h quorum.History, since peer.Time) peer.Time {
+	if !h.Empty() && len(h.Newest().Members) < smallestConfig || m.awaited(h) {
+		return since + budget.Call
+	}
+	return max(since, min(m.stillAt(m.Waits), since+m.Waits.Stir)) + budget.Call
 }
 
 // awaited reports whether puts may be waiting for this node: it is an heir in the current configuration.
@@ -171,22 +200,25 @@ func (x *exchanger) awaited(h quorum.History) bool {
 	return slices.ContainsFunc(h.Current().Members, x.Index.Member.HeirOf)
 }
 
-// next finds the partition that has waited longest for a report from this node, of those that need not wait for room.
-func (m *member) next(now peer.Time) (first partition.ID, due bool) {
+// next finds the most urgent partition that is due a report from this node, and of those the one that has waited longest.
+// If none is due, it says when one will be.
+func (m *member) next(now peer.Time) (first partition.ID, dueAt peer.Time, priority upkeep.Priority) {
 	all := partition.Everything
 	starts := slices.Concat(partition.Edges(m.Index.In(all)), partition.Edges(m.spoken.In(all)), partition.Edges(m.untold.In(all)))
 	for _, own := range m.Role.Ranges() {
 		starts = append(starts, own.First, own.Last+1)
 	}
-	earliest := now
+	dueAt, priority = peer.Never, upkeep.Routine
 	for _, span := range partition.Pieces(all, starts) {
-		at := m.reportTime(span.First)
-		sooner := at < earliest || at == earliest && !due
-		if sooner && !m.mustWait(now, m.Index.Vote(span.First).History) {
-			first, earliest, due = span.First, at, true
+		at, urgency := m.reportTime(span.First), upkeep.Routine
+		if at <= now {
+			urgency = m.urgencyOf(span.First)
+		}
+		if urgency < priority || urgency == priority && at < dueAt {
+			first, dueAt, priority = span.First, at, urgency
 		}
 	}
-	return first, due
+	return first, dueAt, priority
 }
 
 func (m *member) reportTime(p partition.ID) peer.Time {
@@ -202,12 +234,14 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.orderedAt
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
 		return m.calledBy(h, m.movedAt)
+	case listed && m.learntAt > last.at && m.Index.Count(last.span.Arc()) != last.keys: // the leader may have missed a relay
+		return min(last.at+last.quiet*5/2, max(last.at+budget.Refresh, m.learntAt)+3*budget.Settle)
 	case listed:
-		return last.at + neglect
+		return last.at + last.quiet*5/2
 	case m.isAboutToGo() && (h.Includes(self) || bool(m.untold.At(p))):
 		return last.at + min(last.gap, budget.Settle)
-	case h.Awaits(self) && last.called && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h): // it is only pushed out, as its leader knows
-		return last.at + max(last.gap, m.Waits.Growth+budget.Settle)
+	case h.Awaits(self) && m.isOnlyPushedOut(h, last):
+		return max(last.at+max(last.gap, 4*budget.Settle), m.calledBy(h, m.stirredAt))
 	case h.Awaits(self) && m.Role.Current().Keeper && m.Overlay.Keepers().Arc.Contains(p.Start()):
 		return max(last.at+last.gap, m.calledBy(h, m.stirredAt))
 	case h.Awaits(self) || bool(m.untold.At(p)):

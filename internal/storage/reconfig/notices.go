@@ -8,8 +8,11 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // When keepers multiply faster than configurations change, whole preference lists are new, and nobody on them has a history.
@@ -33,24 +36,39 @@ func (w *wait) try(now peer.Time, longest time.Duration) bool {
 	return true
 }
 
-// advertise posts the partitions that wait for this node, and whose keepers may not know of it.
+// advertise posts the partitions that wait for this node, if their keepers may not know of it.
+// Boards are few, so it first makes sure of that for one of them, and only a few members of a configuration try at a time.
 func (m *member) advertise(now peer.Time) {
+	const posters = 4
 	if now < m.advertiseAt {
 		return
 	}
 	m.advertiseAt = now + budget.Call/2
-	spans := m.leftBehind()
+	spans, starts := m.leftBehind()
 	if len(spans) == 0 {
 		m.posting = wait{}
 		return
 	}
-	if due := m.posting.try(now, budget.Refresh/2); due {
-		m.Directory.Post(now, spans)
+	due := m.posting.try(now, budget.Refresh/2)
+	sample := starts[m.Rand.IntN(len(starts))]
+	members := m.Index.Vote(sample).History.Current().Members
+	if !due || m.Rand.IntN(len(members)) >= posters {
+		return
 	}
+	m.Directory.Locate(now, sample, func(now peer.Time, found directory.Located) {
+		if !found.FirstHand {
+			m.Calls.Wasted(now, budget.LookupBytes)
+		}
+		listed := slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool { return !placement.Includes(found.Keepers, m.ID) })
+		if len(listed) < quorum.MinMembers {
+			m.Directory.Post(now, spans)
+		}
+	})
 }
 
 // leftBehind joins two such spans if this node has the history of all between them, which will do for any leader there.
-func (m *member) leftBehind() (spans []partition.Span) {
+// It also returns the first partition of each of their runs.
+func (m *member) leftBehind() (spans []partition.Span, starts []partition.ID) {
 	joins := false
 	for _, mine := range m.Index.In(partition.Everything) {
 		switch h := mine.Value.History; {
@@ -58,20 +76,17 @@ func (m *member) leftBehind() (spans []partition.Span) {
 			joins = false
 		case !h.Awaits(m.Index.Member) || !m.isLeftBehind(mine.Span, h.Current()):
 		case joins:
-			spans[len(spans)-1].Last = mine.Last
+			spans[len(spans)-1].Last, starts = mine.Last, append(starts, mine.First)
 		default:
-			spans, joins = append(spans, mine.Span), true
+			spans, starts, joins = append(spans, mine.Span), append(starts, mine.First), true
 		}
 	}
-	return spans
+	return spans, starts
 }
 
 // isLeftBehind reports whether some preference list of a span may have no member of its configuration.
 // How far a list reaches is judged by the keepers around this node.
 func (m *member) isLeftBehind(span partition.Span, c quorum.Config) bool {
-	if m.Overlay.Population() < largeFleet && len(c.Members) >= smallestConfig/2 {
-		return false // their reports wait for no room, and cost less than all their notices would
-	}
 	view := m.Overlay.Keepers()
 	if !m.Role.Current().Keeper { // the others may have resigned too
 		return c.Includes(m.Index.Member)
@@ -100,15 +115,32 @@ func (l *leader) fetchHistory(now peer.Time) {
 	l.Directory.Posters(now, lacking, l.fetching.tries, func(now peer.Time, poster peer.Contact) {
 		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Empty() {
 			mine := l.compose(l.span, nil)
-			mine.asLeader = true
+			mine.asLeader, mine.priority = true, upkeep.Vital
 			l.exchange(now, poster, mine, func(peer.Time, *report) {})
 		}
 	})
 }
 
-// hasOutrun reports whether the list lacks a quorum of a configuration. Each put or 404 must then look its members up,
-// which costs more than to replace it, so that does not wait for room.
-func (l *leader) hasOutrun(c quorum.Config) bool { return !c.Settled() && !l.pace().listsEnough(c) }
+// hasOutrun reports whether the list lacks a quorum of a configuration, with one to spare. Each put or 404 must then
+// look its members up, which costs more than to replace it.
+func (l *leader) hasOutrun(c quorum.Config) bool {
+	listed := l.listed(c)
+	_, enough := c.Backers(listed[min(1, len(listed)):])
+	return !c.Settled() && !enough
+}
+
+// priorityFor lets a call to a member that its lists have left behind wait for nothing. All their puts wait for it, and there may be
+// more of them than its ceiling would let it answer in an hour.
+func (l *leader) priorityFor(f *follower) upkeep.Priority {
+	leftBehind := func(c quorum.Config) bool { return hasID(c.Pending(), f.ID) && len(l.listed(c)) < quorum.MinMembers }
+	if !f.listed && l.mayBeThronged(f) && l.anyHistory(l.span, func(h quorum.History) bool { return slices.ContainsFunc(h.Active, leftBehind) }) {
+		return upkeep.Vital
+	}
+	if !f.listed && f.silent && f.tries > 2 { // it reports by itself if it returns
+		return upkeep.Routine
+	}
+	return l.priority
+}
 
 func (l *leader) hasOutrunSome(h quorum.History) bool {
 	return slices.ContainsFunc(h.Active, l.hasOutrun)
@@ -119,6 +151,6 @@ func (l *leader) hasOutrunSome(h quorum.History) bool {
 func (l *leader) mayBeThronged(f *follower) bool {
 	const mostTries = 6
 	few := func(h quorum.History) bool { return len(h.Current().Members) < smallestConfig }
-	unseen := l.Directory.LeftAt(f.ID) == 0 && (!l.hasLeftView(f.ID) || l.Calls.Paced && l.anyHistory(l.span, few))
+	unseen := l.Directory.LeftAt(f.ID) == 0 && (!l.hasLeftView(f.ID) || l.anyHistory(l.span, few))
 	return unseen && f.tries < mostTries && l.anyHistory(l.span, l.hasOutrunSome)
 }

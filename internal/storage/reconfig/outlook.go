@@ -28,6 +28,11 @@ func (r *Reconfigurer) presumed(p partition.ID) piece {
 	return piece{span: partition.Span{First: p, Last: p}, votes: votes, orders: r.Index.Orders}
 }
 
+// seemsCovered guesses in the same way that all the leader's partitions can prove a key absent.
+func (l *leader) seemsCovered() bool {
+	return !slices.ContainsFunc(l.Index.In(l.span), func(mine run) bool { return !l.presumed(mine.First).tally().Covered() })
+}
+
 // Outlook is MayRecord, corrected by what the partition's leader has heard from the members. Any other node's word is only passing.
 func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
 	guess := r.presumed(p).obstacle()

@@ -95,9 +95,14 @@ func (p piece) hasRoom() bool {
 // lostNewcomer reports whether a proposal has a member that is new to the partitions, and is silent or has resigned.
 // It may be draining, and be switched off in the belief that nobody waits for it.
 func (p piece) lostNewcomer(proposal quorum.Config, followers []*follower) bool {
+	current := p.history().Current()
 	return slices.ContainsFunc(proposal.Members, func(m quorum.Member) bool {
 		f := find(followers, m.ID)
-		return !hasID(p.history().Current().Members, m.ID) && f != nil && !f.waitsToBeOutbid() && (f.report == nil || !f.report.keeper)
+		if hasID(current.Members, m.ID) || f == nil || f.waitsToBeOutbid() {
+			return false
+		}
+		// The first puts cannot wait until all the laptops that were drafted by mistake have resigned.
+		return f.report == nil || !f.report.keeper && (f.report.draining || len(current.Members) >= quorum.MinMembers)
 	})
 }
 

@@ -35,10 +35,6 @@ type Reconfigurer struct {
 	StartedAt peer.Time
 }
 
-// In a fleet of largeFleet or more, work that only ends a doubt waits for room under the ceiling. A smaller one has few
-// keepers to lose, so its lists must keep up with every failure, and its reports must not slow its gossip either.
-const largeFleet = 500
-
 // Stats is a snapshot for status pages and metrics.
 type Stats struct {
 	// Partitions are those that this node leads. Some of them may refuse puts, or withhold not-found.
@@ -95,12 +91,10 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 		l.span, l.list, l.reviewAt = own.Span, own.Keepers, 0
 		r.leaders = append(r.leaders, l)
 	}
-	r.thrift.leads = len(r.leaders)
 }
 
 // Beat compares what is with what should be.
 func (r *Reconfigurer) Beat(now peer.Time) {
-	r.Calls.Paced = r.Overlay.Population() >= largeFleet && !r.anyKept(r.restsOnHeirs)
 	r.writeOffs.noteLack(r.anyKept(quorum.History.Empty), r.Overlay.Keepers())
 	if r.resets != r.Index.Resets { // whatever it knew of others, it knew as somebody else
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
@@ -118,12 +112,6 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 // anyKept reports whether the history of some partition that this node keeps passes a test.
 func (r *Reconfigurer) anyKept(test func(quorum.History) bool) bool {
 	return slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.anyHistory(own.Span, test) })
-}
-
-// restsOnHeirs reports whether this node, or one that has handed off, is an heir in a list that is not retired.
-// A list of heirs may not bear the loss of a campus, so its change waits for nothing.
-func (r *Reconfigurer) restsOnHeirs(h quorum.History) bool {
-	return len(h.Succeeded()) > 0 || slices.ContainsFunc(h.Pending(), r.Index.Member.HeirOf)
 }
 
 func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
@@ -247,10 +235,7 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 		r.writeOffs.call(now, issued)
 	}
 	if fresh { // whoever has a history now brings it, and leaders give them the time
-		r.member.orderedAt, r.thrift.notUntil = now, now+budget.Refresh
-	}
-	if fresh && member { // no leader hands off in its name while any follower is catching up
-		r.Puller.HurryUntil = now + budget.Refresh
+		r.member.orderedAt = now
 	}
 	for _, l := range r.leaders {
 		l.reviewAt, l.lostAt = 0, 0
@@ -272,7 +257,7 @@ func (r *Reconfigurer) RollCalled(now peer.Time, runs []uint32, issued time.Time
 	}
 	r.writeOffs.call(now, issued)
 	r.writeOffs.note(now, r.Wall(now), r.Overlay.Keepers())
-	r.member.orderedAt, r.thrift.notUntil = now, now+budget.Refresh
+	r.member.orderedAt = now
 	for _, l := range r.leaders {
 		l.reviewAt, l.lostAt = 0, 0
 	}

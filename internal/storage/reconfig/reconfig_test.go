@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/role"
 	"driftwood/internal/upkeep"
 )
 
@@ -126,28 +125,23 @@ func TestWhenADeputyStandsIn(t *testing.T) {
 	}
 }
 
-// On one campus, heirs can say 404 but cannot take a put. So a leader may refuse puts and yet have no doubt.
-func TestALeaderThatRefusesPutsDoesNotWaitForRoom(t *testing.T) {
-	all := members(6)
-	var listed []peer.Info
-	for _, m := range all {
-		listed = append(listed, peer.Info{Contact: peer.Contact{ID: m.ID}})
-	}
-	for _, c := range []struct {
-		paced  bool
-		leader leader
-		want   bool
-	}{
-		{false, leader{list: listed}, true},
-		{true, leader{refusing: 1, list: listed}, true},
-		{true, leader{doubting: 1, openedAt: -time.Hour, list: listed}, false},
-		{true, leader{doubting: 1, openedAt: -time.Hour, list: listed[4:]}, true}, // it has outrun its configuration
-	} {
-		l, e := c.leader, &env.Env{Ceiling: new(upkeep.Ceiling), Calls: &rpc.Endpoint{Paced: c.paced}}
-		l.Reconfigurer = &Reconfigurer{exchanger: exchanger{Parts: Parts{Env: e, Index: new(keyindex.Index), Role: new(role.Role)}}}
-		e.Ceiling.Charge(time.Second, 1<<30)
-		if got := l.outgrown(time.Second, config(1, true, all[:5]), config(2, false, all[1:])); got != c.want {
-			t.Errorf("paced %t, refusing %d, doubting %d, last change at %v: a change is due: %t", c.paced, l.refusing, l.doubting, l.openedAt, got)
+func TestOnlyRoutineWorkWaitsForRoomWithoutEnd(t *testing.T) {
+	for priority, want := range map[upkeep.Priority]time.Duration{upkeep.Vital: 0, upkeep.Puts: 2 * time.Second, upkeep.Absence: 30 * time.Second, upkeep.Routine: time.Hour} {
+		var p patience
+		var ceiling upkeep.Ceiling
+		const round = peer.WindowSize
+		waited := time.Duration(0)
+		for granted := 0; waited < time.Hour; waited += time.Second {
+			ceiling.Charge(time.Second+waited, 1<<30)
+			for granted < round && p.ask(time.Second+waited, &ceiling, 1, priority, 1) {
+				granted++
+			}
+			if granted == round {
+				break
+			}
+		}
+		if waited != want {
+			t.Errorf("a round of priority %d waited for %v", priority, waited)
 		}
 	}
 }
@@ -169,8 +163,8 @@ func (o vainOverlay) Search(now peer.Time, _ ring.ID, done func(peer.Time, peer.
 // The leader's back-off starts again when a cut heals, but the directory still remembers its vain searches.
 func TestALeaderInDoubtLooksForAMemberOnceAMinute(t *testing.T) {
 	var lookups []peer.Time
-	e := &env.Env{Overlay: vainOverlay{lookups: &lookups}, Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers)}
-	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: e.Peers, Ceiling: new(upkeep.Ceiling)})
+	e := &env.Env{Overlay: vainOverlay{lookups: &lookups}, Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)}
+	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: e.Peers, Ceiling: e.Ceiling})
 	parts := Parts{Env: e, Index: new(keyindex.Index), Directory: directory.New(e)}
 	l := &leader{Reconfigurer: &Reconfigurer{exchanger: exchanger{Parts: parts}}, doubting: 1, followers: []*follower{{Contact: peer.Contact{ID: 1}}}}
 	for now := time.Second; now < 30*time.Minute; now += time.Second {

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -18,7 +19,8 @@ import (
 type report struct {
 	member        quorum.Member // its id and campus are not sent: the link proves them
 	serial        uint32
-	obeyed        int64 // see keyindex.Index.Obeyed
+	obeyed        int64           // see keyindex.Index.Obeyed
+	priority      upkeep.Priority // of the pulls that the exchange needs
 	asLeader      bool
 	keeper        bool
 	draining      bool
@@ -46,13 +48,15 @@ const (
 	// follows once those runs have been reconfigured into one.
 	maxRuns   = 48
 	maxSought = 64
+	// priorityBits share a number with a date that is nearly always zero.
+	priorityBits = 3
 )
 
 func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
 	w.U32(m.serial)
-	w.Uvarint(uint64(m.obeyed))
+	w.Uvarint(uint64(m.obeyed)<<priorityBits | uint64(m.priority))
 	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.draining, m.sameDigests, m.sameRuns, m.brief, m.puzzled)
 	if m.puzzled {
 		return
@@ -81,7 +85,12 @@ func (m report) Write(w *wire.Writer) {
 func readReport(body rpc.Raw, from peer.Identity, knownNear func(partition.ID) *quorum.Known, request *report) (m report, ok bool) {
 	r := wire.NewReader(body)
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
-	m.serial, m.obeyed = r.U32(), int64(r.Uvarint())
+	m.serial = r.U32()
+	both := r.Uvarint()
+	m.obeyed, m.priority = int64(both>>priorityBits), upkeep.Priority(both%(1<<priorityBits))
+	if request != nil {
+		m.priority = request.priority
+	}
 	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining, &m.sameDigests, &m.sameRuns, &m.brief, &m.puzzled)
 	if m.puzzled || (m.sameDigests || m.sameRuns) && request == nil {
 		return m, false
@@ -155,7 +164,8 @@ func (m *report) epoch() (highest uint32) {
 }
 
 func (m *report) source(at peer.Contact) antientropy.Source {
-	return antientropy.Source{Contact: at, Span: m.span, Keys: m.keys, Located: m.located, Serial: m.serial}
+	priority := min(max(m.priority, upkeep.Puts), upkeep.Absence) // a leader's whole round waits for it
+	return antientropy.Source{Contact: at, Span: m.span, Keys: m.keys, Located: m.located, Serial: m.serial, Priority: priority}
 }
 
 func historiesOf(runs []run) []quorum.History {

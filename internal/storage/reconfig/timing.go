@@ -8,48 +8,141 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
-// This file says when a leader proposes. That trades upkeep against the failures that a list can bear. No answer rests on it.
+// This file says when a leader acts: once its list is still, and there is room for work of that urgency.
+// That trades upkeep against the failures that a list can bear. No answer rests on it.
 
 // Waits is how long reconfiguration puts things off. Any values are safe, and storms draw them at random.
 type Waits struct {
 	// Still is about how far apart a view notices deaths of the same instant. Stir bounds the wait for that.
 	Still, Stir time.Duration
-	// Growth bounds how long a list that has lost nobody goes without its newcomers, while more keep coming.
-	Growth time.Duration
-	// Within Quiet of its last change, a large list of laptops waits for one more death, or twice as many newcomers.
-	// One death reaches 24 leaders at once, and each such wave costs a keeper a tenth of a minute's maintenance.
-	Quiet time.Duration
+	// Drift is how long after its last change a list takes in one newcomer, or drops one dead laptop. Two wait half as long, and so on.
+	Drift time.Duration
 	// Campus is how long a list keeps a campus that has fallen silent, if that is part of its margin. It may only be distant: see distant.go.
 	Campus time.Duration
-	// After Drift any difference is enough.
-	Drift time.Duration
-	// Thrift bounds the wait for slack under the limit on upkeep. If 404s wait too, Doubt does:
-	// it leaves most of the 40 rounds in which they must be back.
-	Thrift, Doubt time.Duration
 }
 
 // DefaultWaits are those of the program.
 func DefaultWaits() Waits {
-	return Waits{
-		Still: 3 * time.Second, Stir: 6 * time.Second, Growth: 30 * time.Second, Quiet: 45 * time.Second, Drift: 5 * time.Minute,
-		Campus: 25 * time.Second, Thrift: time.Minute, Doubt: 30 * time.Second,
-	}
+	return Waits{Still: 3 * time.Second, Stir: 6 * time.Second, Drift: 3 * time.Minute, Campus: 25 * time.Second}
 }
 
 const (
-	// A small configuration has no slack, and follows every change of its preference list. A large one is replaced
-	// when this many of its members are dead, or more keepers are new.
-	largeConfig = 16
-	deadMembers = 2
-	// roundsPerChange are to ask afresh, to propose, to open and to retire.
-	roundsPerChange = 4
+	// A configuration of largeConfig laptops can do without deadMembers of them for a while.
+	largeConfig, deadMembers = 16, 2
+	// outbidGap spaces the proposals that a liar can bring about.
+	outbidGap = 45 * time.Second
+	// longestQuiet is how seldom a leader and a follower that agree compare their records.
+	longestQuiet = 8 * budget.Refresh
 )
 
-// due lets large configurations wait while the list is still moving, as it is for some seconds after many
-// have died. Each wave of proposals costs a keeper as much, whatever it changes.
+// quietFor is the pause after an exchange, if nothing had changed for so long before it. It grows as in Trickle (Levis et al.).
+func quietFor(unchanged time.Duration) time.Duration {
+	return min(max(2*unchanged, budget.Refresh), longestQuiet)
+}
+
+// A stir is moves of a list or a view that follow each other closely.
+type stir struct{ stirredAt, movedAt peer.Time }
+
+func (s *stir) move(now peer.Time, w Waits) {
+	if now-s.movedAt >= w.Still || s.stirredAt == 0 {
+		s.stirredAt = now
+	}
+	s.movedAt = now
+}
+
+// stillAt is when to stop waiting for its end, unless it goes on.
+func (s stir) stillAt(w Waits) peer.Time { return min(s.movedAt+w.Still, s.stirredAt+w.Stir) }
+
+// urgency is the priority of the leader's calls. It is judged before anybody is asked.
+func (l *leader) urgency() upkeep.Priority {
+	most := upkeep.Routine
+	if l.refusing > 0 {
+		most = upkeep.Puts
+	}
+	for _, mine := range l.Index.In(l.span) {
+		h := mine.Value.History
+		if h.Empty() || l.hasRebooted(h) { // a few more reboots would cost a vouch
+			return upkeep.Vital
+		}
+		for _, c := range h.Active {
+			if !c.Settled() {
+				most = min(most, l.urgencyOf(c, h))
+			}
+		}
+	}
+	return most
+}
+
+// urgencyOf is that of replacing a configuration, or of retiring it if it has been replaced.
+func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
+	present := slices.DeleteFunc(slices.Clone(c.Members), l.seemsGone)
+	gone, bearable := len(c.Members)-len(present), c.RetirableBy(present)
+	outrun := c.ConfigID == h.Current().ConfigID && l.hasOutrun(c)
+	switch {
+	case outrun && len(c.Members) < quorum.MinMembers: // the founder's takes no puts
+		return upkeep.Vital
+	case outrun, l.writeOffs.gone.Among(c) != 0, bearable && l.isFrail(c, gone):
+		return upkeep.Puts
+	case h.Unsettled() > 1:
+		return upkeep.Absence
+	case !bearable: // puts go on, and no change brings the 404s back. Most such cuts heal first
+		return upkeep.Routine
+	case l.doubting > 0, len(c.Members) < len(l.list), !c.RetirableBy(l.listed(c)):
+		return upkeep.Absence
+	case l.missesTooMany(c, max(gone, l.countGone(c.Members))):
+		return upkeep.Absence
+	}
+	return upkeep.Routine
+}
+
+// isFrail reports whether a few more deaths would cost a write-off, and a change would prevent that.
+func (l *leader) isFrail(c quorum.Config, gone int) bool {
+	return gone > deadMembers || gone > 0 && len(c.Members) < largeConfig || len(c.Members) < min(smallestConfig, len(l.list))
+}
+
+// seemsGone reports whether a member has lost its disk, is silent, or has left the view and not been heard of since.
+func (l *leader) seemsGone(m quorum.Member) bool {
+	if met, has := l.met[m.ID]; has && !met.ActsFor(m) {
+		return true
+	}
+	f := find(l.followers, m.ID)
+	if f == nil {
+		return l.hasLeftView(m.ID)
+	}
+	return f.silent || f.report == nil && !f.announced && l.hasLeftView(m.ID)
+}
+
+// missesTooMany reports whether a configuration should not go on without so many. Lab machines seldom die,
+// and after a power cut each that is missing counts.
+func (l *leader) missesTooMany(c quorum.Config, dead int) bool {
+	return dead > deadMembers || dead > 0 && (l.Role.Stable || len(c.Members) < largeConfig)
+}
+
+// listed returns the members of a configuration that are on the preference list.
+func (l *leader) listed(c quorum.Config) []quorum.Member {
+	return slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return !placement.Includes(l.list, m.ID) })
+}
+
+// waitsForList reports whether the list is still moving, and the leader can wait for it. Each wave of changes
+// costs a keeper as much, whatever it changes.
+func (l *leader) waitsForList(now peer.Time) bool {
+	justBack := l.Index.Start != keyindex.FirstStart && now < min(l.StartedAt+2*l.Waits.Stir, l.movedAt+l.Waits.Still)
+	lacksMany := func(h quorum.History) bool { return len(h.Current().Members)-len(l.listed(h.Current())) > deadMembers }
+	if justBack && l.anyHistory(l.span, lacksMany) { // its view is filling
+		return true
+	}
+	small := func(h quorum.History) bool { return !h.Newest().Open || len(h.Newest().Members) < smallestConfig }
+	pressing := l.priority == upkeep.Vital || l.refusing > 0
+	return now < l.stillAt(l.Waits) && !pressing && !l.anyHistory(l.span, small)
+}
+
+// due reports whether to propose the next configuration now.
 func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	if len(pieces) > 0 && len(l.Index.In(l.span)) > maxRuns/2 && now-l.openedAt > budget.Call { // to make them one, before they outgrow a report
 		return true
@@ -58,70 +151,66 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		l.outgrownAt = 0
 		return false
 	}
-	// A change for each reboot of a member in a crash loop would leave no budget for those that matter.
-	if l.restless != 0 && l.restlessFor >= 2 && now-l.openedAt < 2*budget.Settle && l.doubting+l.refusing == 0 && soleChange(pieces, next) == l.restless {
+	l.outgrownAt = cmp.Or(l.outgrownAt, now)
+	harmless := l.doubting+l.refusing == 0
+	restless := l.isRestless(now, soleChange(pieces, next))
+	keepsCampus := l.dropsCampus(pieces[0].history().Newest(), next) && now-l.outgrownAt < l.Waits.Campus
+	if harmless && (restless || keepsCampus && l.priority != upkeep.Vital) || l.waitsForList(now) {
 		return false
 	}
-	l.outgrownAt = cmp.Or(l.outgrownAt, now)
-	if l.dropsCampus(pieces[0].history().Newest(), next) {
-		return l.isUrgent() || l.doubting > 0 || now-l.outgrownAt >= l.Waits.Campus
-	}
-	if l.refusing == 0 && !slices.ContainsFunc(pieces, func(p piece) bool { return !l.pace().onlyTakesIn(p.history().Newest(), next) }) {
-		allReady := len(next.Members) >= len(l.list) || now-l.outgrownAt >= l.Waits.Stir
-		return now-l.outgrownAt >= l.Waits.Growth || now-l.movedAt >= l.Waits.Still && allReady
-	}
-	small := slices.ContainsFunc(pieces, func(p piece) bool {
-		c := p.history().Newest()
-		return len(c.Members) < largeConfig && !onlyGrows(c, next) && (len(c.Members) < smallestConfig || c.Margin() == 0 || !l.missesSome(c, next))
-	})
-	return small || l.isUrgent() || now >= l.stillAt(l.Waits)
+	return l.patience.ask(now, l.Ceiling, 0, l.priority, len(l.followers)) // the changes that wait become one
 }
 
-// isUrgent reports whether puts are refused, or a lab machine of a large list has rebooted. While such a list waited to be still,
-// more reboots could cost a vouch. A small one does not wait for that.
-func (l *leader) isUrgent() bool {
-	return l.refusing > 0 || l.Role.Stable && len(l.list) >= largeConfig && l.anyHistory(l.span, l.hasRebooted)
+// isRestless reports whether the last proposals were all for one member. A change for each reboot in a crash loop
+// would leave no room for those that matter.
+func (l *leader) isRestless(now peer.Time, id ring.ID) bool {
+	return id != 0 && id == l.restless && l.restlessFor >= 2 && now-l.openedAt < 2*budget.Settle
 }
 
-// outgrown reports whether a configuration should make way for the next.
-func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
-	if !c.Open || l.writeOffs.gone.Among(c) != 0 { // no vouch could cover those
-		return true
-	}
-	dead, added, rebooted := 0, 0, false
+// A difference is what a proposal would change.
+type difference struct {
+	dead, added int
+	awaited     bool // a member has rebooted and waits for its votes, or has resigned and waits to be switched off
+}
+
+func (l *leader) compare(c, next quorum.Config) (d difference) {
 	for _, m := range c.Members {
-		f := find(l.followers, m.ID)
-		if f != nil && f.report != nil && !f.report.keeper && !f.listed {
-			return true // it has resigned, and may be waiting to be switched off
-		} else if !slices.Contains(next.Members, m) && (f == nil || f.report == nil || f.report.member != m) {
-			dead++
-			rebooted = rebooted || f != nil && f.report != nil // it waits for this change, even if it has been pushed out
+		switch f := find(l.followers, m.ID); {
+		case slices.Contains(next.Members, m):
+		case f == nil || f.report == nil:
+			d.dead++
+		case f.report.member != m, !f.report.keeper && !f.listed:
+			d.awaited = true
 		}
 	}
 	for _, m := range next.Members {
 		if !slices.Contains(c.Members, m) {
-			added++
-			rebooted = rebooted || hasID(c.Members, m.ID)
+			d.added++
+			d.awaited = d.awaited || hasID(c.Members, m.ID)
 		}
 	}
-	switch since := now - l.openedAt; {
+	return d
+}
+
+// outgrown reports whether a configuration should make way for the next.
+func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
+	d, since := l.compare(c, next), now-l.openedAt
+	still := now - l.movedAt
+	switch {
+	case !c.Open, d.awaited, l.missesTooMany(c, d.dead):
+		return true
+	case l.writeOffs.gone.Among(c) != 0: // no vouch could cover those
+		return true
 	case l.Role.Stable && next.Margin() > c.Margin(): // it may be what lets the list bear a power cut
 		return true
-	case l.outgrownAt == 0 && l.refusing == 0 && !l.hasOutrun(c) && l.lacksRoom(now, roundsPerChange*len(l.followers)):
-		return false // the changes that wait become one
-	case c.Epoch <= l.refusedEpoch && since >= l.Waits.Quiet: // no sooner, for a liar can bring that about
+	case c.Epoch <= l.refusedEpoch && now >= l.outbidAt:
 		return true
-	case !l.Role.Stable && len(c.Members) == peer.WindowSize && dead < deadMembers && !rebooted && l.outgrownAt == 0 && l.doubting+l.refusing == 0 &&
-		!l.affords(now, roundsPerChange*len(l.followers)):
-		return false // nothing waits for this change, so it can wait for room
-	case len(c.Members) < largeConfig || since > l.Waits.Drift:
-		return dead+added > 0
-	case l.Role.Stable && (dead > 0 || len(next.Members) > len(c.Members)): // lab machines seldom die, and after a power cut each that is missing counts
+	case d.added > 0 && (len(c.Members) < smallestConfig/2 || l.hasOutrun(c)):
 		return true
-	case since < l.Waits.Quiet:
-		return dead > deadMembers || added > 2*deadMembers+1
+	case len(next.Members) > len(c.Members) && still >= l.Waits.Still: // but give all the newcomers time to catch up
+		return len(next.Members) >= len(l.list) || still >= l.Waits.Stir
 	}
-	return dead >= deadMembers || added > deadMembers || rebooted || len(next.Members) > len(c.Members) // an upgrade waits for those votes
+	return time.Duration(d.dead+d.added)*since >= l.Waits.Drift && d.dead+d.added > 0
 }
 
 // dropsCampus reports whether a proposal has less margin, and leaves out only whole campuses, which are silent.
@@ -139,12 +228,6 @@ func (l *leader) missesSome(c, next quorum.Config) bool {
 		f := find(l.followers, m.ID)
 		return !hasID(next.Members, m.ID) && (f == nil || f.report == nil)
 	})
-}
-
-// onlyGrows reports whether a proposal adds members to a configuration, and bears no more failures for it.
-func onlyGrows(c, next quorum.Config) bool {
-	leaves := func(m quorum.Member) bool { return !slices.Contains(next.Members, m) }
-	return c.Open && len(c.Members) >= smallestConfig/2 && next.Margin() <= c.Margin() && !slices.ContainsFunc(c.Members, leaves)
 }
 
 // soleChange is the one node in which a proposal differs from the newest configurations, or zero.
@@ -174,15 +257,15 @@ func differsLittle(pieces []piece, next quorum.Config) bool {
 	})
 }
 
-// reportsFresh asks again those who answered too long ago. A node that has just been cut off would
-// otherwise propose a configuration on the word of nodes that it can no longer reach.
+// reportsFresh asks again those who have not answered since just before a step fell due. A node that has just been cut off
+// would otherwise propose a configuration on the word of nodes that it can no longer reach.
 func (l *leader) reportsFresh(now peer.Time) bool {
-	age := func(f *follower) time.Duration { return now - max(f.heardAt, f.overheardAt) }
-	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && age(f) > 2*budget.Call }) {
-		return true
-	}
+	l.dueAt = cmp.Or(l.dueAt, now)
+	all := true
 	for _, f := range l.followers {
-		f.stale = f.stale || !f.silent && age(f) > budget.Call
+		if !f.silent && max(f.heardAt, f.overheardAt) < l.dueAt-2*budget.Call {
+			f.stale, all = true, false
+		}
 	}
-	return false
+	return all
 }
