@@ -58,6 +58,7 @@ func (o *ordeal) play(seed uint64, dead int) error {
 	s := f.strain()
 	s.stored = s.Stock(4000, s.blobSize)
 	defer s.calm((*strained).processors, true)()
+	s.resizeHosts(coresPerNode * float64(s.Nodes))
 	defer s.Poisson(8*getsPerNode*float64(s.Nodes), func() { s.get(s.Pick((*whole.Machine).Running)) })()
 	s.Run(15 * time.Second)
 	for _, m := range s.stored[0].Holders()[:2] {
@@ -80,6 +81,20 @@ func (o *ordeal) play(seed uint64, dead int) error {
 		return s.Broken
 	}
 	return err
+}
+
+// coresPerNode was 70% busy in the calm when each small body needed a transfer. It is fixed,
+// so that cheaper gets and upkeep do not shrink the hosts under the same flood and the same repair.
+const coresPerNode = 0.00218
+
+func (s *strained) resizeHosts(cores float64) {
+	hosts, sum := slices.Concat(s.hosts[:]...), 0.0
+	for _, h := range hosts {
+		sum += h.Cores
+	}
+	for _, h := range hosts {
+		h.Cores *= cores / sum
+	}
 }
 
 func (s *strained) withCopies(copies int) []*whole.Blob {
