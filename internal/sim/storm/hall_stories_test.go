@@ -147,6 +147,20 @@ func TestReadersAgreeOnTheNextHome(t *testing.T) {
 	}
 }
 
+func TestAClassLeavesAHomeThatDrips(t *testing.T) {
+	h := hallOf(t, 2, 20, whole.Spec{})
+	h.home().Conduct, h.Punctual = whole.Drips, true
+	waiting := len(h.students)
+	for _, m := range h.students {
+		m.Get(h.blob, func(a whole.Answer) {
+			if waiting--; a.Err != nil {
+				t.Errorf("after %v: %v", a.Wait, a.Err)
+			}
+		})
+	}
+	h.awaitAnswers(&waiting)
+}
+
 func TestACampusThatIsCutOffServesWhatItsLaptopsHave(t *testing.T) {
 	h := hallOf(t, 1, 6, whole.Spec{})
 	h.labs[0].CacheSize = 0

@@ -48,6 +48,11 @@ func (g *get) wireTime() time.Duration {
 	return g.timeAt(slowestRate)
 }
 
+// earnedTime is the wire time of the bytes that have come, and a second for the next. A mere claim of a size earns none.
+func (g *get) earnedTime() time.Duration {
+	return time.Second + time.Duration(g.fetch.Received()*int64(time.Second)/slowestRate)
+}
+
 // expire ends the search, but lets a transfer run on.
 func (g *get) expire(now peer.Time) {
 	switch {
@@ -72,7 +77,7 @@ func (g *get) watch(now peer.Time) {
 	switch {
 	case d.starved > took/4 && now+4*lag > d.at+g.timeAt(usualRate): // it waited before it began, and will wait ever longer
 		g.fetch.Abandon(now, errStarved)
-	case now > d.at+g.wireTime():
+	case now > d.at+min(g.wireTime(), g.earnedTime()):
 		g.fetch.Abandon(now, errStalled)
 	default:
 		d.lookAt = now + budget.Beat

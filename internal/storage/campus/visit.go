@@ -22,19 +22,20 @@ type Visit struct {
 	stage   stage
 	crossed func(peer.Time)
 
-	home        peer.Contact // the last one asked
-	seated      bool         // that one waits to hear of the end
-	trusted     bool         // and may store
-	crawls      int          // steps in a row
-	served      bool         // the source that it named has made an offer
-	servedAt    peer.Time
-	retried     ring.ID // the last machine that was asked although it had been late
-	calling     bool
-	calls       int // made so far. Only the answer to the last counts
-	triedHolder bool
-	missed      bool
-	setbacks    int
-	late, bad   []ring.ID // as in a want
+	home         peer.Contact // the last one asked
+	seated       bool         // that one waits to hear of the end
+	trusted      bool         // and may store
+	beforeCrawls int64        // the bytes that it had then
+	crawls       int          // steps in a row
+	served       bool         // the source that it named has made an offer
+	servedAt     peer.Time
+	retried      ring.ID // the last machine that was asked although it had been late
+	calling      bool
+	calls        int // made so far. Only the answer to the last counts
+	triedHolder  bool
+	missed       bool
+	setbacks     int
+	late, bad    []ring.ID // as in a want
 
 	errand    ring.ID // the member for whom it was begun, or zero
 	owed      bool    // it goes on for others, even if this node's clients leave
@@ -57,8 +58,9 @@ const (
 	maxSetbacks = 12
 	// A transfer that brings under leastStep bytes in a stepTime crawls.
 	leastStep, stepTime = 256 << 10, 300 * time.Millisecond
-	// A reader cannot tell a full uplink from a home that drips on purpose. One that may only read is left after maxCrawls.
-	maxCrawls = 8
+	// A reader cannot tell a full uplink from a home that drips on purpose. After maxCrawls it leaves one that may only read,
+	// and any other if under leastCrawl bytes have come.
+	maxCrawls, leastCrawl = 10, 32 << 10
 )
 
 func (c *Campus) newVisit(key blob.Key) *Visit {
@@ -328,7 +330,7 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 	v.noteHeard(from.ID)
 	v.missed = a.verdict == missed && reply.From.MayStore
 	if as.seats() {
-		v.trusted = reply.From.MayStore || from.ID == v.Self.ID
+		v.trusted = reply.From.MayStore
 		v.seated = a.keepsSeat()
 	}
 	v.obey(now, from, a, reply.RTT)
@@ -378,7 +380,7 @@ func (v *Visit) watch(now peer.Time, had int64) {
 		has := v.fetch.Received()
 		v.watch(now, has)
 		crawling := has-had < leastStep && now-v.servedAt >= stepTime
-		v.noteStep(crawling)
+		v.noteStep(crawling, has)
 		switch {
 		case v.stage == onCampus && !v.calling:
 			v.askHome(now, crawling)
@@ -388,13 +390,13 @@ func (v *Visit) watch(now peer.Time, had int64) {
 	})
 }
 
-func (v *Visit) noteStep(crawling bool) {
+func (v *Visit) noteStep(crawling bool, has int64) {
 	v.crawls++
-	if !crawling || v.trusted {
-		v.crawls = 0
+	if crawling && v.crawls < maxCrawls {
+		return
 	}
-	if v.crawls == maxCrawls {
-		v.crawls = 0
+	if crawling && (!v.trusted || has-v.beforeCrawls < leastCrawl) && v.home.ID != v.Self.ID {
 		v.noteBad(v.home.ID)
 	}
+	v.crawls, v.beforeCrawls = 0, has
 }
