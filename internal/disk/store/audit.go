@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"hash/maphash"
 	"io/fs"
 	"maps"
 	"path"
@@ -20,17 +21,7 @@ func (s *Store) Suspect() bool { return s.missed.Load() }
 // and those that can be read again: after they were set aside, after their volume was away, or after they could not be deleted.
 func (s *Store) Audit() (gone, back []blob.Key) {
 	defer s.missed.Store(false)
-	s.mu.Lock()
-	unseen, strays := maps.Clone(s.sizes), map[blob.Key]int64{}
-	s.mu.Unlock()
-	err := s.fs.List(dir, func(name string) {
-		key, size, ok := disk.ParseCopyName(name)
-		if _, known := unseen[key]; ok && known {
-			delete(unseen, key)
-		} else if ok {
-			strays[key] = size
-		}
-	})
+	unseen, strays, err := s.compare()
 	if spool.Passes(err) {
 		return nil, nil
 	}
@@ -41,7 +32,7 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 	s.mu.Lock()
 	aside := maps.Clone(s.aside)
 	s.mu.Unlock()
-	for key := range unseen { // a listing may miss a file that is replaced meanwhile, so each is looked for
+	for _, key := range unseen { // a listing may miss a file that is replaced meanwhile, so each is looked for
 		if err := s.inspect(key, func(file vfs.File, _ int64) error { return file.Close() }); errors.Is(err, spool.ErrCorrupt) {
 			gone = append(gone, key)
 		}
@@ -52,6 +43,32 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 		}
 	}
 	return gone, back
+}
+
+// compare returns the copies that the folder does not list, and the files that are no copies.
+// It keeps eight bytes for each name, since a second index would take tens of megabytes.
+func (s *Store) compare() (unseen []blob.Key, strays map[blob.Key]int64, err error) {
+	copies, _ := s.Usage()
+	seen, seed, strays := make([]uint64, 0, copies), maphash.MakeSeed(), map[blob.Key]int64{}
+	err = s.fs.List(dir, func(name string) {
+		key, size, ok := disk.ParseCopyName(name)
+		if _, known := s.Size(key); ok && known {
+			seen = append(seen, maphash.Comparable(seed, key))
+		} else if ok {
+			strays[key] = size
+		}
+	})
+	slices.Sort(seen)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key := range s.sizes { // which may change between two steps
+		s.mu.Unlock()
+		if _, found := slices.BinarySearch(seen, maphash.Comparable(seed, key)); !found {
+			unseen = append(unseen, key)
+		}
+		s.mu.Lock()
+	}
+	return unseen, strays, err
 }
 
 // adopt sets a file that the index lacks aside, from where it may recover.

@@ -36,6 +36,9 @@ type entry struct {
 	heeded uint64 // see Heed
 }
 
+// While the inventory loads, heeded marks the entries that only the log has told of. A table of their own would double its memory.
+const logged, loggedAsGivenUp = 1, 2
+
 // Inventory is one node's.
 type Inventory struct {
 	// Bad counts the copies that were found corrupt.
@@ -49,9 +52,9 @@ type Inventory struct {
 	putting  map[blob.Key]bool
 	banned   map[blob.Key]bool
 	changed  keyset.Table[others]
-	restored map[blob.Key]others // from the log, until Open
-	missing  map[blob.Key]bool   // see Unfound
-	unlogged []blob.Key          // see LogStored
+	loading  bool              // until Open
+	missing  map[blob.Key]bool // see Unfound
+	unlogged []blob.Key        // see LogStored
 	checking int
 	waiting  []func(peer.Time) // to be checked
 }
@@ -60,7 +63,7 @@ type Inventory struct {
 func New(bodies env.Bodies, log *wal.Log) *Inventory {
 	v := &Inventory{
 		bodies: bodies, log: log, shared: map[ring.ID]*keyset.Sum{}, missing: map[blob.Key]bool{},
-		leaving: map[blob.Key]bool{}, putting: map[blob.Key]bool{}, banned: map[blob.Key]bool{}, restored: map[blob.Key]others{},
+		leaving: map[blob.Key]bool{}, putting: map[blob.Key]bool{}, banned: map[blob.Key]bool{}, loading: true,
 	}
 	log.Attach(v)
 	return v
@@ -68,15 +71,32 @@ func New(bodies env.Bodies, log *wal.Log) *Inventory {
 
 // Stored notes a copy that the store had at the start. The log has been restored.
 func (v *Inventory) Stored(key blob.Key) {
-	if v.set(key, v.restored[key]); !v.missing[key] {
+	told, _ := v.copies.Get(key)
+	if told.heeded != logged {
 		v.unlogged = append(v.unlogged, key)
 	}
-	delete(v.missing, key)
+	v.copies.Put(key, entry{})
+	v.set(key, told.others)
 }
 
 // Open ends the loading.
 func (v *Inventory) Open() {
-	v.restored, v.missing = nil, maps.Collect(maps.All(v.missing)) // which frees the rest
+	if !v.loading {
+		return
+	}
+	v.loading = false
+	var absent []blob.Key
+	for key, c := range v.copies.On(ring.Whole) {
+		if c.heeded == logged {
+			v.missing[key] = true
+		}
+		if c.heeded != 0 {
+			absent = append(absent, key)
+		}
+	}
+	for _, key := range absent {
+		v.copies.Remove(key)
+	}
 }
 
 // LogStored adds the copies that the log had no word of, or took for given up: a deletion may fail, or be undone by a crash.
@@ -88,7 +108,11 @@ func (v *Inventory) LogStored() {
 }
 
 // Unfound lists the copies that the store lacks, and that were never given up. Their volume may only be away.
-func (v *Inventory) Unfound() iter.Seq[blob.Key] { return maps.Keys(v.missing) }
+// It ends the loading.
+func (v *Inventory) Unfound() iter.Seq[blob.Key] {
+	v.Open()
+	return maps.Keys(v.missing)
+}
 
 // Forget gives up one of those, once its blob is known to be safe without it.
 func (v *Inventory) Forget(key blob.Key) {
@@ -304,16 +328,22 @@ func Entry(key blob.Key, others []ring.ID) wire.Writer {
 
 // Restore implements wal.Keeper.
 func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
-	if kind == wal.Holders {
+	for more := kind == wal.Holders; more; {
 		var key blob.Key
 		r.Fill(key[:])
-		list := make(others, r.Count(MaxOthers))
-		for i := range list {
-			list[i] = ring.ID(r.U64())
+		told := entry{make(others, r.Count(MaxOthers)), logged}
+		for i := range told.others {
+			told.others[i] = ring.ID(r.U64())
 		}
-		if v.restored[key], v.missing[key] = list, true; r.More() && r.U8() == givenUp {
-			delete(v.missing, key)
+		var next uint8
+		if r.More() {
+			next = r.U8()
 		}
+		if next == givenUp {
+			told.heeded = loggedAsGivenUp
+		}
+		v.copies.Put(key, told)
+		more = next == wal.Holders
 	}
 }
 
@@ -324,11 +354,15 @@ func (v *Inventory) Snapshot(emit func(wire.Writer)) {
 	}
 }
 
-// Page implements wal.Table.
+// Page implements wal.Table. Its entries lie end to end in one record, which takes a third less memory than one for each.
 func (v *Inventory) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, found bool) {
+	var entries []wire.Writer
 	for _, key := range v.Keys(first, keyset.MaxKeys/2) {
-		emit(Entry(key, v.Others(key)))
+		entries = append(entries, Entry(key, v.Others(key)))
 		last, found = key, true
+	}
+	if found {
+		emit(slices.Concat(entries...))
 	}
 	return last, found
 }

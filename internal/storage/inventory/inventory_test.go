@@ -105,3 +105,23 @@ func TestACopyWhoseDeletionWasUndoneKnowsItsOtherHolders(t *testing.T) {
 		t.Error("it knows of none")
 	}
 }
+
+func TestAPageRestoresEveryCopysHolders(t *testing.T) {
+	before, after := New(nil, wal.New(nil)), New(nil, wal.New(nil))
+	for i := range byte(100) {
+		before.set(blob.Key{i}, []ring.ID{7, 8, 9}[:i%4])
+	}
+	before.Page(blob.Key{}, func(record wire.Writer) { after.Restore(record[0], wire.NewReader(record[1:])) })
+	for i := range byte(99) {
+		after.Stored(blob.Key{i})
+	}
+	before.set(blob.Key{99}, nil)
+	if unfound := slices.Collect(after.Unfound()); !slices.Equal(unfound, []blob.Key{{99}}) || after.Len() != 99 || len(after.unlogged) > 0 {
+		t.Errorf("it has %d copies, misses %v, and had no word of %d", after.Len(), unfound, len(after.unlogged))
+	}
+	for _, id := range []ring.ID{7, 8, 9} {
+		if before.Shared(id) != after.Shared(id) {
+			t.Errorf("what it shares with %v has changed", id)
+		}
+	}
+}

@@ -202,7 +202,7 @@ func (l *Log) advanceRewrite() {
 		if pages == pagesPerStep {
 			return
 		}
-		last, found := w.tables[0].Page(w.next, func(record wire.Writer) { w.pages = append(w.pages, record) })
+		last, found := w.tables[0].Page(w.next, func(record wire.Writer) { w.pages = append(w.pages, slices.Clone(record)) }) // without its spare room
 		if w.next = keyset.After(last); !found || w.next == (blob.Key{}) {
 			w.tables, w.next = w.tables[1:], blob.Key{}
 		}
