@@ -97,8 +97,7 @@ func (j *job) existing(path string) (fs.FileInfo, error) {
 	}
 }
 
-// takePlace gives the finished file its name, once its bytes are safe.
-func (d *download) takePlace() error {
+func (d *download) setDateAndMode() {
 	now := time.Now()
 	dated := now.Truncate(time.Second).Add(mark(d.entry.Sum))
 	if dated.After(now) {
@@ -106,9 +105,10 @@ func (d *download) takePlace() error {
 	}
 	_ = d.root.Chtimes(d.partial, time.Time{}, dated) // without its mark it is only kept when it need not be
 	d.allowRunning(d.partial, d.entry)
-	if err := syncFile(d.file); err != nil {
-		return err
-	}
+}
+
+// takePlace gives its name to a file whose bytes are safe.
+func (d *download) takePlace() error {
 	d.naming.Lock()
 	defer d.naming.Unlock()
 	if err := d.keepUsersFile(d.path, d.entry.Sum); err != nil {

@@ -106,6 +106,7 @@ type job struct {
 	library  *course.Library
 	root     *os.Root // confines every write, whatever links lie in wait on the disk
 	window   *course.Window
+	group    group
 	progress Progress
 	isTree   bool // and not one file
 	prunes   bool

@@ -139,13 +139,13 @@ func (d *download) release(err error) error {
 	case d.failed.Load():
 		d.abandon()
 	default:
-		if err = d.finish(); err != nil {
-			d.abandon()
-			err = d.skipIfUnfit(d.path, err)
-		} else {
-			err = d.file.Close()
-		}
+		return d.finish()
 	}
+	return d.blame(err)
+}
+
+// blame names the file in an error, if there is one.
+func (d *download) blame(err error) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", d.path, err)
 	}
@@ -168,11 +168,27 @@ func (d *download) finish() error {
 	if err == nil && d.sum != nil {
 		err = d.sum.check(d.entry.Sum)
 	}
+	if err != nil {
+		return d.blame(d.conclude(err))
+	}
+	d.setDateAndMode()
+	if disk, ok := diskOf(d.file); ok && d.isTree && !d.entry.IsCut() {
+		return d.group.add(unsynced{d, disk})
+	}
+	return d.blame(d.conclude(syncFile(d.file)))
+}
+
+// conclude gives the file its name, unless err says that it is not whole or not synced, and closes it.
+func (d *download) conclude(err error) error {
 	if err == nil {
 		err = d.takePlace()
 	}
-	if errors.Is(err, course.ErrWrongSum) || errors.Is(err, errUnfitName) {
-		return errors.Join(err, d.file.Truncate(0)) // nothing in it is worth keeping
+	if err == nil {
+		return d.file.Close()
 	}
-	return err
+	if errors.Is(err, course.ErrWrongSum) || errors.Is(err, errUnfitName) {
+		err = errors.Join(err, d.file.Truncate(0)) // nothing in it is worth keeping
+	}
+	d.abandon()
+	return d.skipIfUnfit(d.path, err)
 }

@@ -1,10 +1,13 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/internal/course/manifest"
 )
@@ -30,7 +33,7 @@ func (j *job) tree(top manifest.Entry, from source, options Options) error {
 		}
 		return j.visit(path, entry)
 	})
-	err = j.window.Close(err)
+	err = cmp.Or(j.window.Close(err), j.group.settle())
 	if err == nil && j.prunes {
 		err = j.prune()
 	}
@@ -41,13 +44,16 @@ func (j *job) tree(top manifest.Entry, from source, options Options) error {
 	if j.prunes && j.lacksReceipt.Load() {
 		j.nameStrays(folders)
 	}
+	var syncs errgroup.Group
+	syncs.SetLimit(foldersAtOnce)
 	for _, folder := range folders {
-		if err := syncFolder(j.root, folder); err != nil {
-			return err
-		}
+		syncs.Go(func() error { return syncFolder(j.root, folder) })
 	}
-	return nil
+	return syncs.Wait()
 }
+
+// foldersAtOnce are synced side by side, so that they share the disk's flushes.
+const foldersAtOnce = 32
 
 // visit makes a folder or starts on a file, unless the disk has no place for its name.
 func (j *job) visit(path string, entry manifest.Entry) (err error) {
@@ -59,7 +65,7 @@ func (j *job) visit(path string, entry manifest.Entry) (err error) {
 		return nil
 	}
 	if twins := j.names.add(path); len(twins) > 0 {
-		if err := j.window.Wait(); err != nil { // only once they are there can the disk show whether it tells them apart
+		if err := cmp.Or(j.window.Wait(), j.group.settle()); err != nil { // only once they are there can the disk show whether it tells them apart
 			return err
 		}
 		if _, clashes := j.names.sameAs(path, twins); clashes {
