@@ -80,7 +80,7 @@ func (t *tunnel) run(conn net.Conn, receive func(datagram []byte)) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer t.close()
-	limitUnsent(conn.(*net.TCPConn))
+	tune(conn.(*net.TCPConn))
 	writer.Go(func() { t.write(conn) })
 	context.AfterFunc(t.ctx, func() { conn.Close() })
 	in, buffer := bufio.NewReader(conn), make([]byte, peer.MaxDatagram)

@@ -4,5 +4,5 @@ package datagram
 
 import "net"
 
-// limitUnsent keeps the kernel from queueing seconds' worth for a slow uplink.
-func limitUnsent(conn *net.TCPConn) { _ = conn.SetWriteBuffer(maxQueued) }
+// tune keeps the kernel from queueing seconds' worth for a slow uplink.
+func tune(conn *net.TCPConn) { _ = conn.SetWriteBuffer(maxQueued) }

@@ -6,6 +6,7 @@
 bells: the two bells alone, with no copy on the hall's campus.  crowd: 150 laptops open one fresh 2 MB blob.
 Either takes +labs (eleven on the campus), +nat, +wifi, +slow (labs have 100 Mbit/s) and +kill (the hall's labs die midway).
 Any other name is one of the audit's workloads; +short keeps only a third of each phase that has load.
+eduroam+tunnels is a few laptops on idle cells, most of them without UDP.
 HALL_PROGRAM, if set, is run by the hall's lab machines in place of PROGRAM.
 """
 import json, os, subprocess, sys
@@ -39,6 +40,10 @@ if 'slow' in options:
 if 'kill' in options:
     bell['events'] = [dict(at_s=0.15 if base == 'crowd' else 0.5, do='crash', campus=0, always_on=True)]
     bell['expect'] = dict(gets_in_time_percent=99)
+if 'tunnels' in options:
+    w['fleet'].update(nodes=16, campuses=4, largest_campus_share=0, always_on_share=0.5, behind_nat_share=1, udp_blocked_share=0.75)
+    w['blobs']['preload'] = 60
+    w['phases'] = [dict(name='afternoon', seconds=30, load=dict(gets_per_node_s=0.4))]
 if 'short' in options:
     w['blobs']['preload'] //= 2
     w['phases'] = [p for p in w['phases'] if 'load' in p or 'events' in p]
