@@ -177,7 +177,7 @@ func (g *get) tryQuorumRead(now peer.Time, why need) {
 
 func (g *get) readOrGiveUp(now peer.Time) {
 	switch {
-	case g.holdersAreSilent() && !g.fetch.Missing():
+	case g.holdersAreSilent() && (!g.fetch.Missing() || g.visit.Missed()):
 		g.fetch.Finish(now, errNoHolder)
 	case g.searching != undecided && g.lookups > 0: // they may yet bring keepers
 	case g.reads < maxReads && !g.Peers.Congested(now) && g.Peers.Afford(now, readCalls):
@@ -193,10 +193,11 @@ func (g *get) readOrGiveUp(now peer.Time) {
 }
 
 func (g *get) read(now peer.Time) {
-	if !g.fetch.Recorded() && g.fetch.Denied() {
+	leaves := g.visit.IsForOneOther()
+	if leaves || !g.fetch.Recorded() && g.fetch.Denied() {
 		g.visit.Deny()
 	}
-	if g.visit.IsForOneOther() {
+	if leaves {
 		g.fetch.Abandon(now, ErrLeftToReader)
 		return
 	}

@@ -23,6 +23,7 @@ type asking struct {
 	named     []ring.ID // as holders, by a key's record
 	referrals int       // all the leads that there have been
 	unplaced  []ring.ID // holders that were named without an address
+	placed    bool      // one was named with an address
 	searching bool
 	late      bool // it has had its usualTime
 	deserted  bool // and has had no answer in as long again
@@ -72,7 +73,7 @@ func (f *Fetch) Denied() bool {
 }
 
 // Missing reports whether nobody knows an address of any holder that the record names. It may be old, or forged.
-func (f *Fetch) Missing() bool { return f.referrals == 0 }
+func (f *Fetch) Missing() bool { return !f.placed }
 
 // Recorded reports whether anybody has named the key's holders.
 func (f *Fetch) Recorded() bool { return len(f.named) > 0 }
@@ -137,6 +138,7 @@ func (f *Fetch) Follow(holders []Referral) {
 		}
 		if holder.Addr.IsValid() {
 			f.unplaced = slices.DeleteFunc(f.unplaced, func(id ring.ID) bool { return id == holder.ID })
+			f.placed = true
 			f.refer(holder)
 		} else if !known && len(f.unplaced) < maxReferrals {
 			f.unplaced = append(f.unplaced, holder.ID)
