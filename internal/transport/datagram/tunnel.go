@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// maxQueued is what may wait to enter one tunnel, of messages and again of bodies. Beyond it datagrams are lost, as at any router.
-	maxQueued = 64 << 10
+	// maxQueued is the messages that may wait to enter one tunnel. Beyond it datagrams are lost, as at any router.
+	// maxBodies outlasts TCP's repair of a loss at 100 Mbit/s, which a transfer would otherwise take for an overflow.
+	maxQueued, maxBodies = 64 << 10, 256 << 10
 	// Messages go ahead of bodies, which are written maxUnsent at a time. One that has waited for staleAfter is dropped, so that its sender slows down.
 	maxUnsent, staleAfter = 4 << 10, 100 * time.Millisecond
 	// stallAfter ends a tunnel whose other end takes nothing, and idleAfter one on which it says nothing.
@@ -63,7 +64,7 @@ func (t *tunnel) send(datagram []byte) {
 	defer t.mu.Unlock()
 	frame := append(binary.BigEndian.AppendUint16(nil, uint16(len(datagram))), datagram...)
 	if len(datagram) > 0 && datagram[0] >= firstBulkKind {
-		if len(t.bodies) < maxQueued/peer.MaxDatagram {
+		if len(t.bodies) < maxBodies/peer.MaxDatagram {
 			t.bodies = append(t.bodies, waiting{frame, time.Now()})
 		}
 	} else if len(t.messages) < maxQueued || len(datagram) == 0 && len(t.messages) < 2*maxQueued {
