@@ -207,7 +207,7 @@ func (n *Node) Tick(now peer.Time) { n.env.Alarms.Ring(now) }
 func (n *Node) Deadline() peer.Time { return n.env.Alarms.Next() }
 
 // Young tells the node that a member has just started, perhaps on an old disk.
-func (n *Node) Young(id ring.ID) { n.partners.Stir(id) }
+func (n *Node) Young(id ring.ID) { n.partners.Young(id) }
 
 // Found tells the node that a copy which was lost can be read again.
 func (n *Node) Found(now peer.Time, key blob.Key) {

@@ -144,7 +144,7 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 }
 
 // exempt picks out a newcomer's first question. It goes to an address that an operator may have given
-// to thousands, and the promise allows for that. So it takes room only while there is plenty.
+// to thousands, and the promise allows for that. So it takes room only from work that can wait.
 func (m *Message) exempt() bool { return m.Kind == Shuffle && m.Standing == Untested }
 
 // Count charges the bytes of a message, or those that went round the link on behalf of one.
@@ -157,7 +157,7 @@ func (p *Port) Count(now peer.Time, kind Kind, bytes int) {
 
 // countAbout is Count for a message that was received, or for the reply to it.
 func (p *Port) countAbout(now peer.Time, m *Message, kind Kind, bytes int) {
-	if m.exempt() && p.short(now, upkeep.Routine) {
+	if m.exempt() && p.short(now, upkeep.Puts) {
 		p.Traffic[kind] += uint64(bytes)
 	} else {
 		p.Count(now, kind, bytes)

@@ -31,6 +31,9 @@ var shape = tman.Shape{
 // and that one that has resigned takes to tell its view.
 const changeTime = 5 * time.Second
 
+// firstSeconds is for how long a link that has started challenges hellos, and a little more.
+const firstSeconds = 4500 * time.Millisecond
+
 // listAge is the age given to a keeper that is named from a list. A dead one may stay listed about that long.
 const listAge = 10 * time.Second
 
@@ -45,6 +48,7 @@ type Keepers struct {
 	changing  bool
 	changedBy peer.Time
 
+	restarted  bool
 	remembered []peer.Info // the keepers of an earlier run, until the node has a view
 
 	copier    copier
@@ -69,7 +73,7 @@ type ingredients struct {
 // It finds its first keeper through a neighbour on the ring.
 func New(port *gossip.Port, host tman.Host, neighbour func() (peer.Contact, bool), remembered []peer.Info) *Keepers {
 	c := copier{port: port, neighbour: neighbour, pollAt: port.Started, pause: minPause, search: firstSearch}
-	return &Keepers{port: port, host: host, copier: c, remembered: remembered}
+	return &Keepers{port: port, host: host, copier: c, remembered: remembered, restarted: len(remembered) > 0}
 }
 
 // Keep starts or stops the node's own view, to follow its role. A new view starts from the keepers that the node knows.
@@ -189,11 +193,23 @@ func (k *Keepers) Suggest(now peer.Time, keepers []peer.Info) {
 
 // Heard takes the word of any peer that has sent a message.
 func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
+	if m.Young && m.From.Keeper {
+		k.spreadFirstContacts(now)
+	}
 	if k.noteDrain(m); k.view != nil {
 		k.view.Heard(now, m)
 	}
 	if !k.keeping && m.Standing == gossip.Member && m.From.Keeper {
 		k.copier.met(now, m.From.ID)
+	}
+}
+
+// spreadFirstContacts is for a keeper that finds that others have restarted with it. Calls in the first seconds would cost double:
+// some callees are not up yet, and the rest must challenge each hello.
+func (k *Keepers) spreadFirstContacts(now peer.Time) {
+	if until := k.port.Started + firstSeconds; k.restarted && k.keeping && now < until {
+		k.view.MeetFrom = until
+		k.changedBy = until + changeTime
 	}
 }
 

@@ -68,6 +68,9 @@ type Host interface {
 // View is the best peers that a node has met, by some ranking.
 type View struct {
 	Shape
+	// MeetFrom is a time before which it meets only peers of rank zero.
+	MeetFrom peer.Time
+
 	ranking ranking
 	port    *gossip.Port
 	host    Host
@@ -258,7 +261,7 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	if !placed && slices.ContainsFunc(v.hearsay, func(e Entry) bool { return e.tries == 1 }) {
 		return best, bestRank
 	}
-	mayMeet := placed && v.meetings.Allows(now) && (v.Priority == upkeep.Ring || v.port.Ceiling.Fits(now, v.Priority, 0))
+	mayMeet := placed && now >= v.MeetFrom && v.meetings.Allows(now) && (v.Priority == upkeep.Ring || v.port.Ceiling.Fits(now, v.Priority, 0))
 	for i := range v.hearsay {
 		e := &v.hearsay[i]
 		rank, _ := v.ranking.rank(&e.Info)

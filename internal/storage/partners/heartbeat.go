@@ -28,6 +28,7 @@ type pulse struct {
 	accord    accord
 	firstAt   peer.Time // see putsOff
 	inView    bool
+	young     bool // by its gossip, since it was last heard here
 	calling   bool
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
@@ -315,7 +316,7 @@ func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.
 	unsaved := p.heardAt.IsZero() || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff
 	p.Contact, p.Campus, p.Role, p.off = from.Contact, from.Campus, role, off
 	p.heardAt, p.silent, p.writtenOff, p.heldFrom = w.Wall(now), false, false, 0
-	p.askedAt, p.owedFrom, w.heardAnyAt = now, 0, now
+	p.askedAt, p.owedFrom, p.young, w.heardAnyAt = now, 0, false, now
 	if resting := role.Stable && !role.Keeper; resting {
 		p.absentFrom = cmp.Or(p.absentFrom, now)
 	} else {
@@ -330,10 +331,11 @@ func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.
 // serve counts a heartbeat as this side's too, if all is well. Otherwise this side has its own look.
 func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond rpc.Respond) {
 	mine := w.heartbeatFor(from.ID)
-	if m.shared != mine.shared {
-		w.Stir(from.ID)
+	p := w.find(from.ID)
+	if p != nil && m.shared != mine.shared {
+		p.accord = accord{}
 	}
-	switch p := w.find(from.ID); {
+	switch {
 	case p == nil:
 	case p.silent: // A request does not show that the partner can hear this node, so it brings none back to life.
 		p.Addr, p.beatAt = from.Addr, 0

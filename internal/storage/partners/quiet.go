@@ -27,22 +27,25 @@ func (a *accord) renew(now peer.Time, digest keyset.Digest) {
 	a.digest, a.until = digest, now+min(2*(now-a.since), longestQuiet)
 }
 
-// Stir has a partner asked at the usual pace again.
-func (t *Table) Stir(id ring.ID) {
+// Young has a partner that has just started asked at the usual pace again.
+func (t *Table) Young(id ring.ID) {
 	if p := t.find(id); p != nil {
-		p.accord = accord{}
+		p.accord, p.young = accord{}, true
 	}
 }
 
 // viewIsPrompt reports whether the keepers' view would tell of a death within seconds.
 func (t *Table) viewIsPrompt(now peer.Time) bool {
-	return !t.Overlay.Keepers().Copied && !t.Peers.Congested(now) && t.Ceiling.Fits(now, upkeep.Holders, 0)
+	return !t.Overlay.Keepers().Copied && !t.Peers.Congested(now) && t.Ceiling.Affords(now, upkeep.Ring, 0)
 }
 
 // isQuiet reports whether a heartbeat that is due can be left out, given a prompt view.
 func (t *Table) isQuiet(now peer.Time, p *partner) bool {
 	unchanged := p.inView && p.beatAt != 0 && t.wokeAt <= p.askedAt
-	return unchanged && now < p.accord.until && !t.owesWord(p)
+	agreed := now < p.accord.until && !t.owesWord(p)
+	// Without room for a comparison, to find that the digests differ would be of no use.
+	routine := !p.silent && !p.restarted && !p.hearsay && !p.young && now-p.askedAt < longestQuiet
+	return unchanged && (agreed || routine && !t.Ceiling.Fits(now, upkeep.Routine, 0))
 }
 
 // owesWord reports whether a partner may be resting on a digest that is this node's no longer.
