@@ -138,7 +138,14 @@ func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 			return
 		}
 	case kindWant:
-		if key := readKey(r); r.OK() && g.answerWant(now, from, key) {
+		if key := readKey(r); r.OK() {
+			g.answerWant(now, from.Contact, key)
+		}
+	case kindLater:
+		g.lists.expectMore(now)
+	case kindProof:
+		if asked := g.receiveProof(now, r.Rest()); asked {
+			g.clientBytes += int64(from.Cost)
 			return
 		}
 	case kindIsWhole:

@@ -9,11 +9,14 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 )
 
 // A takedown of many keys is one order that names a list. Every node stores the list beside the order, and fetches its sheets
 // from any partner that has them. So a list needs no put, and lives for as long as any node has it.
-// Sheets are the operator's request and no maintenance, and the ceiling does not hold them back.
+//
+// Sheets are upkeep. Those of a new list wait for nothing, since so few have it that the rest could not all ask them about each key.
+// A node that was away fetches the others as there is room, and does ask meanwhile (query.go).
 
 const (
 	// maxWants is the sheets that may be on their way. They take a quarter of a second at 1 Mbit/s.
@@ -22,6 +25,8 @@ const (
 	wantLife = 2 * eagerPeriod
 	// listPatience is how long no sheet may come before a node takes it that nobody in reach has one.
 	listPatience = 3 * time.Second
+	// newFor is how long a list is new: several times what it takes to reach every node.
+	newFor = 30 * time.Second
 )
 
 type list struct {
@@ -39,16 +44,22 @@ type lists struct {
 	all     map[blob.Key]*list // by the key of the first sheet
 	partial []*list            // oldest first
 	sheets  map[blob.Key]member.Sheet
-	keys    int // on all of them
+	keys    int                   // on all of them
+	leaves  map[tag][]blob.Key    // the sheets that list a key with that tag
+	above   map[blob.Key]blob.Key // the sheet that first named each
 
-	wantedAt   map[blob.Key]peer.Time
-	seekAt     peer.Time
-	eagerUntil peer.Time
-	holdUntil  peer.Time
+	wantedAt    map[blob.Key]peer.Time
+	seekAt      peer.Time
+	eagerUntil  peer.Time
+	behindUntil peer.Time
+	newUntil    peer.Time
 }
 
 func newLists() lists {
-	return lists{all: map[blob.Key]*list{}, sheets: map[blob.Key]member.Sheet{}, wantedAt: map[blob.Key]peer.Time{}}
+	return lists{
+		all: map[blob.Key]*list{}, sheets: map[blob.Key]member.Sheet{}, wantedAt: map[blob.Key]peer.Time{},
+		leaves: map[tag][]blob.Key{}, above: map[blob.Key]blob.Key{},
+	}
 }
 
 func (ls *lists) deadline() peer.Time {
@@ -62,10 +73,57 @@ func (ls *lists) hurry(now peer.Time) {
 	ls.eagerUntil, ls.seekAt = now+listPatience, min(ls.seekAt, now+eagerPeriod)
 }
 
-// holdFrom makes a node that is catching up serve nothing while its lists are coming.
-func (ls *lists) holdFrom(now peer.Time) { ls.holdUntil = now + listPatience }
+// catchUp is for a node that may have missed lists. It is behind for as long as there is a sign that their sheets will come.
+func (ls *lists) catchUp(now peer.Time) { ls.behindUntil = max(ls.behindUntil, now+listPatience) }
 
-func (ls *lists) holdUp(now peer.Time) bool { return len(ls.partial) > 0 && now < ls.holdUntil }
+func (ls *lists) isBehind(now peer.Time) bool { return len(ls.partial) > 0 && now < ls.behindUntil }
+
+func (ls *lists) expectMore(now peer.Time) {
+	if ls.isBehind(now) {
+		ls.behindUntil = now + promiseLife
+	}
+}
+
+// hasRoomForSheets reports whether so many may be asked for.
+func (g *Gossip) hasRoomForSheets(now peer.Time, count int) bool {
+	return now < g.lists.newUntil || g.config.Ceiling.Fits(now, upkeep.Absence, count*peer.MaxDatagram)
+}
+
+func (ls *lists) file(key blob.Key, sheet member.Sheet) {
+	ls.sheets[key] = slices.Clone(sheet)
+	for _, entry := range sheet.Entries() {
+		_, named := ls.above[entry]
+		switch t := tagOf(entry); {
+		case sheet.IsLeaf() && !slices.Contains(ls.leaves[t], key):
+			ls.leaves[t] = append(ls.leaves[t], key)
+		case !sheet.IsLeaf() && !named:
+			ls.above[entry] = key
+		}
+	}
+}
+
+// proofsOf returns the sheets that lead to the keys with a tag, each after the one that names it.
+func (ls *lists) proofsOf(t tag) (sheets []member.Sheet) {
+	var keys []blob.Key
+	for _, leaf := range ls.leaves[t] {
+		at := len(keys)
+		for key, named := leaf, true; named && !slices.Contains(keys, key); key, named = ls.above[key] {
+			keys = slices.Insert(keys, at, key)
+		}
+	}
+	for _, key := range keys {
+		sheets = append(sheets, ls.sheets[key])
+	}
+	return sheets
+}
+
+// receiveProof takes a sheet that answers a query, and reports whether the node has one under way.
+func (g *Gossip) receiveProof(now peer.Time, sheet member.Sheet) bool {
+	if g.takeSheet(now, sheet) != nil {
+		g.config.KeepSheet(g.lists.sheets[sheet.Key()])
+	}
+	return len(g.inquiries) > 0
+}
 
 // SubmitWrit is Submit for an order that comes from the authority, with its list.
 func (g *Gossip) SubmitWrit(now peer.Time, writ member.Writ) bool {
@@ -74,6 +132,7 @@ func (g *Gossip) SubmitWrit(now peer.Time, writ member.Writ) bool {
 	}
 	for _, sheet := range member.SheetsOf(writ.List) {
 		if g.takeSheet(now, sheet) != nil {
+			g.lists.newUntil = now + newFor
 			g.config.KeepSheet(sheet)
 		}
 	}
@@ -126,7 +185,8 @@ func (g *Gossip) takeSheet(now peer.Time, sheet member.Sheet) (taker *list) {
 	for _, l := range ls.partial {
 		if slices.Contains(l.lacking, key) {
 			l.lacking = slices.DeleteFunc(l.lacking, func(other blob.Key) bool { return other == key })
-			ls.sheets[key], taker = slices.Clone(sheet), l
+			taker = l
+			ls.file(key, sheet)
 			g.include(now, l, key)
 		}
 	}
@@ -141,8 +201,15 @@ func (g *Gossip) seekSheets(now peer.Time) {
 		return
 	}
 	ls.seekAt = now + calmPeriod
-	if now < ls.eagerUntil || ls.holdUp(now) {
+	if !g.hasRoomForSheets(now, 2) {
+		ls.seekAt = now + pulse
+		ls.expectMore(now)
+		return
+	}
+	if now < ls.eagerUntil {
 		ls.seekAt = now + eagerPeriod
+	} else if ls.isBehind(now) {
+		ls.seekAt = now + resumeAfter
 	}
 	// Partners that are fetching too have the first sheets soonest. The second want keeps a sheet that nobody has from hiding the rest.
 	newest, some := ls.partial[len(ls.partial)-1], ls.partial[g.config.Rand.IntN(len(ls.partial))]
@@ -160,24 +227,27 @@ func (g *Gossip) askForMoreSheets(now peer.Time, partner peer.Contact, first *li
 	most := min(len(ls.wantedAt)+2, maxWants)
 	for _, l := range append([]*list{first}, ls.partial...) {
 		for _, key := range l.lacking {
-			if len(ls.wantedAt) == most {
+			if len(ls.wantedAt) == most || !g.hasRoomForSheets(now, len(ls.wantedAt)+1) {
 				return
 			}
 			if _, isWanted := ls.wantedAt[key]; !isWanted {
 				ls.wantedAt[key] = now
-				g.clientBytes += int64(g.config.Sender.Send(now, partner, encodeKey(kindWant, key)))
+				g.charge(now, g.config.Sender.Send(now, partner, encodeKey(kindWant, key)), false)
 			}
 		}
 	}
 }
 
-// answerWant reports whether the node has the sheet.
-func (g *Gossip) answerWant(now peer.Time, asker peer.Identity, key blob.Key) bool {
+// answerWant says nothing if the node lacks the sheet.
+func (g *Gossip) answerWant(now peer.Time, asker peer.Contact, key blob.Key) {
 	sheet := g.lists.sheets[key]
-	if sheet != nil {
-		g.clientBytes += int64(asker.Cost + g.config.Sender.Send(now, asker.Contact, append([]byte{kindSheet}, sheet...)))
+	switch {
+	case sheet == nil:
+	case now < g.lists.newUntil || g.config.Ceiling.FitsAnswer(now, upkeep.Routine, peer.MaxDatagram):
+		g.charge(now, g.config.Sender.Send(now, asker, append([]byte{kindSheet}, sheet...)), false)
+	default:
+		g.charge(now, g.config.Sender.Send(now, asker, []byte{kindLater}), true)
 	}
-	return sheet != nil
 }
 
 // receiveSheet reports whether the node lacked it.
@@ -187,12 +257,10 @@ func (g *Gossip) receiveSheet(now peer.Time, from peer.Identity, sheet member.Sh
 		return false
 	}
 	g.config.KeepSheet(ls.sheets[sheet.Key()])
-	g.clientBytes += int64(from.Cost)
+	g.charge(now, from.Cost, false)
 	delete(ls.wantedAt, sheet.Key())
 	ls.hurry(now)
-	if ls.holdUp(now) {
-		ls.holdFrom(now)
-	}
+	ls.expectMore(now)
 	g.askForMoreSheets(now, from.Contact, l)
 	return true
 }

@@ -51,10 +51,10 @@ func TestThousandsOfTakedownsReachEveryNodeInSeconds(t *testing.T) {
 		total := 0
 		for _, n := range f.nodes {
 			expectErased(t, n, writ.List)
-			if spent := n.bytes - int(n.ClientBytes()); spent > 60*upkeep.Limit/5 || n.Subjects() != len(writ.List) {
-				t.Errorf("node %d has spent %d bytes on upkeep, and counts %d keys", n.id, spent, n.Subjects())
+			if n.ClientBytes() > 0 || n.Subjects() != len(writ.List) {
+				t.Errorf("node %d puts %d bytes down to clients, and counts %d keys", n.id, n.ClientBytes(), n.Subjects())
 			}
-			total += int(n.ClientBytes())
+			total += n.bytes
 		}
 		each, listed := total/2/size, len(writ.List)*len(blob.Key{}) // both ends count each byte
 		t.Logf("%d nodes: %v, and %d bytes to each", size, took, each)
@@ -74,7 +74,7 @@ func TestALargeTakedownOutlastsTheNodeThatTookIt(t *testing.T) {
 	f.await(t, time.Minute, hasList(writ))
 }
 
-func TestANodeThatWasAwayServesNothingBeforeItHasTheLists(t *testing.T) {
+func TestANodeThatWasAwayFetchesListsUnderTheCeilingAndServesNoKeyOnThem(t *testing.T) {
 	f := newFleet(6)
 	f.loss = 0.01
 	keys, sleeper := someKeys(20_000), f.nodes[5]
@@ -86,13 +86,30 @@ func TestANodeThatWasAwayServesNothingBeforeItHasTheLists(t *testing.T) {
 	f.run(time.Minute)
 	sleeper.asleep = false
 	f.add()
-	t.Log("took", f.await(t, 10*time.Second, func(n *node) bool {
-		serves := n.InformedOf(f.now, keys[0])
-		if serves && n.Subjects() < len(keys) {
-			t.Fatalf("node %d would serve, with %d of the keys", n.id, n.Subjects())
+	late := f.nodes[5:]
+	for _, key := range append([]blob.Key{{}}, keys[0], keys[9999], keys[10_000], keys[12_345], keys[19_999]) {
+		f.await(t, 10*time.Second, func(n *node) bool {
+			serves := n.InformedOf(f.now, key)
+			if serves && key != (blob.Key{}) && !slices.Contains(n.erased(), key) {
+				t.Fatalf("node %d would serve a key that is down, with %d of the keys", n.id, n.Subjects())
+			}
+			return serves
+		})
+	}
+	for minutes := 0; slices.ContainsFunc(late, func(n *node) bool { return n.Subjects() < len(keys) }); minutes++ {
+		for _, n := range f.nodes {
+			n.bytes = 0
 		}
-		return serves
-	}))
+		f.run(time.Minute)
+		for _, n := range f.nodes {
+			if n.bytes > 60*upkeep.Limit || minutes == 10 {
+				t.Fatalf("in minute %d node %d spends %d B/s, and has %d keys", minutes, n.id, n.bytes/60, n.Subjects())
+			}
+		}
+	}
+	if late[1].ClientBytes() > int64(len(keys)*len(blob.Key{})/4) {
+		t.Errorf("a newcomer puts %d bytes down to six gets", late[1].ClientBytes())
+	}
 }
 
 func TestAListOutlastsARestartAndComesBackFromAnyOneNode(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	kindSheet   = 5
 	kindIsWhole = 6
 	kindWhole   = 7
+	kindLater   = 8 // "I have that sheet, and no room for it"
+	kindProof   = 9 // a sheet, in answer to a query
 
 	pageHeader = 1 + 4 + 1 + 1 + 1 + 3 + 1
 	// pageRoom holds the largest order, or ten revocations.
@@ -81,15 +83,17 @@ func readPlace(r *wire.Reader) (p place) {
 
 // query asks for the takedowns of the keys with one tag.
 type query struct {
-	nonce uint32
-	tag   tag
-	has   []mark // of those that the asker has
+	nonce  uint32
+	tag    tag
+	has    []mark // of those that the asker has
+	sheets int    // on which it has such keys
 }
 
 func (q query) encode() []byte {
 	w := wire.Writer{kindQuery}
 	w.U32(q.nonce)
 	w.Raw(q.tag[:])
+	w.Uvarint(uint64(q.sheets))
 	w.Uvarint(uint64(len(q.has)))
 	for _, m := range q.has {
 		w.Raw(m[:])
@@ -100,6 +104,7 @@ func (q query) encode() []byte {
 func readQuery(r *wire.Reader) (q query) {
 	q.nonce = r.U32()
 	r.Fill(q.tag[:])
+	q.sheets = int(min(r.Uvarint(), maxHas))
 	q.has = make([]mark, r.Count(maxMarks))
 	for i := range q.has {
 		r.Fill(q.has[i][:])

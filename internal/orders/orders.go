@@ -145,6 +145,9 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 		g.briefAt = now + settleTime
 	}
 	if g.learntAt = now; tell && (g.informed || g.alone) { // What a node learns in catching up is news to nobody else.
+		if order.Kind == member.TakedownList {
+			g.lists.newUntil = now + newFor
+		}
 		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, max(now, g.askedAt+eagerPeriod))
 	}
 	return true
@@ -232,7 +235,8 @@ func (g *Gossip) notice(now peer.Time) {
 		g.fallBehind(now)
 	case !g.informed:
 		if !g.briefed {
-			g.lists.holdFrom(now)
+			g.lists.hurry(now)
+			g.lists.catchUp(now)
 		}
 		settled := g.briefers.enough(now) || now >= g.briefAt && g.expects(bottom)
 		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || settled && !g.expects(middle)

@@ -64,12 +64,11 @@ func (g *Gossip) Briefed(now peer.Time) bool { return g.Informed(now) || g.brief
 // InformedOf reports whether the node would have a key's takedown, if there were one. If not, it tries to find out,
 // so the caller should soon call again.
 func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
-	informed := g.Informed(now)
-	if g.lists.holdUp(now) {
+	if !g.Briefed(now) {
 		return false
 	}
-	if informed || !g.briefed {
-		return informed
+	if g.Informed(now) && !g.lists.isBehind(now) {
+		return true
 	}
 	q := g.inquiries[tagOf(key)]
 	if q == nil || now-q.beganAt > inquiryLife {
@@ -108,6 +107,7 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 
 func (g *Gossip) query(now peer.Time, q *inquiry, to peer.Contact) {
 	m := query{nonce: q.nonce, tag: tagIn(q.nonce)}
+	m.sheets = len(g.lists.leaves[m.tag])
 	for _, at := range g.book.tagged[m.tag] {
 		m.has = append(m.has, at.mark())
 	}
@@ -134,7 +134,14 @@ func (g *Gossip) answerQuery(now peer.Time, asker peer.Contact, q query) (cost i
 	p := g.newPage(now, q.nonce, asker.ID)
 	p.orders = highest(found, maxPageOrders)
 	p.more = len(p.orders) < len(found)
-	return g.config.Sender.Send(now, asker, p.encode())
+	p.lacking = p.lacking || g.lists.isBehind(now)
+	if len(g.lists.leaves[q.tag]) > q.sheets { // it must ask again, which shows that they have arrived
+		p.more = true
+		for _, sheet := range g.lists.proofsOf(q.tag) {
+			cost += g.config.Sender.Send(now, asker, append([]byte{kindProof}, sheet...))
+		}
+	}
+	return cost + g.config.Sender.Send(now, asker, p.encode())
 }
 
 // receiveVerdict reports whether the page answers a query.
