@@ -25,9 +25,9 @@ func (o *Overlay) knock(now peer.Time) {
 	if !o.Guest() {
 		o.knockAtJoin(now)
 	}
-	shares := o.Population() > sweepers && (o.round < o.merging || !o.port.Affords(now, upkeep.Absence))
+	shares := o.Population() > sweepers && (o.round < o.merging || !o.port.Affords(now, upkeep.Routine))
 	switch {
-	case !shares && o.port.Affords(now, upkeep.Holders):
+	case !shares && o.port.Affords(now, upkeep.Absence):
 		o.knocks = mostKnocks
 	case o.knocks > 0 || o.round%knockPace == knockPace/2 || !o.Guest() && len(o.table.Ring.Members()) <= fewSamples:
 		o.knocks = 1

@@ -60,7 +60,9 @@ func (o *Overlay) tapDoors(now peer.Time) {
 			o.reservoir.Drop(p.ID)
 			continue
 		}
-		o.tapAt(now, p.Contact)
+		if !o.reservoir.IsStirring(p.ID) { // else it only waits for its knock
+			o.tapAt(now, p.Contact)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -109,6 +110,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 		return
 	}
 	picture, from := k.Current(), k.port.Self.ID
+	k.followers.short = !k.port.Ceiling.Fits(now, upkeep.Puts, 0)
 	k.followers.share(now, len(picture.List), picture.Arc.IsWhole() && !m.Refused)
 	if picture.Arc.Contains(m.From.ID) {
 		from = m.From.ID
@@ -140,6 +142,7 @@ type line struct {
 	latest     [4]ring.ID // so that no one member can lengthen it much
 	keepers    int        // as many as the last follower was told of
 	briskUntil peer.Time
+	short      bool // of room, so turns come at half the pace
 }
 
 // share takes the number of keepers. Where all are known, a change of it is likely to have more behind it, so turns come faster for a while.
@@ -161,6 +164,8 @@ func (l *line) join(now peer.Time, from ring.ID) time.Duration {
 		gap := pollGap
 		if now < l.briskUntil {
 			gap /= 2
+		} else if l.short {
+			gap *= 2
 		}
 		l.end = min(max(l.end, now)+gap, now+maxPause)
 	}

@@ -79,10 +79,13 @@ func (r *Reservoir) Next() (peer.Info, bool) {
 
 // Stirred notes a sign of life at a peer's address.
 func (r *Reservoir) Stirred(id ring.ID) {
-	if !slices.Contains(r.stirring, id) {
+	if !r.IsStirring(id) {
 		r.stirring = append(r.stirring[max(0, len(r.stirring)+1-reservoirSize):], id)
 	}
 }
+
+// IsStirring reports whether a sign of life has yet to be taken.
+func (r *Reservoir) IsStirring(id ring.ID) bool { return slices.Contains(r.stirring, id) }
 
 // NextStirring takes the earliest sign of life. The peer itself stays until it has answered.
 func (r *Reservoir) NextStirring() (peer.Contact, bool) {

@@ -95,7 +95,7 @@ func (v *View) Round(now peer.Time, round uint64) {
 		pace = guestPace
 	}
 	if !v.port.Affords(now, upkeep.Routine) {
-		pace *= 2
+		pace *= 3
 	} else if len(v.samples) < ViewSize/2 && v.port.Standing == gossip.Member {
 		pace = 1
 	}

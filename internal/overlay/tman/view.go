@@ -280,6 +280,9 @@ func (v *View) stalest(now peer.Time, staleness func(*Entry) peer.Time) (found *
 		return nil
 	}
 	v.sweepAt = now + v.Sweep.Pause(now-v.stirredAt)
+	if now-v.stirredAt > 2*v.port.Round && !v.port.Affords(now, upkeep.Routine) { // bytes are short, and the last found nothing
+		v.sweepAt = max(v.sweepAt, now+v.Sweep.Longest/2)
+	}
 	for i := range v.members {
 		e := &v.members[i]
 		idle := e.tries == 0 && v.port.Ceiling.Welcomes(now, e.ID, v.Priority)
