@@ -14,6 +14,8 @@ import (
 const (
 	// minPatience spaces the retries of gossip, so that a busy machine's pause is not taken for silence.
 	minPatience = 250 * time.Millisecond
+	// StartUp is for how long a link that has started challenges hellos, and a little more.
+	StartUp = 4500 * time.Millisecond
 	// lonelyWait is how long a node that gets no answer from anybody blames itself, and not its peers.
 	lonelyWait = 10 * time.Second
 	// maxExchange is the IP bytes of the largest request and reply, with a handshake.
@@ -101,7 +103,7 @@ func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wi
 	header.Standing, header.Role, header.Advertised = p.Standing, p.Self.Role, p.Advertise
 	header.SentTo = AddrHash(to.Addr, header.Stamp)
 	header.Crowded = !p.Fingered.Allows(now) || p.short(now, upkeep.Routine)
-	header.Young = now-p.Started < time.Minute
+	header.Young, header.Starting = now-p.Started < time.Minute, now-p.Started < StartUp
 	if p.SetAside {
 		header.Standing = Clone
 	}

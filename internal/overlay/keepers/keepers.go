@@ -31,9 +31,6 @@ var shape = tman.Shape{
 // and that one that has resigned takes to tell its view.
 const changeTime = 5 * time.Second
 
-// firstSeconds is for how long a link that has started challenges hellos, and a little more.
-const firstSeconds = 4500 * time.Millisecond
-
 // listAge is the age given to a keeper that is named from a list. A dead one may stay listed about that long.
 const listAge = 10 * time.Second
 
@@ -193,7 +190,7 @@ func (k *Keepers) Suggest(now peer.Time, keepers []peer.Info) {
 
 // Heard takes the word of any peer that has sent a message.
 func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
-	if m.Young && m.From.Keeper {
+	if m.Starting && m.From.Keeper {
 		k.spreadFirstContacts(now)
 	}
 	if k.noteDrain(m); k.view != nil {
@@ -207,7 +204,7 @@ func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
 // spreadFirstContacts is for a keeper that finds that others have restarted with it. Calls in the first seconds would cost double:
 // some callees are not up yet, and the rest must challenge each hello.
 func (k *Keepers) spreadFirstContacts(now peer.Time) {
-	if until := k.port.Started + firstSeconds; k.restarted && k.keeping && now < until {
+	if until := k.port.Started + gossip.StartUp; k.restarted && k.keeping && now < until {
 		k.view.MeetFrom = until
 		k.changedBy = until + changeTime
 	}
