@@ -46,7 +46,8 @@ func (g *Gossip) hasRoom(now peer.Time, s span) bool {
 	if g.book.isOld(s) {
 		priority = upkeep.Holders
 	}
-	return g.config.Ceiling.FitsAnswer(now, priority, pageCost)
+	listsAreComing := now < g.lists.newUntil && !s.ofTakedowns() // one's sheets must not hold up the order for the next
+	return listsAreComing || g.config.Ceiling.FitsAnswer(now, priority, pageCost)
 }
 
 // mayHurry reports whether the node may ask more often than in a calm.

@@ -124,7 +124,9 @@ func TestAListOutlastsARestartAndComesBackFromAnyOneNode(t *testing.T) {
 		n.start(false)
 	}
 	expectErased(t, f.nodes[4], writ.List)
-	f.await(t, 30*time.Second, hasList(writ))
+	last := writ.List[len(writ.List)-1]
+	f.await(t, 30*time.Second, func(n *node) bool { return n.InformedOf(f.now, last) && slices.Contains(n.erased(), last) })
+	f.await(t, 5*time.Minute, hasList(writ)) // under the ceiling
 }
 
 func TestAListThatNobodyHasStopsNothingAndIsTakenLater(t *testing.T) {

@@ -141,13 +141,13 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 	}
 	g.config.Keep(order)
 	g.obey(now, order)
+	if order.Kind == member.TakedownList && g.informed {
+		g.lists.newUntil = now + newFor
+	}
 	if !order.IsTakedown() { // there may be more
 		g.briefAt = now + settleTime
 	}
 	if g.learntAt = now; tell && (g.informed || g.alone) { // What a node learns in catching up is news to nobody else.
-		if order.Kind == member.TakedownList {
-			g.lists.newUntil = now + newFor
-		}
 		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, max(now, g.askedAt+eagerPeriod))
 	}
 	return true

@@ -41,8 +41,8 @@ const (
 	priorities
 )
 
-// leaves is what each priority must leave for the more urgent ones. Routine work leaves what cannot wait in a mass failure.
-var leaves = [priorities]int{Holders: 15_000, Puts: 30_000, Absence: 55_000, Routine: 80_000}
+// leaves is what each priority must leave for the more urgent ones.
+var leaves = [priorities]int{Holders: 15_000, Puts: 30_000, Absence: 40_000, Routine: 55_000}
 
 // A floor is what a priority may spend whatever the room, so that no flood, no debt and no earlier process stops it.
 // It is drawn on first, and charged like any other bytes. So it adds nothing to a minute that the priority has filled by itself.

@@ -60,6 +60,11 @@ func (t *Table) Placed() bool { return t.Ring.Placed() }
 // Round has the fingers begin where the successors end. The two overlap a little, since it is
 // from its nearest fingers that a node hears of the next ones.
 func (t *Table) Round(now peer.Time) {
+	// Gets hang on the fingers. Only a keeper has a better use for the room.
+	t.Fingers.Priority = upkeep.Holders
+	if t.port.Self.Keeper {
+		t.Fingers.Priority = fingerShape.Priority
+	}
 	self, near, far := t.port.Self.ID, t.Ring.Members(), t.Fingers.Members()
 	if t.Ring.Full() {
 		t.Fingers.Floor = self.DistanceTo(near[side-2].ID)

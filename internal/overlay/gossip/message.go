@@ -73,9 +73,9 @@ type Header struct {
 	Standing Standing
 	Role     peer.Role
 
-	Crowded bool // it wants no more nodes to have it as a finger
-	Young   bool // its process has started within the last minute
-	Starting bool // and within StartUp
+	Crowded    bool // it wants no more nodes to have it as a finger
+	Young      bool // its process has started within the last minute
+	Restarting bool // and within StartUp, and not for the first time
 
 	// Stamp is the asker's clock in milliseconds. A reply echoes it, which times the round trip.
 	Stamp uint16
@@ -87,7 +87,7 @@ type Header struct {
 
 func (h *Header) write(w *wire.Writer) {
 	w.U8(uint8(h.Kind))
-	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Crowded, h.Young, h.Starting, h.Advertised.IsValid())
+	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Crowded, h.Young, h.Restarting, h.Advertised.IsValid())
 	h.Role.Write(w)
 	w.U16(h.Stamp)
 	w.U8(h.SentTo)
@@ -99,7 +99,7 @@ func (h *Header) write(w *wire.Writer) {
 func (h *Header) read(r *wire.Reader) {
 	var member, guest, advertised bool
 	h.Kind = Kind(r.U8())
-	r.Flags(&member, &guest, &h.Crowded, &h.Young, &h.Starting, &advertised)
+	r.Flags(&member, &guest, &h.Crowded, &h.Young, &h.Restarting, &advertised)
 	h.Role, h.Stamp, h.SentTo = peer.ReadRole(r), r.U16(), r.U8()
 	if advertised {
 		h.Advertised = r.Addr()

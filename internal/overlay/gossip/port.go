@@ -29,6 +29,7 @@ type Port struct {
 	SetAside  bool // it is a guest because a clone has its place
 	Advertise netip.AddrPort
 	Started   peer.Time
+	RanBefore bool
 	Round     time.Duration
 	Rand      *rand.Rand
 	Sender    peer.Sender
@@ -52,6 +53,9 @@ type Port struct {
 
 // WakeAt asks for a tick no later than at. Each tick clears the alarm, so layers ask again then.
 func (p *Port) WakeAt(at peer.Time) { p.Alarm = min(p.Alarm, at) }
+
+// Restarting reports whether the node is in the first seconds after a restart.
+func (p *Port) Restarting(now peer.Time) bool { return p.RanBefore && now-p.Started < StartUp }
 
 // Patience is how long gossip waits for a reply from a campus.
 func (p *Port) Patience(campus peer.Campus) time.Duration {
@@ -102,8 +106,8 @@ func (p *Port) Reply(now peer.Time, request *Message, body []byte) {
 func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wire.Writer)) int {
 	header.Standing, header.Role, header.Advertised = p.Standing, p.Self.Role, p.Advertise
 	header.SentTo = AddrHash(to.Addr, header.Stamp)
-	header.Crowded = !p.Fingered.Allows(now) || p.short(now, upkeep.Routine)
-	header.Young, header.Starting = now-p.Started < time.Minute, now-p.Started < StartUp
+	header.Crowded = !p.Fingered.Allows(now) || p.short(now, upkeep.Puts)
+	header.Young, header.Restarting = now-p.Started < time.Minute, p.Restarting(now)
 	if p.SetAside {
 		header.Standing = Clone
 	}

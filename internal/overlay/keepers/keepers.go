@@ -45,7 +45,6 @@ type Keepers struct {
 	changing  bool
 	changedBy peer.Time
 
-	restarted  bool
 	remembered []peer.Info // the keepers of an earlier run, until the node has a view
 
 	copier    copier
@@ -70,7 +69,7 @@ type ingredients struct {
 // It finds its first keeper through a neighbour on the ring.
 func New(port *gossip.Port, host tman.Host, neighbour func() (peer.Contact, bool), remembered []peer.Info) *Keepers {
 	c := copier{port: port, neighbour: neighbour, pollAt: port.Started, pause: minPause, search: firstSearch}
-	return &Keepers{port: port, host: host, copier: c, remembered: remembered, restarted: len(remembered) > 0}
+	return &Keepers{port: port, host: host, copier: c, remembered: remembered}
 }
 
 // Keep starts or stops the node's own view, to follow its role. A new view starts from the keepers that the node knows.
@@ -190,7 +189,7 @@ func (k *Keepers) Suggest(now peer.Time, keepers []peer.Info) {
 
 // Heard takes the word of any peer that has sent a message.
 func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
-	if m.Starting && m.From.Keeper {
+	if m.Restarting && m.From.Keeper {
 		k.spreadFirstContacts(now)
 	}
 	if k.noteDrain(m); k.view != nil {
@@ -204,7 +203,8 @@ func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
 // spreadFirstContacts is for a keeper that finds that others have restarted with it. Calls in the first seconds would cost double:
 // some callees are not up yet, and the rest must challenge each hello.
 func (k *Keepers) spreadFirstContacts(now peer.Time) {
-	if until := k.port.Started + gossip.StartUp; k.restarted && k.keeping && now < until {
+	if k.keeping && k.port.Restarting(now) {
+		until := k.port.Started + gossip.StartUp
 		k.view.MeetFrom = until
 		k.changedBy = until + changeTime
 	}

@@ -14,10 +14,13 @@ import (
 // maxNamed is a run of dead successors that even the loss of half the fleet seldom makes.
 const maxNamed = 8
 
-// mourn sends notices if another successor has fallen silent. In an overload that says little, and they would add to it.
+// mourn sends notices if another successor has fallen silent. In an overload it must first have had all its tries.
 func (n *Nearest) mourn(now peer.Time) {
 	live := slices.IndexFunc(n.members, func(e Entry) bool { return !e.silent })
-	if live <= 0 || n.members[live-1].ID == n.mourned || n.port.Peers.Congested(now) {
+	if live <= 0 || n.members[live-1].ID == n.mourned {
+		return
+	}
+	if n.port.Peers.Congested(now) && n.members[live-1].tries < n.Tries {
 		return
 	}
 	n.mourned = n.members[live-1].ID

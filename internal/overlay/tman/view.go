@@ -155,9 +155,9 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 		if m.Kind == v.Kind+1 && len(v.hearsay) > 0 { // the hearsay may have waited for this answer
 			v.hurry(now)
 		}
-	case m.Answers() || m.Kind == v.Kind && v.Kind != gossip.Finger && !v.graves.Has(heard.ID):
+	case m.Answers() || m.Kind == v.Kind && v.Kind != gossip.Finger && (m.Restarting || !v.graves.Has(heard.ID)):
 		// One that asks as a neighbour is taken at its word, which spares both an exchange. Any other
-		// must show that it can hear us, and so must one that has fallen silent before.
+		// must show that it can hear us, and so must a process that has fallen silent before.
 		v.merge(now, heard)
 	default:
 		v.Offer(now, heard.Descriptor, heard.ID)
