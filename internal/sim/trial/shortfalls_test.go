@@ -56,6 +56,7 @@ var shortfalls = map[string][]shortfall{
 	"hostile":         {upkeepOver(assembled)},
 	"upkeep":          {upkeepOver(assembled)},
 	"crowd":           {upkeepOver(assembled)},
+	"quiet":           {upkeepOver(assembled)},
 	"days":            {upkeepOver(assembled)},
 	"full-index":      {upkeepOver(assembled)},
 	"boot":            {upkeepOver(bounds{"cold start": 6900})},
