@@ -82,13 +82,18 @@ func TestAGetAsksTwoKeepersAndTheRestOnlyIfThoseFail(t *testing.T) {
 	}
 	s.Run(10 * time.Second)
 	readers := s.Select(func(m *whole.Machine) bool { return !m.Has(b) })
-	for _, reader := range readers[:10] { // by the third, the holders name other readers
-		const callWithHandshake = 4
+	// The two are the home and one holder. The reader may ask after the first call once, and tells the home when it is done.
+	const callWithHandshake, withTheHome = 4, 3
+	atFirst := s.Profile[whole.Asks].Datagrams
+	for _, reader := range readers[:10] {
 		before := s.Profile[whole.Asks].Datagrams
 		err := s.answerOf(reader.Get, b)
-		if s.Run(time.Second); err != nil || s.Profile[whole.Asks].Datagrams-before > 2*callWithHandshake {
+		if s.Run(time.Second); err != nil || s.Profile[whole.Asks].Datagrams-before > 2*callWithHandshake+withTheHome {
 			t.Errorf("a get took %d datagrams of offers: %v", s.Profile[whole.Asks].Datagrams-before, err)
 		}
+	}
+	if mean := (s.Profile[whole.Asks].Datagrams - atFirst) / 10; mean > callWithHandshake+2 {
+		t.Errorf("gets took %d datagrams of offers on average", mean)
 	}
 	each(b.Holders()[1:], shutDown)
 	for _, reader := range readers[10:20] {
