@@ -192,7 +192,8 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	n.journal = newSyncer(n.loop, n.log)
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.core = core.New(now, n.coreConfig(remembered, addresses))
-	n.core.Storage.Campus.Followed = n.shelf.Followed
+	up, down := n.config.UploadLimit, n.config.DownloadLimit
+	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.core.Storage.Restore)
 	if err != nil {

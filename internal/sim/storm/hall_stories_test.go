@@ -147,6 +147,21 @@ func TestReadersAgreeOnTheNextHome(t *testing.T) {
 	}
 }
 
+func TestABlobCrossesAgainIfItsOnlyCopyIsOnABadLink(t *testing.T) {
+	t.Parallel()
+	for name, labs := range map[string]int{"no lab": 0, "one lab": 1} {
+		t.Run(name, func(t *testing.T) {
+			h := hallOf(t, labs, 10, whole.Spec{})
+			each(h.labs, func(m *whole.Machine) { m.CacheSize = 0 })
+			h.read(h.students[0])
+			h.students[0].LimitUpload(1e6 / 8)
+			h.Run(10 * time.Second)
+			h.read(h.students[1:]...)
+			h.demandCrossings(2 * once)
+		})
+	}
+}
+
 func TestAClassLeavesAHomeThatDrips(t *testing.T) {
 	h := hallOf(t, 2, 20, whole.Spec{})
 	h.home().Conduct, h.Punctual = whole.Drips, true

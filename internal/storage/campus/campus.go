@@ -38,15 +38,18 @@ type Campus struct {
 	// Get has this node get a blob for others, or go on doing so if its own clients leave. It may decline.
 	// The node's assembler sets it.
 	Get func(peer.Time, blob.Key)
+	// Limit is the lower of the operator's limits on bodies, in bytes a second, or zero. The host sets it.
+	Limit int64
 	// Followed may be nil. It lists the bodies that this node keeps for its campus. The host sets it.
 	Followed func() []blob.Key
 
-	visits  map[blob.Key]*Visit
-	errands int // those of them that were begun for others
-	halls   halls
-	notices notices
-	shunned map[ring.ID]shunning
-	probes  map[ring.ID][]func(peer.Time) // under way, with who waits for each
+	visits   map[blob.Key]*Visit
+	errands  int       // those of them that were begun for others
+	flowedAt peer.Time // when any of them was last seen to go well
+	halls    halls
+	notices  notices
+	shunned  map[ring.ID]shunning
+	probes   map[ring.ID][]func(peer.Time) // under way, with who waits for each
 }
 
 // New begins to serve.
@@ -89,7 +92,10 @@ type request struct {
 }
 
 // lends reports whether others may be sent to this node.
-func (c *Campus) lends() bool { return !c.Private && !c.Overlay.Guest() && !c.Role.Resting }
+func (c *Campus) lends() bool {
+	throttled := c.Limit > 0 && c.Limit < readerRate/2 // it would hold them up
+	return !c.Private && !c.Overlay.Guest() && !c.Role.Resting && !throttled
+}
 
 // mayDeputise keeps a laptop from being asked about any key at all, which would show what it has read.
 func (c *Campus) mayDeputise(key blob.Key) bool {

@@ -164,6 +164,14 @@ func TestALaptopCannotBeProbedForAKeyWhoseHomeItIsNot(t *testing.T) {
 	}
 }
 
+func TestAThrottledMachineIsNobodysSource(t *testing.T) {
+	b := newBench(&machine{lab: true, has: true})
+	b.Limit = 1 << 20
+	if a := b.ask(memberOf(9), wantOf(key, 1)); a.verdict != declined || b.passToShare(key) != 0 {
+		t.Errorf("it says %+v", a)
+	}
+}
+
 func TestNamesOfOtherReadersAreRationed(t *testing.T) {
 	b, named := newBench(&machine{}), 0
 	const tries = 1000

@@ -45,6 +45,9 @@ func (c choice) source() *seat {
 	if current == nil {
 		return best
 	}
+	if behind && best == current && !current.wired && c.hall.place(c.reader.ID) == 0 { // the campus's only copy is on a bad link
+		return nil
+	}
 	// All who are behind the same node ask together, and would swamp the first that is ahead.
 	if behind && !c.isFull(best) || c.cost(best)+bodyCost/2 <= c.cost(current) {
 		return best
@@ -77,6 +80,9 @@ func (c choice) cheapest(behind bool) (best *seat) {
 	consider := func(s *seat) {
 		isSelf, isLaptopReader := s.ID == c.Self.ID, !s.wired && s.Pass != 0
 		if !s.named || s.spurned || !c.usable(s.ID) {
+			return
+		}
+		if behind && s.ID == c.reader.source {
 			return
 		}
 		if !isSelf && (isLaptopReader && !mayName || behind && !s.whole) {

@@ -22,20 +22,19 @@ type Visit struct {
 	stage   stage
 	crossed func(peer.Time)
 
-	home         peer.Contact // the last one asked
-	seated       bool         // that one waits to hear of the end
-	trusted      bool         // and may store
-	beforeCrawls int64        // the bytes that it had then
-	crawls       int          // steps in a row
-	served       bool         // the source that it named has made an offer
-	servedAt     peer.Time
-	retried      ring.ID // the last machine that was asked although it had been late
-	calling      bool
-	calls        int // made so far. Only the answer to the last counts
-	triedHolder  bool
-	missed       bool
-	setbacks     int
-	late, bad    []ring.ID // as in a want
+	home    peer.Contact // the last one asked
+	seated  bool         // it waits to hear of the end
+	trusted bool         // it may store
+	served  bool         // the source that it named has made an offer
+	pace    pace
+
+	calling     bool
+	calls       int // made so far. Only the answer to the last counts
+	setbacks    int
+	late, bad   []ring.ID // as in a want
+	retried     ring.ID   // the last machine that was asked although it had been late
+	triedHolder bool
+	missed      bool
 
 	errand    ring.ID // the member for whom it was begun, or zero
 	owed      bool    // it goes on for others, even if this node's clients leave
@@ -53,15 +52,8 @@ const (
 	ended
 )
 
-const (
-	// maxSetbacks is how often a get may be sent on or let down, before it turns to the ring.
-	maxSetbacks = 12
-	// A transfer that brings under leastStep bytes in a stepTime crawls.
-	leastStep, stepTime = 256 << 10, 300 * time.Millisecond
-	// A reader cannot tell a full uplink from a home that drips on purpose. After maxCrawls it leaves one that may only read,
-	// and any other if under leastCrawl bytes have come.
-	maxCrawls, leastCrawl = 10, 32 << 10
-)
+// maxSetbacks is how often a get may be sent on or let down, before it turns to the ring.
+const maxSetbacks = 12
 
 func (c *Campus) newVisit(key blob.Key) *Visit {
 	v := &Visit{Campus: c, key: key, miss: cross}
@@ -77,7 +69,7 @@ func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, crossed func
 	}
 	v.fetch, v.crossed, v.stage, v.miss = f, crossed, onCampus, missed
 	f.Began, f.Failed = v.began, v.failed
-	v.watch(now, 0)
+	v.watch(now)
 	return v
 }
 
@@ -109,6 +101,9 @@ func (v *Visit) IsForOneOther() bool { return v.errand != 0 && len(v.borrowers) 
 // after which another get of the key may begin.
 func (v *Visit) End(now peer.Time, whole bool, done func()) {
 	v.stage = ended
+	if v.received() >= leastStep {
+		v.flowedAt = now
+	}
 	if v.errand != 0 {
 		v.errands--
 	}
@@ -339,7 +334,7 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Duration) {
 	switch a.verdict {
 	case offered:
-		v.served, v.servedAt = true, now
+		v.served, v.pace.servedAt = true, now
 		rtt := min(took, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited
 		v.fetch.Borrow(now, env.Source{Contact: from, Offer: a.offer, RTT: rtt, Campus: v.Self.Campus, Near: true, Patience: v.patienceWith(now, from.ID)}, a.afar)
 	case referred:
@@ -372,31 +367,4 @@ func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Durat
 func (v *Visit) cross(now peer.Time) {
 	v.stage = onRing
 	v.crossed(now)
-}
-
-// watch keeps the reader's seat, and has the home reconsider its source. It also finds a dead home.
-func (v *Visit) watch(now peer.Time, had int64) {
-	v.Alarms.SetUnless(now+stepTime, func() bool { return v.stage == ended }, func(now peer.Time) {
-		has := v.fetch.Received()
-		v.watch(now, has)
-		crawling := has-had < leastStep && now-v.servedAt >= stepTime
-		v.noteStep(crawling, has)
-		switch {
-		case v.stage == onCampus && !v.calling:
-			v.askHome(now, crawling)
-		case v.stage == onRing && v.seated && v.home.ID != v.Self.ID:
-			v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), reading: true, bodies: []held{{key: v.key}}})
-		}
-	})
-}
-
-func (v *Visit) noteStep(crawling bool, has int64) {
-	v.crawls++
-	if crawling && v.crawls < maxCrawls {
-		return
-	}
-	if crawling && (!v.trusted || has-v.beforeCrawls < leastCrawl) && v.home.ID != v.Self.ID {
-		v.noteBad(v.home.ID)
-	}
-	v.crawls, v.beforeCrawls = 0, has
 }

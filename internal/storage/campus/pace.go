@@ -1,0 +1,63 @@
+package campus
+
+import (
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
+)
+
+// pace is how a visit's transfer is doing.
+type pace struct {
+	servedAt     peer.Time
+	crawls       int   // steps in a row
+	beforeCrawls int64 // the bytes that it had then
+}
+
+const (
+	// A transfer crawls if it brings under leastStep bytes in a stepTime, unless it waits for others that fill the node's link.
+	leastStep, stepTime = 256 << 10, 300 * time.Millisecond
+	// A reader cannot tell a full uplink from a home that drips on purpose. After maxCrawls it leaves one that may only read,
+	// and any other if under leastCrawl bytes have come.
+	maxCrawls, leastCrawl = 10, 32 << 10
+)
+
+// watch keeps the reader's seat, and has the home reconsider its source. It also finds a dead home.
+func (v *Visit) watch(now peer.Time) {
+	had := v.received()
+	v.Alarms.SetUnless(now+stepTime, func() bool { return v.stage == ended }, func(now peer.Time) {
+		if v.received()-had >= leastStep {
+			v.flowedAt = now
+		}
+		waits := !v.wired() && now-v.flowedAt <= stepTime
+		crawling := v.received()-had < leastStep && now-v.pace.servedAt >= stepTime && !waits
+		v.watch(now)
+		v.noteStep(crawling)
+		switch {
+		case v.stage == onCampus && !v.calling:
+			v.askHome(now, crawling)
+		case v.stage == onRing && v.seated && v.home.ID != v.Self.ID:
+			v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), reading: true, bodies: []held{{key: v.key}}})
+		}
+	})
+}
+
+func (v *Visit) noteStep(crawling bool) {
+	p := &v.pace
+	p.crawls++
+	if crawling && p.crawls < maxCrawls {
+		return
+	}
+	excused := v.home.ID == v.Self.ID || v.trusted && v.received()-p.beforeCrawls >= leastCrawl
+	if crawling && !excused {
+		v.noteBad(v.home.ID)
+	}
+	p.crawls, p.beforeCrawls = 0, v.received()
+}
+
+func (v *Visit) received() int64 {
+	if v.fetch == nil {
+		return 0
+	}
+	return v.fetch.Received()
+}
