@@ -187,8 +187,12 @@ func (n *Node) beat(now peer.Time) {
 	n.partners.Beat(now)
 	n.repair.Beat(now)
 	const slowest = 32 // under lag, changes of keepers go on at one beat in so many
+	class := traffic.Background
+	if n.reconfig.Founding() {
+		class = traffic.ThirdCopy
+	}
 	// A guest keeps nothing. One that drains must still learn that its lists are retired.
-	if n.leeway += n.env.Peers.Leeway(now, traffic.Background, slowest); n.leeway >= slowest && (!n.env.Overlay.Guest() || n.Role.Draining) {
+	if n.leeway += n.env.Peers.Leeway(now, class, slowest); n.leeway >= slowest && (!n.env.Overlay.Guest() || n.Role.Draining) {
 		n.leeway = 0
 		n.puller.Advance(now)
 		n.reconfig.Beat(now)

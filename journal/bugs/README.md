@@ -10,7 +10,7 @@
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
 - [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
 - [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
-- [A leader reports a doubt that has ended (open)](a-doubt-that-is-reported-too-long.md)
+- [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)

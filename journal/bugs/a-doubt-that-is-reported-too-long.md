@@ -1,4 +1,4 @@
-# A leader reports a doubt that has ended (open)
+# A leader reports a doubt that has ended
 
 **How it shows.** Storm 12003136, in a sweep of fresh seeds at 9c462fe. 75 s after the cuts had healed and the ring was whole, a leader still reported 1,792 partitions in doubt. It stopped 0.3 s later.
 A replay asked for ten absent keys of those very partitions every five seconds of that time, and every answer was 404.
@@ -10,4 +10,6 @@ So does the node's warning that advises a write-off, if some machine is missing 
 **What was tried.** A leader that had put its review off counted again for the status alone, from the reports that it had. That mended three seeds of four of the test. In the fourth the leader had been on the far side of the cut,
 had learnt of the new list from others, and had asked none of its members. To count by the history alone could hide a true doubt, and to review sooner costs upkeep and changes the protocol. The attempt was left out.
 
-**Test.** `TestALeaderThatSavesUpkeepReportsNoDoubtThatHasEnded`, expected to fail.
+**Fix.** Reviews are [no longer put off](../decisions/when-lists-change.md), only calls. While those wait, a leader stops counting a doubt if the members in its view would cover a read.
+
+**Test.** `TestALeaderThatSavesUpkeepReportsNoDoubtThatHasEnded`.

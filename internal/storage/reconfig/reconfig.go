@@ -188,6 +188,12 @@ func (r *Reconfigurer) Settling(now peer.Time) bool {
 	return len(r.Role.Ranges()) == 0 || slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.anyHistory(own.Span, frail) })
 }
 
+// Founding reports whether the node leads partitions that have yet to take their first put, as far as it knows.
+func (r *Reconfigurer) Founding() bool {
+	unborn := func(h quorum.History) bool { return len(h.Current().Members) < quorum.MinMembers }
+	return slices.ContainsFunc(r.leaders, func(l *leader) bool { return r.anyHistory(l.span, unborn) })
+}
+
 // Voting reports whether the node has its votes after a reboot: the configurations of its former runs wait for nobody, and this run
 // is a member wherever the node keeps, unless a large configuration is complete without it.
 // The next machine can then reboot, or fail, at no more than its own cost.

@@ -85,7 +85,7 @@ func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 	gone, bearable := len(c.Members)-len(present), c.RetirableBy(present)
 	outrun := c.ConfigID == h.Current().ConfigID && l.hasOutrun(c)
 	switch {
-	case outrun && len(c.Members) < quorum.MinMembers: // the founder's takes no puts
+	case outrun && len(c.Members) < quorum.BearsTwoCrashes && bearable: // one of the network's first
 		return upkeep.Vital
 	case outrun, l.writeOffs.gone.Among(c) != 0, bearable && l.isFrail(c, gone):
 		return upkeep.Puts
