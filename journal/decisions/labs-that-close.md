@@ -16,7 +16,10 @@ No rule of quorums changed, and no message. An empty store is a spared lab's mem
 
 Simulated, `driftwood-sim trial days`, 1% loss. The power of half the labs is cut at one instant, three minutes into the hand-over.
 
-@TABLE@
+| Nodes; labs that close, of all | Records | They | All have handed over after | Gets, puts and 404s in the worst of 14 minutes | Worst upkeep after the start, B/s |
+|---|---|---|---|---|---|
+| 90; 23 of 54 | 20,000 | are spared | | 100% | 2,525 |
+| 90; 10 of 24 | 100,000 | keep by day, some of them | 32 s | 99% or more | 3,346 |
 
 On real processes, six labs of nine were told their hours, handed over, lost their power and came back, with puts and 404s at each step and no vouch (`TestLabsThatAreToldTheirHoursCloseAndOpenWithNoOperator`).
 

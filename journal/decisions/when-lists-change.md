@@ -27,6 +27,7 @@ All figures are simulated, at 1% loss and on one seed, while the gossip was bein
 | Comparisons slow down from one a minute to one in eight while no key comes | 162 in a calm | 20 (reckoned). Under the consortium's puts it stays at 162 |
 | A put's record is not relayed to the nine that have it | 23 datagrams | 15 (reckoned) |
 | Relays go as one batch for each keeper, and wait up to 8 s after a wasteful one | Up to 552 datagrams a second | Up to 46 (reckoned). In a split their bytes did not fall: they are mostly records |
+| A newcomer that has just answered does not see the proposal, and a list that has lost nobody is not asked afresh for 10 s | `first-day` with 70 nodes: 1,347 | 975 |
 | Locations are pulled only between keepers of one list | | Not measured by itself |
 
 A relay's envelope, and whatever it brings in vain, now counts as upkeep. It was booked as repair.
@@ -35,4 +36,6 @@ The thresholds for laptops and for newcomers became one rule: *n* differences wa
 
 ## What is left
 
-@LEFT@
+- In a boot each early member is called three times by every new leader, and those calls do not wait.
+- The keeper with the lowest id leads two ranges, and is nearly always the busiest of a small fleet.
+- After a mass reboot each heir still reports to most of its leaders, who were about to call: a fifth of that minute's reports.

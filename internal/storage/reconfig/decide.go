@@ -66,7 +66,7 @@ func (l *leader) decide(now peer.Time) {
 		return
 	}
 	refounding := l.mayRefound(now, lost)
-	if refounding && l.reportsFresh(now) {
+	if refounding && l.reportsFresh(now, 2*budget.Call) {
 		next.Epoch = max(next.Epoch, l.writeOffs.epoch())
 		afresh := quorum.Found(next)
 		afresh.WrittenOff = true
@@ -84,7 +84,7 @@ func (l *leader) decide(now peer.Time) {
 		}
 		return
 	}
-	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now)) && sought {
+	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now, l.oldestReport(pieces, next))) && sought {
 		l.propose(now, replaceable, next)
 	}
 	l.busyUntil = now + budget.Call

@@ -210,6 +210,7 @@ func (l *leader) holdRound(now peer.Time) {
 		}
 		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
 		case f.calling, f.spared && l.canvassing, !wanted && now < l.refreshAt(f) && l.agreesWith(f, mine):
+		case l.canvassing && l.isFreshNewcomer(now, f):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.heardAt == 0 && !f.announced && l.wentWithOthers(now, f.ID):
@@ -219,6 +220,14 @@ func (l *leader) holdRound(now peer.Time) {
 			l.contact(now, f)
 		}
 	}
+}
+
+// isFreshNewcomer reports whether a follower cannot back a proposal, and has just said that it keeps, so that it need not see it.
+func (l *leader) isFreshNewcomer(now peer.Time, f *follower) bool {
+	isMember := func(h quorum.History) bool {
+		return slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return c.Open && hasID(c.Members, f.ID) })
+	}
+	return f.report != nil && now-f.heardAt < 2*budget.Call && !l.anyHistory(l.span, isMember)
 }
 
 // refreshAt is when to compare records with a follower although no history has changed.

@@ -238,6 +238,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return min(last.at+last.quiet*5/2, max(last.at+budget.Refresh, m.learntAt)+3*budget.Settle)
 	case listed:
 		return last.at + last.quiet*5/2
+	case m.Role.HandedOver() && last.called && (h.Includes(self) || bool(m.untold.At(p))): // it has minutes
+		return last.at + 2*budget.Settle
 	case m.isAboutToGo() && (h.Includes(self) || bool(m.untold.At(p))):
 		return last.at + min(last.gap, budget.Settle)
 	case h.Awaits(self) && m.isOnlyPushedOut(h, last):

@@ -257,13 +257,21 @@ func differsLittle(pieces []piece, next quorum.Config) bool {
 	})
 }
 
-// reportsFresh asks again those who have not answered since just before a step fell due. A node that has just been cut off
+// oldestReport is how old a report may be that a proposal rests on. Where no member is missing, nothing hints at a cut.
+func (l *leader) oldestReport(pieces []piece, next quorum.Config) time.Duration {
+	if slices.ContainsFunc(pieces, func(p piece) bool { return l.missesSome(p.history().Newest(), next) }) {
+		return 2 * budget.Call
+	}
+	return budget.Settle
+}
+
+// reportsFresh asks again those whose reports were too old when a step fell due. A node that has just been cut off
 // would otherwise propose a configuration on the word of nodes that it can no longer reach.
-func (l *leader) reportsFresh(now peer.Time) bool {
+func (l *leader) reportsFresh(now peer.Time, oldest time.Duration) bool {
 	l.dueAt = cmp.Or(l.dueAt, now)
 	all := true
 	for _, f := range l.followers {
-		if !f.silent && max(f.heardAt, f.overheardAt) < l.dueAt-2*budget.Call {
+		if !f.silent && max(f.heardAt, f.overheardAt) < l.dueAt-oldest {
 			f.stale, all = true, false
 		}
 	}
