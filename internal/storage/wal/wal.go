@@ -97,7 +97,7 @@ func (l *Log) Restore(record []byte) {
 	r := wire.NewReader(record)
 	kind := r.U8()
 	if kind == position {
-		l.appended = r.U64()
+		l.appended, l.rewritten = r.U64(), l.bytes // or every start would begin another rewrite
 	}
 	for _, k := range l.keepers {
 		k.Restore(kind, r)

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -199,5 +200,16 @@ func TestALargeLogIsRewrittenInStepsAndLosesNothingThatChangesMeanwhile(t *testi
 	}
 	if restored.numbers != live.numbers || small.number != d.number || again.Appended() != l.Appended() || len(d.records) > len(live.numbers)+5*101 {
 		t.Errorf("%d records are more than the table and five steps' changes, or restore another state", len(d.records))
+	}
+}
+
+func TestAStartDoesNotRewriteALargeLogThatHasJustBeenRewritten(t *testing.T) {
+	l, d := open()
+	l.Rewrite()
+	large := append(slices.Repeat([][]byte{entry(1)}, slack/4), d.records...)
+	l, d = open(large...)
+	l.Tend(0, 0)
+	if d.rewrites > 0 {
+		t.Error("it does")
 	}
 }
