@@ -6,6 +6,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
@@ -246,7 +247,8 @@ func (n *Node) receive(from netip.AddrPort, waited time.Duration, datagram []byt
 }
 
 func (n *Node) tryReceive(from netip.AddrPort, waited time.Duration, datagram []byte) bool {
-	return n.loop.tryEnter(func(now peer.Time) { n.deliver(now, from, waited, datagram) })
+	datagram = bytes.Clone(datagram)
+	return n.loop.tryPost(func(now peer.Time) { n.deliver(now, from, waited, datagram) })
 }
 
 func (n *Node) deliver(now peer.Time, from netip.AddrPort, waited time.Duration, datagram []byte) {
