@@ -17,8 +17,6 @@ const (
 	minTick = time.Millisecond
 	// The timer is left to fire up to earlyTick too soon. A busy node's first deadline moves on with each answer.
 	earlyTick = 10 * time.Millisecond
-	// callsInTurn of the line take under a millisecond, and then whoever waits for the lock has a turn.
-	callsInTurn = 16
 )
 
 var errStopping = errors.New("this node is stopping: ask another")
@@ -42,56 +40,45 @@ type loop struct {
 // enter runs call among the layers, unless the loop has halted. It must not block, nor enter again.
 func (l *loop) enter(call func(now peer.Time)) {
 	l.mu.Lock()
-	l.call(call)
-	l.mu.Unlock()
+	l.callAndUnlock(call)
 	l.outbox.Flush()
+}
+
+// tryEnter is enter for one who must not wait. It reports false, and does nothing, if another is inside.
+func (l *loop) tryEnter(call func(now peer.Time)) bool {
+	if !l.mu.TryLock() {
+		return false
+	}
+	l.callAndUnlock(call)
+	l.outbox.Flush()
+	return true
 }
 
 // post is enter for a client, and may return before call has run. Clients stand in a line, and only the first waits for the lock.
 // Else each datagram and each tick would wait behind a whole crowd, and other nodes would take this one for dead.
 // It makes the others' calls too, which takes less time than to wake them for their turns.
 func (l *loop) post(call func(now peer.Time)) {
-	l.line.mu.Lock()
-	l.line.calls = append(l.line.calls, call)
-	first := len(l.line.calls) == 1
-	l.line.mu.Unlock()
-	if first {
+	if first := l.line.join(call); first {
 		l.serveLine()
 	}
 }
 
-// tryPost is post for one who must wait neither for the lock nor behind a crowd. If it reports false, it has done nothing.
-func (l *loop) tryPost(call func(now peer.Time)) bool {
-	l.line.mu.Lock()
-	ahead := len(l.line.calls)
-	first := ahead == 0 && l.mu.TryLock()
-	taken := first || ahead > 0 && ahead < callsInTurn
-	if taken {
-		l.line.calls = append(l.line.calls, call)
-	}
-	l.line.mu.Unlock()
-	if first {
-		l.serveAndUnlock()
-	}
-	return taken
-}
-
 func (l *loop) serveLine() {
-	l.mu.Lock()
-	l.serveAndUnlock()
-}
-
-func (l *loop) serveAndUnlock() {
-	call := l.line.front()
-	for made := 0; call != nil && made < callsInTurn; made++ {
-		l.call(call)
-		call = l.line.next()
+	const turns, callsInTurn = 4, 8
+	defer l.outbox.Flush()
+	for range turns {
+		l.mu.Lock()
+		calls := l.line.front(callsInTurn)
+		l.callAndUnlock(func(now peer.Time) {
+			for _, call := range calls {
+				call(now)
+			}
+		})
+		if empty := l.line.leave(len(calls)); empty {
+			return
+		}
 	}
-	l.mu.Unlock()
-	if call != nil {
-		go l.serveLine() // or the first in line would never get to its own work
-	}
-	l.outbox.Flush()
+	go l.serveLine() // or the first client would never get to its own answer
 }
 
 // A line is the calls that have been posted, until they have been made.
@@ -100,25 +87,28 @@ type line struct {
 	calls []func(peer.Time)
 }
 
-func (q *line) front() func(peer.Time) {
+func (q *line) join(call func(peer.Time)) (first bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.calls[0]
+	q.calls = append(q.calls, call)
+	return len(q.calls) == 1
 }
 
-// next drops the front, and returns the new one or nil.
-func (q *line) next() func(peer.Time) {
+func (q *line) front(most int) []func(peer.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.calls = slices.Delete(q.calls, 0, 1)
-	if len(q.calls) == 0 {
-		return nil
-	}
-	return q.calls[0]
+	return q.calls[:min(most, len(q.calls))]
 }
 
-// call needs the lock.
-func (l *loop) call(call func(now peer.Time)) {
+func (q *line) leave(count int) (empty bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.calls = slices.Delete(q.calls, 0, count)
+	return len(q.calls) == 0
+}
+
+func (l *loop) callAndUnlock(call func(now peer.Time)) {
+	defer l.mu.Unlock()
 	if l.halted {
 		return
 	}

@@ -36,7 +36,7 @@ func TestADatagramWaitsBehindNoCrowdOfClients(t *testing.T) {
 			all.Add(1)
 			go l.post(serve)
 		}
-		for lineLength(&l) < crowd || waitingIn(t.Name()) < 1 {
+		for len(l.line.front(crowd)) < crowd || waitingIn(t.Name()) < 1 {
 			runtime.Gosched()
 		}
 		all.Go(func() { l.enter(func(peer.Time) { ahead = clients }) })
@@ -48,10 +48,4 @@ func TestADatagramWaitsBehindNoCrowdOfClients(t *testing.T) {
 	if ahead > crowd/2 {
 		t.Errorf("%d of %d clients went first", ahead, crowd)
 	}
-}
-
-func lineLength(l *loop) int {
-	l.line.mu.Lock()
-	defer l.line.mu.Unlock()
-	return len(l.line.calls)
 }

@@ -6,7 +6,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
@@ -247,8 +246,7 @@ func (n *Node) receive(from netip.AddrPort, waited time.Duration, datagram []byt
 }
 
 func (n *Node) tryReceive(from netip.AddrPort, waited time.Duration, datagram []byte) bool {
-	datagram = bytes.Clone(datagram)
-	return n.loop.tryPost(func(now peer.Time) { n.deliver(now, from, waited, datagram) })
+	return n.loop.tryEnter(func(now peer.Time) { n.deliver(now, from, waited, datagram) })
 }
 
 func (n *Node) deliver(now peer.Time, from netip.AddrPort, waited time.Duration, datagram []byte) {
