@@ -129,15 +129,24 @@ func (l *loop) follow(call func(now peer.Time)) { l.sequels = append(l.sequels, 
 func (l *loop) wakeAt(now, deadline peer.Time) {
 	switch {
 	case l.due == 0:
-		l.timer.Set(max(deadline, now+minTick))
+		l.timer.Set(max(roundFar(now, deadline), now+minTick))
 	case deadline < l.due, deadline > l.due+earlyTick:
-		l.timer.Set(deadline)
+		l.timer.Set(roundFar(now, deadline))
 	case now > l.due+earlyTick: // the timer may have stood still during sleep
 		l.timer.Set(deadline)
 	default:
 		return
 	}
 	l.due = max(deadline, now)
+}
+
+// roundFar puts a distant deadline off a little, so that layers whose periods end together share one wake-up.
+func roundFar(now, deadline peer.Time) peer.Time {
+	const far, grain = 100 * time.Millisecond, 4 * time.Millisecond
+	if deadline-now < far {
+		return deadline
+	}
+	return min(deadline, now+time.Hour).Truncate(grain) + grain
 }
 
 // keepTime runs until the loop halts.
