@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,7 +29,9 @@ var cutUp = func() []byte {
 // system makes raw system calls, which Go's scheduler is not told of. They never block, and each ordinary
 // one wakes the scheduler's monitor thread, which costs an idle node more than its datagrams do (journal/decisions/cost.md).
 type system struct {
+	socket  *os.File
 	raw     syscall.RawConn
+	bell    *bell
 	family  uint16
 	buffer  [maxBatch]byte
 	control [128]byte
@@ -37,11 +40,12 @@ type system struct {
 
 // newSystem has the kernel join one sender's datagrams, and stamp their arrival. An old one may refuse.
 func newSystem(conn *net.UDPConn) (*system, error) {
-	raw, err := conn.SyscallConn()
+	socket, bell, err := detach(conn)
 	if err != nil {
 		return nil, err
 	}
-	s := &system{raw: raw, family: unix.AF_INET6}
+	raw, _ := socket.SyscallConn() // fails only for a nil file
+	s := &system{socket: socket, bell: bell, raw: raw, family: unix.AF_INET6}
 	if conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4() {
 		s.family = unix.AF_INET
 	}
@@ -51,7 +55,7 @@ func newSystem(conn *net.UDPConn) (*system, error) {
 	})
 }
 
-func (s *system) close() {}
+func (s *system) close() error { return errors.Join(s.bell.file.Close(), s.socket.Close()) }
 
 func (s *system) send(to netip.AddrPort, datagram []byte) { _ = s.write(to, datagram, nil) }
 
@@ -104,9 +108,9 @@ func (m *message) call(number, fd uintptr) bool {
 
 // read's bytes are valid until the next.
 func (s *system) read() (batch, error) {
-	m := newMessage(s.buffer[:], s.control[:])
-	if err := s.raw.Read(func(fd uintptr) bool { return m.call(unix.SYS_RECVMSG, fd) }); err != nil || m.err != nil {
-		return batch{}, cmp.Or(err, m.err)
+	m, err := s.receive()
+	if err != nil {
+		return batch{}, err
 	}
 	b := batch{bytes: s.buffer[:m.size], size: m.size, from: m.addr.get()}
 	for control := s.control[:m.header.Controllen]; len(control) >= unix.CmsgLen(0); {
@@ -127,5 +131,26 @@ func (s *system) read() (batch, error) {
 		}
 		control = rest
 	}
+	if len(b.bytes) == peer.MaxDatagram && b.bytes[0] >= firstBulkKind {
+		s.bell.noteSingle(time.Now().Add(-b.waited))
+	}
 	return b, nil
+}
+
+func (s *system) receive() (*message, error) {
+	m := newMessage(s.buffer[:], s.control[:])
+	var ready bool
+	try := func(fd uintptr) { ready = m.call(unix.SYS_RECVMSG, fd) }
+	for {
+		err := s.raw.Control(try)
+		if ready {
+			return m, m.err
+		}
+		if err == nil {
+			err = s.bell.wait()
+		}
+		if err != nil {
+			return nil, net.ErrClosed
+		}
+	}
 }

@@ -79,3 +79,23 @@ func TestAFullBufferHoldsUpNoSender(t *testing.T) {
 		t.Error("Send waits for room")
 	}
 }
+
+func TestAReaderWakesAgainAfterAStreamHasEnded(t *testing.T) {
+	sender, _ := serve(t, "127.0.0.1:0")
+	receiver, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	bell := receiver.system.bell
+	for i := range 2 * streamReads {
+		bell.noteSingle(time.Unix(0, int64(i)*100_000))
+	}
+	if err := bell.wait(); err != nil || !bell.muted {
+		t.Fatalf("it took no nap: %v", err)
+	}
+	time.AfterFunc(10*napTime, func() { sender.Send(receiver.Addr(), []byte("a message")) })
+	if got, err := receiver.system.read(); string(got.bytes) != "a message" {
+		t.Errorf("got %q, %v", got.bytes, err)
+	}
+}

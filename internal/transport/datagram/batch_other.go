@@ -15,7 +15,7 @@ import (
 type system struct {
 	conn   *net.UDPConn
 	queue  chan outgoing
-	close  context.CancelFunc
+	close  func() error
 	buffer [maxBatch]byte
 }
 
@@ -26,7 +26,10 @@ type outgoing struct {
 
 func newSystem(conn *net.UDPConn) (*system, error) {
 	open, cancel := context.WithCancel(context.Background())
-	s := &system{conn: conn, queue: make(chan outgoing, kernelBuffer/peer.MaxDatagram), close: cancel}
+	s := &system{conn: conn, queue: make(chan outgoing, kernelBuffer/peer.MaxDatagram), close: func() error {
+		cancel()
+		return conn.Close()
+	}}
 	go func() {
 		for {
 			select {

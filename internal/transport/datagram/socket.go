@@ -155,8 +155,7 @@ func (s *Socket) Close() error {
 	if s.tunnels != nil {
 		s.tunnels.close()
 	}
-	s.system.close()
-	return s.conn.Close()
+	return s.system.close()
 }
 
 // unmap gives an IPv4 peer one spelling, whichever kind of socket heard it.
