@@ -137,7 +137,7 @@ func (c *Cache) Add(key blob.Key, body *spool.Body) error {
 	if err != nil {
 		return err
 	}
-	_, err = body.WriteTo(io.NewOffsetWriter(file, 0))
+	_, err = body.Save(io.NewOffsetWriter(file, 0))
 	if err := errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, c.fs.Remove(e.fileName()))
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/disk"
 )
 
 // Body is a whole blob that has been hashed. Any number of goroutines may read it until Close.
@@ -165,6 +166,13 @@ func (b *Body) WriteTo(w io.Writer) (total int64, err error) {
 		}
 	}
 	return total, nil
+}
+
+// Save is WriteTo for a file.
+func (b *Body) Save(w io.Writer) (int64, error) {
+	buffer := disk.NewBuffer()
+	defer buffer.Release()
+	return io.CopyBuffer(w, io.NewSectionReader(b, 0, b.size), buffer[:])
 }
 
 func (b *Body) block(index int64, scratch *[blockSize]byte) ([]byte, error) {

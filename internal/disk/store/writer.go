@@ -122,7 +122,7 @@ func (s *Store) Put(key blob.Key, body *spool.Body) error {
 		return err
 	}
 	defer w.Abort()
-	if _, err := body.WriteTo(w); err != nil {
+	if _, err := body.Save(w); err != nil {
 		return err
 	}
 	return w.Commit()

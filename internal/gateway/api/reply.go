@@ -6,8 +6,10 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 )
 
 // retryAfterSeconds is about one gossip round: the soonest that a node's view can have improved.
@@ -108,5 +110,14 @@ func (w *jsonErrors) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-// ReadFrom lets net/http copy a body with its own pooled buffer.
-func (w *jsonErrors) ReadFrom(body io.Reader) (int64, error) { return io.Copy(w.ResponseWriter, body) }
+// ReadFrom copies a body with a pooled buffer.
+func (w *jsonErrors) ReadFrom(body io.Reader) (int64, error) {
+	buffer := copyBuffers.Get().(*copyBuffer)
+	defer copyBuffers.Put(buffer)
+	return io.CopyBuffer(struct{ io.Writer }{w.ResponseWriter}, body, buffer[:])
+}
+
+// A copyBuffer holds whole blocks of a body, and takes a quarter of io.Copy's system calls.
+type copyBuffer [2 * blob.BlockSize]byte
+
+var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
