@@ -133,3 +133,28 @@ func TestTheCallersFailuresEndAFetch(t *testing.T) {
 		t.Errorf("cancelling gave %v", err)
 	}
 }
+
+// Each run comes with a forgery in its middle, and seems to have waited.
+func TestAReaderThatIsBehindDecryptsOnOtherGoroutines(t *testing.T) {
+	const size = 1 << 20
+	socket, err := datagram.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	body, reader := randomBody(size), testNode{New(Config{Socket: socket}), peer.Contact{Addr: socket.Addr()}}
+	go socket.Serve(nil, func(from netip.AddrPort, _ time.Duration, d []byte) {
+		if len(d) < peer.MaxDatagram {
+			reader.Receive(from, 0, d)
+			return
+		}
+		run := bytes.Repeat(d, leastRun/len(d))
+		run[int(d[len(d)-1])%4*len(d)+100]++
+		reader.ReceiveBatch(behindAfter, run, len(d))
+	})
+	var got bytes.Buffer
+	_, err = reader.Fetch(t.Context(), request(size, startNode(t, body, size).offer(size, reader)), &got)
+	if err != nil || !bytes.Equal(got.Bytes(), body) {
+		t.Errorf("got %d bytes, error %v", got.Len(), err)
+	}
+}

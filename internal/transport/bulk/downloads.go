@@ -5,17 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/transport/pull"
 )
 
-// downloads runs a pull.Reader. The socket's goroutine decrypts; each caller's own writes.
+// downloads runs a pull.Reader. The socket's goroutine decrypts, or else a lane's; each caller's own writes.
 type downloads struct {
 	driver
 	reader *pull.Reader
+	lanes  [lanes]lane
 }
 
 func newDownloads(config Config) *downloads {
@@ -23,10 +23,6 @@ func newDownloads(config Config) *downloads {
 	d.reader.Locate(config.Wired)
 	d.start(d.reader)
 	return d
-}
-
-func (d *downloads) receive(waited time.Duration, datagrams []byte, size int) {
-	d.do(func(now peer.Time) { d.reader.Receive(now, waited, datagrams, size) })
 }
 
 // Fetch writes a chain to w, a piece at a time and in order, from as many sources as it takes to fill the downlink.

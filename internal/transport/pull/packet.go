@@ -34,7 +34,8 @@ const (
 	// maxRuns is how many runs fit a pull.
 	maxRuns = 240
 	// delayUnit lets 16 bits hold three seconds.
-	delayUnit = 50 * time.Microsecond
+	delayUnit    = 50 * time.Microsecond
+	longestDelay = math.MaxUint16 * delayUnit
 
 	_ = uint16((blob.MaxSize/blob.BlockSize + 1) * pieceChunks) // a chunk's index takes 16 bits
 )

@@ -20,10 +20,16 @@ type sample struct {
 // Receive handles sources' datagrams, which have waited so long since they reached this machine.
 // They lie end to end, and all but the last are of one size.
 func (r *Reader) Receive(now peer.Time, waited time.Duration, datagrams []byte, size int) {
+	r.ReceiveOpened(now, waited, Opened{datagrams: datagrams, size: size})
+}
+
+// ReceiveOpened is Receive for datagrams that an Opener has had.
+func (r *Reader) ReceiveOpened(now peer.Time, waited time.Duration, o Opened) {
 	var last sample
 	var count int
-	for datagram := range slices.Chunk(datagrams, max(size, 1)) {
-		next, answers := r.receive(now, waited, datagram)
+	for datagram := range slices.Chunk(o.datagrams, max(o.size, 1)) {
+		next, answers := r.receive(now, waited, datagram, o.count > 0)
+		o.count--
 		if answers && next != last {
 			r.measure(now-waited, waited, last, count)
 			last, count = next, 0
@@ -39,7 +45,7 @@ func (r *Reader) Receive(now peer.Time, waited time.Duration, datagrams []byte, 
 }
 
 // receive reports whether the datagram answers an ask.
-func (r *Reader) receive(now peer.Time, waited time.Duration, datagram []byte) (_ sample, answers bool) {
+func (r *Reader) receive(now peer.Time, waited time.Duration, datagram []byte, opened bool) (_ sample, answers bool) {
 	fields := wire.NewReader(datagram)
 	h := readHeader(fields)
 	if h.stream%2 == 1 {
@@ -49,8 +55,13 @@ func (r *Reader) receive(now peer.Time, waited time.Duration, datagram []byte) (
 	if !fields.OK() || s == nil || s.fault != NoFault {
 		return sample{}, false
 	}
-	plain, ok := s.sealer.open(r.scratch[:], datagram, headerSize)
-	if !ok {
+	var plain []byte
+	if opened {
+		plain = datagram[headerSize : len(datagram)-tagSize]
+	} else {
+		plain, opened = s.sealer.open(r.scratch[:], datagram, headerSize)
+	}
+	if !opened {
 		return sample{}, false
 	}
 	s.aliveAt, r.lag = now, waited
@@ -99,6 +110,9 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 		return
 	}
 	s, rtt := m.stream, max(now-m.askedAt-m.held, 0)
+	if m.held >= longestDelay { // or longer
+		rtt = min(rtt, s.window.RTT())
+	}
 	standing := s.trunk.Standing(now)
 	s.trunk.Arrived(now, s.id, count, rtt, s.floor.Queue(now, rtt, standing))
 	if s.fetch.class == traffic.Background { // which yields to any queue
