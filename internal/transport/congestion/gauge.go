@@ -133,10 +133,19 @@ func (g *Gauge) Arrived(now peer.Time, arrived int, queue time.Duration) {
 	}
 	g.sample.arrived += arrived
 	g.queueSum += queue * time.Duration(arrived)
-	if now-g.sample.began >= sampleTime && g.sample.arrived >= sampleSize {
+	if now-g.sample.began >= g.sampleTime(now) && g.sample.arrived >= sampleSize {
 		g.learn(now)
 		g.sample, g.queueSum = tally{began: now}, 0
 	}
+}
+
+// sampleTime is short while the pace doubles and meets no queue at all.
+func (g *Gauge) sampleTime(now peer.Time) time.Duration {
+	clear := g.queueSum < time.Duration(g.sample.arrived)*gaugeQueue/8
+	if clear && g.headroom == mostHeadroom && g.sample.rate(now) > 1.5*g.peak {
+		return sampleTime / 4
+	}
+	return sampleTime
 }
 
 // learn trusts only what two samples in a row agree on: a process that was held up for a moment sees
@@ -147,14 +156,14 @@ func (g *Gauge) learn(now peer.Time) {
 	contended := now < g.contendedUntil
 	overflows := g.sample.overflowed() && (g.queue > gaugeQueue || contended) // transfers that begin in a full buffer see no queue
 	bloated := g.queue > bloatedQueue && rate < g.peak/2
-	swamped := overflows || bloated || contended && g.queue > 2*gaugeQueue && rate < cubicBeta*g.peak
+	swamped := overflows || bloated || contended && g.queue > 2*gaugeQueue && rate < g.peak/3
 	shown := min(rate, g.lastRate, g.peak*(1+g.headroom))
 	if shown > g.peak*(1+leastHeadroom) {
 		g.probedAt = now
 	}
 	g.peak = max(g.peak, shown)
-	g.troubled = g.queue > 2*gaugeQueue || g.sample.overflowed()
-	if g.queue < 2*gaugeQueue || contended {
+	g.troubled = g.queue > 4*gaugeQueue || g.sample.overflowed()
+	if g.queue < 2*gaugeQueue {
 		g.drainedAt = now
 	}
 	switch {
@@ -166,7 +175,7 @@ func (g *Gauge) learn(now peer.Time) {
 	due := contended || binds && now-g.loweredAt > feedbackTime
 	if due && swamped && g.lastSwamped {
 		g.peak, g.loweredAt = max(min(g.peak, max(rate, g.lastRate)), g.peak/4, leastPeak), now
-		g.mark = g.peak
+		g.mark, g.drainedAt = g.peak, now
 	}
 	g.lastRate, g.lastSwamped = rate, swamped
 }

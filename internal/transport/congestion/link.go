@@ -44,6 +44,7 @@ type witness struct {
 	id            ring.ID
 	at            peer.Time
 	queue         time.Duration
+	deepest       time.Duration
 	lossQueue     time.Duration // at its last loss
 	arrived, lost float64       // of about the last lossMemory
 	seconds       float64       // that those took
@@ -90,8 +91,11 @@ func (l *Link) AtRisk(now peer.Time, lost int) {
 }
 
 // Meet must come before anything is done for a peer.
-func (l *Link) Meet(id ring.ID) {
+func (l *Link) Meet(now peer.Time, id ring.ID) {
 	g := l.Gauge
+	if l.latest[0].id != id && l.latest[0].current(now) && !l.latest[1].current(now) {
+		g.loweredAt = now // a second witness is about to be heard
+	}
 	if l.cut.by == 0 || l.cut.by == id {
 		return
 	}
@@ -155,7 +159,7 @@ func (l *Link) noteShown(c claim) {
 func (l *Link) Overrun(hog ring.ID) bool {
 	w := l.latest[0]
 	overflowed := tally{arrived: int(w.arrived), lost: int(w.lost)}.overflowed()
-	if overflowed && (w.lossQueue < gaugeQueue || 4*w.rate() > l.lastRate) {
+	if overflowed && (w.deepest < 4*gaugeQueue || 4*w.rate() > l.lastRate) {
 		return true
 	}
 	if w.lossQueue > 2*gaugeQueue && 4*w.rate() > l.lastRate && 2*w.rate() < l.shownWithout(hog) {
@@ -193,6 +197,6 @@ func (l *Link) note(now peer.Time, id ring.ID, arrived, lost int, queue time.Dur
 	if lost > 0 {
 		w.lossQueue = queue
 	}
-	w.best = max(w.best, w.rate())
+	w.best, w.deepest = max(w.best, w.rate()), max(w.deepest, queue)
 	return w
 }

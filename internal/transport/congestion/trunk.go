@@ -21,6 +21,10 @@ const (
 	blindWindow = 160
 	// pacedBeta cuts deeper than CUBIC, for a paced flow meets fewer of a buffer's overflows than TCP's bursts do.
 	pacedBeta = 0.6
+	// rivalTime is longer than TCP takes from one loss to the next.
+	rivalTime = 10 * time.Second
+	// drainRounds is how long a cut takes to show in full.
+	drainRounds = 2
 	// peakFade is what a full buffer leaves of the peak, for the link may have become slower.
 	peakFade = 0.9
 )
@@ -50,6 +54,7 @@ type Trunk struct {
 	heardAt        peer.Time
 	filledAt       peer.Time // when it last held something back
 	cutAt          peer.Time // what was asked for before is no reason for another cut
+	drainUntil     peer.Time // it lets a queue that it shares with others run down, which shows the true floors
 	waryUntil      peer.Time // it has overflowed, with no queue to warn of that
 }
 
@@ -70,7 +75,7 @@ func (w *witnesses) add(transfer uint32) {
 func NewTrunk(rate float64) *Trunk {
 	return &Trunk{
 		rate: rate, fair: rate, peak: rate, headroom: mostHeadroom, span: leastRound,
-		heardAt: -forgetTime, filledAt: -forgetTime, cutAt: -forgetTime,
+		heardAt: -forgetTime, filledAt: -forgetTime, cutAt: -forgetTime, drainUntil: -rivalTime,
 	}
 }
 
@@ -86,7 +91,7 @@ func (t *Trunk) Rate() float64 { return t.rate }
 func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 	blind := floor.least == peer.Never && t.heardAt < 0
 	crowded := rtt > 0 && floor.Queue(now, rtt, t.Standing(now)) > allowedQueue
-	if floor != t.floor && !crowded && !t.queued.two && now-t.metAt > loneTime { // one path's trouble may not be this one's
+	if floor != t.floor && !crowded && !t.queued.two { // one path's trouble may not be this one's
 		t.rate = max(t.rate, t.peak)
 	}
 	t.crowded, t.floor, t.metAt = crowded, floor, now
@@ -99,7 +104,7 @@ func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 	} else if blind {
 		t.rate = min(t.rate, Load(blindWindow, rtt))
 	}
-	t.fair, t.queued, t.cubic, t.trough = t.rate, witnesses{}, cubic{0, now}, peer.Never
+	t.fair, t.queued, t.cubic, t.trough = min(t.rate, crowdedStart*t.peak), witnesses{}, cubic{0, now}, peer.Never
 }
 
 // SetLoad takes the sum over all transfers.
@@ -181,7 +186,10 @@ func (t *Trunk) Arrived(now peer.Time, transfer uint32, count int, rtt, above ti
 }
 
 func (t *Trunk) takeIdle(now peer.Time, count int, base, queue time.Duration) {
-	if queue >= allowedQueue || now < t.waryUntil || now-t.filledAt > t.span {
+	if now-t.drainUntil < rivalTime { // a queue that is harmless alone is a larger share beside TCP
+		queue *= 2
+	}
+	if queue >= allowedQueue || now < max(t.waryUntil, t.drainUntil) || now-t.filledAt > t.span {
 		return
 	}
 	growth := t.headroom
@@ -206,7 +214,6 @@ func (t *Trunk) endRound(now peer.Time) {
 	switch {
 	case overflowed:
 		t.cut(now, used)
-		t.rate = t.fair
 		if t.queue+t.trough <= allowedQueue {
 			t.waryUntil = now + waryRounds*t.span
 		}
@@ -215,7 +222,11 @@ func (t *Trunk) endRound(now peer.Time) {
 	case t.filledAt >= t.round.began:
 		t.fair += t.cubic.growth(now, t.fair*span) / span
 	}
-	if t.roundLeast > allowedQueue || t.cutAt == now {
+	if t.cutAt == now && (overflowed || carried < peakFade*t.peak) {
+		t.rate, t.drainUntil = t.fair, now+drainRounds*t.span
+	}
+	stands := t.roundLeast > allowedQueue || t.queue > 2*allowedQueue
+	if stands && t.Congested() || t.cutAt == now {
 		t.rate = min(t.rate, carried)
 	}
 	t.rate = max(t.rate, t.fair)
@@ -235,5 +246,7 @@ func (t *Trunk) cut(now peer.Time, used float64) {
 	span := t.span.Seconds()
 	t.fair, t.cutAt = max(pacedBeta*used, leastWindow/span), now
 	t.cubic.cut(now, used*span, t.fair*span)
-	t.peak = max(peakFade*t.peak, min(t.peak, used), leastPeak)
+	if t.queued.two {
+		t.peak = max(peakFade*t.peak, min(t.peak, used), leastPeak)
+	}
 }

@@ -40,7 +40,28 @@ type bottleneck func(n *network) func() (reader, source *node)
 
 const slowRate = 2_000_000 // bytes a second
 
+// slowPort is a wired node that is not as fast as it thinks. Every third of its peers is on its campus, and all are close by.
+func slowPort(reads bool, firstNear int) bottleneck {
+	return func(n *network) func() (*node, *node) {
+		site, count := n.campus(10*lab), 0
+		h := site.add(lab)
+		h.up.rate, h.down.rate, h.rtt = 8*slowRate, 8*slowRate, 0
+		return func() (*node, *node) {
+			other := n.add(lab, 0)
+			if count++; count%3 == firstNear {
+				other.site = site
+			}
+			if reads {
+				return h, other
+			}
+			return other, h
+		}
+	}
+}
+
 var bottlenecks = map[string]bottleneck{
+	"slow port, sending near": slowPort(false, 2), "slow port, sending far": slowPort(false, 1),
+	"slow port, reading near": slowPort(true, 2), "slow port, reading far": slowPort(true, 1),
 	"upload limit": func(n *network) func() (*node, *node) {
 		h := n.add(lab, 10*ms)
 		h.server = NewServer(h, h.server.random, slowRate)
@@ -198,5 +219,40 @@ func TestABusyReadersNewestTicketIsNotTheFirstToLapse(t *testing.T) {
 	}
 	if source.server.grants[newest] == nil {
 		t.Error("it has lapsed")
+	}
+}
+
+// All of a source's readers then report a queue, and none is on its own link.
+func TestKeepersWhoseDownlinksAreAllFullRepairEachOther(t *testing.T) {
+	t.Parallel()
+	const keepers, span = 4, 20 * time.Second
+	n := newNetwork(1)
+	var labs []*node
+	var puts, copies flow
+	for range keepers {
+		h := n.warm(lab, 0)
+		h.down.rate, labs = 8*slowRate, append(labs, h)
+	}
+	for range 3 {
+		publisher := n.add(lab, 0)
+		for i := range 5 * keepers {
+			puts.add(labs[i%keepers], publisher, traffic.Client)
+		}
+	}
+	n.runFor(3 * time.Second)
+	before := puts.bytes()
+	for i := range 3 * keepers {
+		copies.add(labs[i%keepers], labs[(i+1+i/keepers)%keepers], traffic.ThirdCopy)
+	}
+	n.runFor(span)
+	links := keepers * slowRate * span.Seconds()
+	t.Logf("copies had %.2f of the links, and puts %.2f", copies.bytes()/links, (puts.bytes()-before)/links)
+	if copies.bytes() < 0.4*links || puts.bytes()-before < 0.4*links {
+		t.Fail()
+	}
+	for _, put := range puts.all {
+		if put.Stalled() {
+			t.Fatalf("a put was given up after %v", put.took)
+		}
 	}
 }

@@ -116,7 +116,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	if !ok || len(f.streams) >= MaxSources || slices.ContainsFunc(f.streams, func(s *stream) bool { return s.name == t.name }) {
 		return false
 	}
-	r.downlink.Meet(source.ID)
+	r.downlink.Meet(now, source.ID)
 	trunk, guess := r.far, distantRTT
 	if source.Near {
 		trunk, guess = r.near, campusRTT

@@ -192,7 +192,7 @@ func (s *Server) Locate(campus peer.Campus, wired bool) {
 
 // meet must come before anything is done for a grant's reader.
 func (s *Server) meet(now peer.Time, g *grant) {
-	s.uplink.Meet(g.reader.ID)
+	s.uplink.Meet(now, g.reader.ID)
 	if g.near {
 		s.uplink.Near(now)
 	}

@@ -235,3 +235,13 @@ func TestWaitingForACoreIsNotCongestion(t *testing.T) {
 		costsAtMost(t, n, tries*twoMB, 1.15)
 	}
 }
+
+func TestANewLaptopSoonFindsThatItsLinkIsFast(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	h, other := n.add(10*lab, 0), n.warm(lab, 0)
+	h.reader.Locate(false)
+	h.server.Locate(onSite, false)
+	endsWithin(t, h.get(twoMB, other), 100*ms)
+	endsWithin(t, other.get(twoMB, h), 100*ms)
+}

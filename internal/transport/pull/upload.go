@@ -66,12 +66,17 @@ func (u *Upload) enqueue(now peer.Time, p pull) {
 		fresh := int(min(uint64(r.count), end-u.grant.nextAsk))
 		r = run{r.chunk + r.count - fresh, fresh}
 		u.grant.nextAsk, u.askedAt = end, now
-		if fresh > 0 && r.chunk+fresh <= u.layout.firstChunk(u.grant.available()) &&
-			len(u.waiting) < maxWaitingRuns && u.chunksWaiting+fresh <= 2*congestion.MaxWindow {
+		if fresh > 0 && r.chunk+fresh <= u.layout.firstChunk(u.grant.available()) && u.hasRoomFor(fresh) {
 			u.waiting = append(u.waiting, Batch{run: r, firstAsk: uint32(end) - uint32(fresh), askedAt: now})
 			u.chunksWaiting += fresh
 		}
 	}
+}
+
+// hasRoomFor counts what has been sent too, until the reader has reported on it.
+func (u *Upload) hasRoomFor(chunks int) bool {
+	unreported := max(int(u.grant.sent)-int(u.grant.arrived)-int(u.grant.lost), 0)
+	return len(u.waiting) < maxWaitingRuns && unreported+u.chunksWaiting+chunks <= 2*congestion.MaxWindow
 }
 
 func (u *Upload) dequeue(limit int) Batch {
