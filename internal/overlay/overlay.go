@@ -92,6 +92,7 @@ func New(now peer.Time, config Config) *Overlay {
 	o.roster = roster.New(now, &o.port, wiring.everybody, config.Private)
 	o.router = lookup.New(lookup.Config{
 		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
+		Ceiling: config.Ceiling,
 	})
 	o.reach = reach.New(now, &o.port, wiring)
 	o.clones = clones.New(now, &o.port, wiring)

@@ -103,8 +103,8 @@ func (o *Overlay) Traffic() Traffic {
 // CountResent is link.Config.Resent.
 func (o *Overlay) CountResent(now peer.Time, bytes int) { o.port.Count(now, gossip.Ring, bytes) }
 
-// MaintenanceBytes is all of Traffic but the lookups.
+// MaintenanceBytes is all of Traffic but clients' lookups.
 func (o *Overlay) MaintenanceBytes() int64 {
 	t := o.Traffic()
-	return int64(t.Sampling + t.Ring + t.Fingers + t.Keepers + t.Roster + t.Reach)
+	return int64(t.Sampling+t.Ring+t.Fingers+t.Keepers+t.Roster+t.Reach) + o.router.UpkeepBytes()
 }

@@ -12,6 +12,7 @@ import (
 // under its limit. A node that is short still answers whatever comes, if only with "later", and is never taken for dead.
 
 // A Shortage is the set of priorities for which a node has no room to answer. It takes five bits, for Vital has none.
+// It has the ring's only if the node cannot even overdraw.
 type Shortage uint8
 
 func shortageOf(p Priority) Shortage { return 1 << p >> 1 }
@@ -36,10 +37,13 @@ const (
 // Shortage is what the node tells others with each message.
 func (c *Ceiling) Shortage(now peer.Time) Shortage {
 	var s Shortage
-	for p := Routine; !c.FitsAnswer(now, p, 0); p-- {
-		if c.shut || p == Ring || !c.others.lasts(now, p) { // the ring's floor is not for meetings
+	for p := Routine; p > Ring && !c.FitsAnswer(now, p, 0); p-- {
+		if c.shut || !c.others.lasts(now, p) {
 			s |= shortageOf(p)
 		}
+	}
+	if s != 0 && !c.MayOverdraw(now, 0, 0) {
+		s |= shortageOf(Ring)
 	}
 	return s
 }

@@ -29,7 +29,6 @@ func (c *Ceiling) Statement(now peer.Time, date time.Time) (s Statement, isNews 
 
 // Resume charges a new Ceiling with an earlier process's Statement, and with a calm since.
 func (c *Ceiling) Resume(now peer.Time, date time.Time, s Statement) {
-	const calmRate = Rate / 2
 	since := date.Sub(s.Ends)
 	if since < 0 || since >= time.Minute {
 		return

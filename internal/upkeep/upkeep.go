@@ -22,6 +22,8 @@ const (
 	perMinute = 60 * Limit * 11 / 12
 	// Rate is the bytes a second by which the room grows, at the least. It covers the calm's gossip and the floors.
 	Rate = 2300
+	// calmRate is about what a keeper spends when nothing happens, or when all else waits.
+	calmRate = Rate / 2
 	// MaxExchange is the most that one exchange may cost.
 	MaxExchange = 10_000
 	// headStart is room for a dozen heartbeats, or a long report.
@@ -72,9 +74,11 @@ type Ceiling struct {
 	seconds [61]int32 // the bytes of each, the latest first
 	second  int64     // the latest, which has yet to end
 	spare   int       // the room that there was at its start
+	credit  int       // the same, if the seconds to come needed no more than a calm
 	invited int
 	total   int64
 	told    int64 // the total at the last Statement
+	billing bool  // see Bill
 	shut    bool  // see Shut
 
 	own, others floors // for the exchanges that this node begins, and for the rest
@@ -116,6 +120,23 @@ func (c *Ceiling) Grant(now peer.Time, p Priority, bytes int) bool {
 func (c *Ceiling) GrantAnswer(now peer.Time, p Priority, bytes int) bool {
 	return !c.shut && c.others.draw(now, p, bytes) || c.FitsAnswer(now, p, bytes)
 }
+
+// MayOverdraw is for work that has waited as long as it can. That may take the room of the seconds to come, so that all else
+// waits afterwards, but not while either end would then pass the limit. A zero peer is none.
+func (c *Ceiling) MayOverdraw(now peer.Time, with ring.ID, bytes int) bool {
+	c.refill(now)
+	return bytes <= c.credit-int(c.seconds[0])-c.invited && c.Welcomes(now, with, Ring)
+}
+
+// Bill has the lookups that begin during a call count as upkeep, at every node on their way. Billing reports whether they do now.
+func (c *Ceiling) Bill(begin func()) {
+	was := c.billing
+	c.billing = true
+	begin()
+	c.billing = was
+}
+
+func (c *Ceiling) Billing() bool { return c != nil && c.billing }
 
 // Charge counts bytes that were sent or received. A negative number takes back bytes that turned out
 // to be repair, because they delivered something.
@@ -161,10 +182,11 @@ func (c *Ceiling) refill(now peer.Time) {
 
 // reckon finds the room at the start of a second.
 func (c *Ceiling) reckon() {
-	c.spare = perMinute
+	c.spare, c.credit = perMinute, perMinute
 	past := 0
 	for age, bytes := range c.seconds {
 		past += int(bytes)
 		c.spare = min(c.spare, perMinute-past-(60-age)*Rate)
+		c.credit = min(c.credit, perMinute-past-(60-age)*calmRate)
 	}
 }

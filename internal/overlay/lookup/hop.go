@@ -41,7 +41,9 @@ func (r *Router) serveQuery(now peer.Time, from peer.Identity, q query, respond 
 	if q.origin.ID == from.ID {
 		q.origin = from.Contact // which is proved; and a founder may not know its own address yet
 	}
-	r.forward(now, &hop{query: q, from: from.ID, began: now - q.age})
+	h := &hop{query: q, from: from.ID, began: now - q.age}
+	r.bill(now, h, from.Cost+rpc.Size(rpc.Yes(true)))
+	r.forward(now, h)
 }
 
 // forward passes a query on, or answers it if this node turns out to be the owner.
@@ -84,7 +86,8 @@ func (r *Router) forward(now peer.Time, h *hop) {
 			r.release(h.from)
 		}
 	}
-	c.Heard = func(_ peer.Time, to peer.Info, taken rpc.Yes, _ rpc.Reply) {
+	c.Heard = func(now peer.Time, to peer.Info, taken rpc.Yes, reply rpc.Reply) {
+		r.bill(now, h, reply.Cost)
 		if h.avoid, h.failed = append(h.avoid, to.ID), append(h.failed, to.ID); taken {
 			end()
 		}
@@ -137,7 +140,7 @@ func (r *Router) answer(now peer.Time, h *hop, owner peer.Info) {
 	} else if h.origin.ID != r.Self().ID && gossip.Dialable(h.origin.Addr) {
 		c := rpc.Canvass[rpc.Raw, *rpc.Raw]{
 			Endpoint: r.calls, Kind: rpc.Answer, Request: func(peer.Contact) rpc.Message { return answer{h.id, found} },
-			Heard: func(peer.Time, peer.Info, rpc.Raw, rpc.Reply) {},
+			Heard: func(now peer.Time, _ peer.Info, _ rpc.Raw, reply rpc.Reply) { r.bill(now, h, reply.Cost) },
 		}
 		c.Ask(now, peer.Info{Contact: h.origin, Campus: h.originCampus})
 	}

@@ -7,6 +7,7 @@
 package lookup
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -50,6 +51,8 @@ type Config struct {
 	Sender peer.Sender
 	Peers  *rpc.Peers
 	Rand   *rand.Rand
+	// Ceiling is charged with what this node does for the upkeep of others. An origin books its own part.
+	Ceiling *upkeep.Ceiling
 }
 
 // Router starts, forwards and answers lookups. It is a peer.Layer.
@@ -83,7 +86,7 @@ func New(config Config) *Router {
 	r := &Router{Config: config, started: map[uint64]*started{}, held: map[ring.ID]int{}}
 	r.calls = rpc.NewEndpoint(rpc.Config{
 		Self: peer.Identity{Contact: r.Self().Contact}, Sender: r.Sender, Alarms: &r.alarms, Peers: r.Peers,
-		Ceiling: new(upkeep.Ceiling), First: r.Rand.Uint32(), // no lookup waits for the ceiling
+		Ceiling: cmp.Or(r.Ceiling, new(upkeep.Ceiling)), First: r.Rand.Uint32(),
 	})
 	rpc.Handle(r.calls, rpc.Query, r.serveQuery)
 	rpc.Handle(r.calls, rpc.Answer, r.serveAnswer)
@@ -105,9 +108,18 @@ func (r *Router) Deadline() peer.Time { return r.alarms.Next() }
 // Bytes counts the IP bytes of lookups' messages, sent and received.
 func (r *Router) Bytes() int64 { return r.calls.Bytes(rpc.Client) }
 
+// UpkeepBytes is the part of Bytes that went on the upkeep of others.
+func (r *Router) UpkeepBytes() int64 { return r.calls.Bytes(rpc.Maintenance) }
+
+func (r *Router) bill(now peer.Time, h *hop, bytes int) {
+	if h.upkeep && h.own == nil {
+		r.calls.Wasted(now, bytes)
+	}
+}
+
 // Lookup calls done exactly once, within Patience, and perhaps before it returns.
 func (r *Router) Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found)) {
-	q := question{target: target, window: withWindow}
+	q := question{target: target, window: withWindow, upkeep: r.Ceiling.Billing()}
 	if withWindow {
 		q.dead = r.informants.about(now, target)
 	}
@@ -117,7 +129,7 @@ func (r *Router) Lookup(now peer.Time, target ring.ID, withWindow bool, done fun
 // Search is Lookup for the address of a member. It ends at one of the member's neighbours, so that one whom thousands
 // seek hears from none of them. The member may have died a few seconds ago.
 func (r *Router) Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found)) {
-	r.start(now, question{target: id, search: true}, false, done)
+	r.start(now, question{target: id, search: true, upkeep: r.Ceiling.Billing()}, false, done)
 }
 
 func (r *Router) start(now peer.Time, q question, forGuest bool, done func(peer.Time, peer.Found)) {

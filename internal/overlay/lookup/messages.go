@@ -17,12 +17,13 @@ type question struct {
 	target ring.ID
 	window bool      // the answer should list the keepers from the target on
 	search bool      // the target is a member's id, and a neighbour of that member may answer for it
+	upkeep bool      // no client waits for it
 	dead   []ring.ID // presumed owners that have been passed over
 }
 
 func (q question) Write(w *wire.Writer) {
 	w.U64(uint64(q.target))
-	w.Flags(q.window, q.search)
+	w.Flags(q.window, q.search, q.upkeep)
 	w.Uvarint(uint64(len(q.dead)))
 	for _, id := range q.dead {
 		w.U64(uint64(id))
@@ -31,7 +32,7 @@ func (q question) Write(w *wire.Writer) {
 
 func (q *question) Read(r *wire.Reader) {
 	q.target = ring.ID(r.U64())
-	r.Flags(&q.window, &q.search)
+	r.Flags(&q.window, &q.search, &q.upkeep)
 	for range r.Count(maxDead) {
 		q.dead = append(q.dead, ring.ID(r.U64()))
 	}

@@ -78,14 +78,15 @@ func (d *Directory) Posters(now peer.Time, p partition.ID, try int, found func(p
 }
 
 func (d *Directory) findBoard(now peer.Time, first int, found func(peer.Time, peer.Contact)) {
-	d.Leader(now, partition.ID(first), func(now peer.Time, list Located) {
+	take := func(now peer.Time, list Located) {
 		if !list.FirstHand && !list.Recalled {
 			d.Calls.Wasted(now, budget.LookupBytes)
 		}
 		if len(list.Keepers) > 0 {
 			found(now, list.Keepers[0].Contact)
 		}
-	})
+	}
+	d.Calls.Ceiling.Bill(func() { d.Leader(now, partition.ID(first), take) })
 }
 
 func (d *Directory) servePost(now peer.Time, from peer.Identity, m spanMessage, respond rpc.Respond) {

@@ -16,13 +16,14 @@ import (
 // whereabouts is what is known of a member that is not in the view. Most searches in a split or after a mass failure
 // would be for the same few machines, so that they were not found is remembered too.
 type whereabouts struct {
-	addr   netip.AddrPort // where it last was, if that is known
-	seenAt peer.Time
-	leftAt peer.Time // the view
-	found  bool      // by the last search
-	until  peer.Time // when that search is out of date
-	misses int
-	missAt peer.Time // when the last search failed
+	addr      netip.AddrPort // where it last was, if that is known
+	seenAt    peer.Time
+	leftAt    peer.Time // the view
+	found     bool      // by the last search
+	until     peer.Time // when that search is out of date
+	misses    int
+	forClient bool      // the search that waits to begin is
+	missAt    peer.Time // when the last search failed
 	// waiters is not empty while a search is under way.
 	waiters []func(peer.Time, peer.Contact, bool)
 }
@@ -141,6 +142,9 @@ func (d *Directory) SearchForClient(now peer.Time, id ring.ID, done func(now pee
 		}
 		done(now, at, found)
 	})
+	if w := d.whereabouts[id]; pays && w != nil {
+		w.forClient = true
+	}
 	return true
 }
 
@@ -150,7 +154,7 @@ func (d *Directory) startSearch(now peer.Time) {
 	}
 	id := d.queue[0]
 	d.queue, d.running = d.queue[1:], d.running+1
-	d.Overlay.Search(now, id, func(now peer.Time, found peer.Found) {
+	take := func(now peer.Time, found peer.Found) {
 		d.running--
 		d.Alarms.Set(now, d.startSearch)
 		w := d.whereabouts[id]
@@ -164,5 +168,11 @@ func (d *Directory) startSearch(now peer.Time) {
 		for _, done := range waiters {
 			done(now, peer.Contact{ID: id, Addr: w.addr}, w.found)
 		}
-	})
+	}
+	if w := d.whereabouts[id]; w.forClient {
+		w.forClient = false
+		d.Overlay.Search(now, id, take)
+	} else {
+		d.Calls.Ceiling.Bill(func() { d.Overlay.Search(now, id, take) })
+	}
 }

@@ -138,7 +138,7 @@ func (m *member) report(now peer.Time) {
 		return
 	}
 	m.locating = true
-	m.Directory.Leader(now, first, func(now peer.Time, found directory.Located) {
+	take := func(now peer.Time, found directory.Located) {
 		m.locating = false
 		if !found.FirstHand && !found.Recalled {
 			m.Calls.Wasted(now, budget.LookupBytes)
@@ -162,7 +162,8 @@ func (m *member) report(now peer.Time) {
 			})
 		}
 		m.Alarms.Set(now, m.report)
-	})
+	}
+	m.Ceiling.Bill(func() { m.Directory.Leader(now, first, take) })
 }
 
 // urgencyOf is the priority of a report on a partition.

@@ -22,7 +22,8 @@ var longestWaits = map[upkeep.Priority]time.Duration{upkeep.Puts: budget.Call, u
 // ask reports whether so many exchanges may begin. with is zero unless they are with one known peer.
 func (p *patience) ask(now peer.Time, ceiling *upkeep.Ceiling, with ring.ID, priority upkeep.Priority, exchanges int) bool {
 	longest, bounded := longestWaits[priority]
-	granted := bounded && now < p.overUntil || ceiling.Welcomes(now, with, priority) && ceiling.Grant(now, priority, exchanges*exchangeBytes)
+	mayOverdraw := ceiling.MayOverdraw(now, with, exchanges*exchangeBytes)
+	granted := bounded && now < p.overUntil && mayOverdraw || ceiling.Welcomes(now, with, priority) && ceiling.Grant(now, priority, exchanges*exchangeBytes)
 	if granted || !bounded {
 		return granted
 	}
@@ -33,5 +34,5 @@ func (p *patience) ask(now peer.Time, ceiling *upkeep.Ceiling, with ring.ID, pri
 	if now-p.shortFrom >= longest {
 		p.overUntil, p.shortAt = now+budget.Settle, 0
 	}
-	return now < p.overUntil
+	return now < p.overUntil && mayOverdraw
 }
