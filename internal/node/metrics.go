@@ -73,6 +73,7 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 	p.value(int64(ring.Keepers), "part", "keepers")
 	p.value(int64(ring.Roster), "part", "roster")
 	p.value(int64(ring.Reach), "part", "reach")
+	p.value(int64(ring.UpkeepLookups), "part", "lookups")
 	p.value(n.core.Storage.Stats().MaintenanceBytes, "part", "storage")
 	p.value(int64(orders.Sent+orders.Received)-n.core.Orders.ClientBytes(), "part", "orders")
 

@@ -78,8 +78,8 @@ func (o *Overlay) Status() Status {
 	return s
 }
 
-// Traffic counts the IP bytes of messages, sent plus received, since the start. All but Lookups is maintenance.
-type Traffic struct{ Sampling, Ring, Fingers, Keepers, Roster, Reach, Lookups uint64 }
+// Traffic counts the IP bytes of messages, sent plus received, since the start. All is maintenance but Lookups, of which UpkeepLookups is.
+type Traffic struct{ Sampling, Ring, Fingers, Keepers, Roster, Reach, Lookups, UpkeepLookups uint64 }
 
 // Traffic reads the meters.
 func (o *Overlay) Traffic() Traffic {
@@ -97,6 +97,8 @@ func (o *Overlay) Traffic() Traffic {
 		Roster:   sum(gossip.Roster, gossip.RosterReply, gossip.RosterNews, gossip.Compare, gossip.CompareReply, gossip.Hail, gossip.HailReply),
 		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone, gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer),
 		Lookups:  uint64(o.router.Bytes()),
+
+		UpkeepLookups: uint64(o.router.UpkeepBytes()),
 	}
 }
 
@@ -106,5 +108,5 @@ func (o *Overlay) CountResent(now peer.Time, bytes int) { o.port.Count(now, goss
 // MaintenanceBytes is all of Traffic but clients' lookups.
 func (o *Overlay) MaintenanceBytes() int64 {
 	t := o.Traffic()
-	return int64(t.Sampling+t.Ring+t.Fingers+t.Keepers+t.Roster+t.Reach) + o.router.UpkeepBytes()
+	return int64(t.Sampling + t.Ring + t.Fingers + t.Keepers + t.Roster + t.Reach + t.UpkeepLookups)
 }

@@ -42,9 +42,6 @@ type Endpoint struct {
 	open     map[uint32]*outgoing
 	served   served
 	bytes    [classes]int64
-
-	line       []*waiter // the most urgent first
-	lineAlarms int
 }
 
 // NewEndpoint returns one that answers nothing until it is told to Handle something.

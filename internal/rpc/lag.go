@@ -46,25 +46,25 @@ const (
 	staleRequest = 500 * time.Millisecond
 )
 
-// Lag is the standing delay that a message meets here, or at most of the keepers that have lately answered.
+// standingLag is the delay that a message meets here, or at most of the keepers that have lately answered.
 // It is next to nothing unless the processors are too few.
-func (p *Peers) Lag(now peer.Time) time.Duration {
+func (p *Peers) standingLag(now peer.Time) time.Duration {
 	return max(p.lag.here.median(now), p.lag.keepers.median(now))
 }
 
 // Lagging reports whether the node is congested for want of processors, and not only of links.
-func (p *Peers) Lagging(now peer.Time) bool { return p.Lag(now) > congestedLag }
+func (p *Peers) Lagging(now peer.Time) bool { return p.standingLag(now) > congestedLag }
 
-// LagOrSurge is Lag, but two long waits in a row raise it at once. A node that is far behind takes few samples,
+// Lag is standingLag, but two long waits in a row raise it at once. A node that is far behind takes few samples,
 // and would let calls in for many seconds before their median moved.
-func (p *Peers) LagOrSurge(now peer.Time) time.Duration { return max(p.Lag(now), p.lag.surge(now)) }
+func (p *Peers) Lag(now peer.Time) time.Duration { return max(p.standingLag(now), p.lag.surge(now)) }
 
 // Leeway is how much of a window of work a class may have under way, given the lag. It is never nothing.
 //
 // Clients have no window: package admission turns them away, which holds the lag under 250 ms. Background work has all but
 // stopped before that begins. Third copies give way to an eighth and no further, and last copies not at all.
 func (p *Peers) Leeway(now peer.Time, class traffic.Class, window int) int {
-	lag := p.LagOrSurge(now)
+	lag := p.Lag(now)
 	halvings := lag / swampedStep
 	switch class {
 	case traffic.ThirdCopy:
@@ -88,7 +88,7 @@ func (p *Peers) Share(now peer.Time, class traffic.Class, window int) int {
 	if !class.AtRisk() || p.Processor.OwesCopy(now) {
 		return leeway
 	}
-	leftOver := p.Leeway(now, traffic.Background, window>>(p.Lag(now)/lagStep))
+	leftOver := p.Leeway(now, traffic.Background, window>>(p.standingLag(now)/lagStep))
 	return min(leeway, max(leftOver, leastAtRisk))
 }
 

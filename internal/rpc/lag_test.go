@@ -21,12 +21,12 @@ func TestAStandingQueueIsCongestionButPausesAreNot(t *testing.T) {
 	for range 10 {
 		hear(5, sampleGap, time.Millisecond)
 		now += time.Second
-		if hear(1000, 10*time.Microsecond, time.Second); p.Congested(now) || max(p.Lag(now), p.lag.told(now)) > time.Millisecond {
-			t.Fatalf("a pause left a lag of %v", p.Lag(now))
+		if hear(1000, 10*time.Microsecond, time.Second); p.Congested(now) || max(p.standingLag(now), p.lag.told(now)) > time.Millisecond {
+			t.Fatalf("a pause left a lag of %v", p.standingLag(now))
 		}
 	}
-	if hear(4, sampleGap, 2*congestedLag); !p.Congested(now) || p.Lag(now) > 2*congestedLag {
-		t.Errorf("a standing queue shows as %v", p.Lag(now))
+	if hear(4, sampleGap, 2*congestedLag); !p.Congested(now) || p.standingLag(now) > 2*congestedLag {
+		t.Errorf("a standing queue shows as %v", p.standingLag(now))
 	}
 	if p.Congested(now + fade*maxLag) {
 		t.Error("a node that hears nothing stays congested")
@@ -80,7 +80,7 @@ func TestACallerHearsOfTheLagOfMostKeepersButNotOfOne(t *testing.T) {
 			Call(m.nodes[0], m.now, member(id).Contact, Ask, Raw{}, func(peer.Time, Raw, Reply) {})
 			m.run(50 * time.Millisecond)
 		}
-		if lag := m.nodes[0].Peers.Lag(m.now); lag > maxLag/2 != c.want {
+		if lag := m.nodes[0].Peers.standingLag(m.now); lag > maxLag/2 != c.want {
 			t.Errorf("after calls to %v, of whom %d are behind, the lag is %v", c.called, c.behind, lag)
 		}
 	}
@@ -92,7 +92,7 @@ func TestANodeThatSeldomGetsTheProcessorKnowsThatItLags(t *testing.T) {
 	for i := range peer.Time(10) {
 		p.NoteLag(i*turn, turn)
 	}
-	if lag := p.Lag(10 * turn); lag < turn/2 {
+	if lag := p.standingLag(10 * turn); lag < turn/2 {
 		t.Errorf("its lag is %v", lag)
 	}
 }
@@ -119,7 +119,7 @@ func TestKeepersThatDropEveryRequestTellOfTheirLagAndLookupsDoNotHideIt(t *testi
 		}
 		m.run(30 * time.Millisecond)
 	}
-	if lag := caller.Peers.Lag(m.now); lag < maxLag/2 || !caller.Peers.Congested(m.now) {
+	if lag := caller.Peers.standingLag(m.now); lag < maxLag/2 || !caller.Peers.Congested(m.now) {
 		t.Errorf("the lag is %v", lag)
 	}
 }

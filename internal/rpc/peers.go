@@ -206,7 +206,7 @@ func (p *Peers) NoteRoundTrip(now peer.Time, from peer.Identity, took time.Durat
 // Crashes and cuts silence some peers and leave the rest as quick as ever. Slow replies tell of queues, which asking
 // again or asking others only lengthens.
 func (p *Peers) Congested(now peer.Time) bool {
-	return p.gauge.slowShare(now) > congestedAbove || p.Lag(now) > congestedLag
+	return p.gauge.slowShare(now) > congestedAbove || p.standingLag(now) > congestedLag
 }
 
 // gauge is the share of recent replies that were slow, for this node: being far from everybody is not congestion.

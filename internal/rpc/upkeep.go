@@ -1,9 +1,6 @@
 package rpc
 
 import (
-	"slices"
-	"time"
-
 	"driftwood/internal/peer"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
@@ -68,68 +65,6 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 // MayMaintain reports whether Maintain would begin an exchange of so many bytes.
 func (e *Endpoint) MayMaintain(now peer.Time, to peer.Contact, priority upkeep.Priority, bytes int) bool {
 	return to.ID == e.Self.ID || e.Ceiling.Affords(now, priority, min(bytes, upkeep.MaxExchange)) && e.Ceiling.Welcomes(now, to.ID, priority)
-}
-
-// A waiter is a call that Queue has yet to begin.
-type waiter struct {
-	priority upkeep.Priority
-	// leave begins the call or gives it up, and reports whether it did either.
-	leave func(peer.Time) bool
-}
-
-const (
-	// longestInLine outlasts a turn. It bounds the line, and how long a peer can hold up work by saying that it has no room.
-	longestInLine = upkeep.LongestTurn * 3 / 2
-	// lineGap is how often the line moves. Room comes with each second, and with each call that ends.
-	lineGap = 250 * time.Millisecond
-)
-
-// Queue is Maintain for a caller that cannot look again later. The call waits in line for room, and again if it is turned
-// away. If it has found none after half a minute, it ends with Reply.Later.
-func Queue[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kind Kind, priority upkeep.Priority,
-	request Message, replyBytes int, done func(peer.Time, M, Reply),
-) {
-	w, until := &waiter{priority: priority}, now+longestInLine
-	ended := func(now peer.Time, m M, reply Reply) {
-		if reply.Later {
-			e.enqueue(now, w)
-		} else {
-			done(now, m, reply)
-		}
-	}
-	w.leave = func(now peer.Time) bool {
-		if now >= until {
-			e.Alarms.Set(now, func(now peer.Time) { done(now, *new(M), Reply{Later: true}) })
-			return true
-		}
-		return Maintain[M, P](e, now, to, kind, priority, request, replyBytes, ended)
-	}
-	isFirst := len(e.line) == 0 || priority < e.line[0].priority
-	left := isFirst && w.leave(now)
-	if !left {
-		e.enqueue(now, w)
-	}
-}
-
-func (e *Endpoint) enqueue(now peer.Time, w *waiter) {
-	place := len(e.line)
-	for place > 0 && e.line[place-1].priority > w.priority {
-		place--
-	}
-	e.line = slices.Insert(e.line, place, w)
-	e.moveLineAt(now)
-}
-
-// moveLineAt replaces the line's alarm.
-func (e *Endpoint) moveLineAt(at peer.Time) {
-	e.lineAlarms++
-	own := e.lineAlarms
-	e.Alarms.SetUnless(at, func() bool { return e.lineAlarms != own }, func(now peer.Time) {
-		e.line = slices.DeleteFunc(e.line, func(w *waiter) bool { return w.leave(now) })
-		if len(e.line) > 0 {
-			e.moveLineAt(now + lineGap)
-		}
-	})
 }
 
 // Wasted counts bytes as maintenance although the kind of their call does not show it: those of a repair that

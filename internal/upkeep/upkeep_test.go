@@ -49,3 +49,62 @@ func TestUrgentWorkHasRoomWhenTheRestHasTakenAllItMay(t *testing.T) {
 		}
 	}
 }
+
+func TestCallersHoldBackForAPeerThatSaysThatItHasNoRoom(t *testing.T) {
+	const callee = 7
+	var mine, theirs Ceiling
+	theirs.Charge(0, theirs.Room(0, Routine))
+	mine.NoteShortage(0, callee, theirs.Shortage(0))
+	if mine.Welcomes(0, callee, Routine) || !mine.Welcomes(0, callee, Absence) || !mine.Welcomes(0, callee+1, Routine) {
+		t.Error("just the routine work with that peer must wait")
+	}
+	if !mine.Welcomes(holdTime, callee, Routine) {
+		t.Error("a peer that says no more is shunned for good")
+	}
+	theirs.Charge(0, perMinute)
+	mine.NoteShortage(0, callee, theirs.Shortage(0))
+	if mine.MayOverdraw(0, callee, 1) || !mine.Welcomes(0, callee, Holders) {
+		t.Error("a full minute must stop overdue work, and not the watch on the copies")
+	}
+}
+
+func TestOverdueWorkTakesNoMinutePastTheLimit(t *testing.T) {
+	var c Ceiling
+	var totals []int64
+	for now := time.Duration(0); now < 5*time.Minute; now += time.Second {
+		c.Charge(now, calmRate)
+		for c.MayOverdraw(now, 0, 500) {
+			c.Charge(now, 500)
+		}
+		totals = append(totals, c.Total())
+	}
+	if totals[0] < perMinute*2/3 || totals[59] > 60*Limit {
+		t.Errorf("it took %d bytes at once, and %d in the first minute", totals[0], totals[59])
+	}
+	for i, total := range totals[60:] {
+		if total-totals[i] > 60*Limit {
+			t.Fatalf("%d B/s from second %d", (total-totals[i])/60, i)
+		}
+	}
+}
+
+func TestARestartDoesNotRenewTheRoomButTheViewsStillFill(t *testing.T) {
+	date := time.Unix(1<<30, 0)
+	var first, second, later Ceiling
+	if _, isNews := first.Statement(0, date); isNews {
+		t.Error("a calm node saves statements")
+	}
+	first.Charge(0, first.Room(0, Ring))
+	spent, _ := first.Statement(0, date)
+	second.Resume(time.Hour, date.Add(5*time.Second), spent)
+	later.Resume(time.Hour, date.Add(time.Minute), spent)
+	if second.Fits(time.Hour, Routine, 1) || !later.Fits(time.Hour, Routine, MaxExchange) {
+		t.Error("the last process's bytes must count for a minute, and no longer")
+	}
+	second.Charge(time.Hour, perMinute)
+	for met := range 52 {
+		if granted := second.Grant(time.Hour, Ring, 800); !granted {
+			t.Fatalf("it can meet only %d keepers", met)
+		}
+	}
+}

@@ -45,7 +45,8 @@ type Keepers struct {
 	changing  bool
 	changedBy peer.Time
 
-	remembered []peer.Info // the keepers of an earlier run, until the node has a view
+	othersRanOn bool        // some keeper has not restarted with this one
+	remembered  []peer.Info // the keepers of an earlier run, until the node has a view
 
 	copier    copier
 	followers line
@@ -189,8 +190,8 @@ func (k *Keepers) Suggest(now peer.Time, keepers []peer.Info) {
 
 // Heard takes the word of any peer that has sent a message.
 func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
-	if m.Restarting && m.From.Keeper {
-		k.spreadFirstContacts(now)
+	if m.From.Keeper && k.keeping && k.port.Restarting(now) {
+		k.spreadFirstContacts(m)
 	}
 	if k.noteDrain(m); k.view != nil {
 		k.view.Heard(now, m)
@@ -200,13 +201,16 @@ func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
 	}
 }
 
-// spreadFirstContacts is for a keeper that finds that others have restarted with it. Calls in the first seconds would cost double:
-// some callees are not up yet, and the rest must challenge each hello.
-func (k *Keepers) spreadFirstContacts(now peer.Time) {
-	if k.keeping && k.port.Restarting(now) {
-		until := k.port.Started + gossip.StartUp
-		k.view.MeetFrom = until
-		k.changedBy = until + changeTime
+// spreadFirstContacts holds a keeper back while it seems that all the others have restarted with it. Calls in the first seconds
+// would cost double: some callees are not up yet, and the rest must challenge each hello. But keepers that have run on
+// would call first, on sessions that are gone, and that costs as much.
+func (k *Keepers) spreadFirstContacts(m *gossip.Message) {
+	switch {
+	case !m.Young:
+		k.othersRanOn, k.view.MeetFrom = true, 0
+	case m.Restarting && !k.othersRanOn:
+		k.view.MeetFrom = k.port.Started + gossip.StartUp
+		k.changedBy = k.view.MeetFrom + changeTime
 	}
 }
 

@@ -114,6 +114,12 @@ func (v *View) ask(now peer.Time, e *Entry) {
 		e.retryAt = now + v.port.Round*time.Duration(1+e.tries/3)
 	}
 	v.port.WakeAt(e.retryAt)
+	// A peer that another has missed too needs as long, but fewer tries. And where processors lag, tries are late and not lost.
+	thinned := (e.accused || v.port.Peers.Lagging(now)) && !lossy && !v.leads(e)
+	if thinned && e.tries >= silentTries && e.tries < v.Tries-1 && e.tries != v.Tries-3 {
+		e.tries++
+		return
+	}
 	// A member in doubt is asked only for a sign of life.
 	brief := e.doubted && e.answered
 	if e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false; (e.tries <= fullTries && !brief || lossy && v.leads(e)) && v.admits(&v.port.Self) {

@@ -401,3 +401,34 @@ func (s *sizer) Send(now peer.Time, to peer.Contact, message []byte) int {
 	s.last = len(message)
 	return s.Sender.Send(now, to, message)
 }
+
+// The rig's predecessor never calls, and so is asked.
+func TestAQuietViewWatchesOnlyItsSuccessorUntilSomethingChanges(t *testing.T) {
+	r := newRig(full...)
+	r.Sweep = gossip.Trickle{Brisk: 20 * time.Second, Longest: 20 * time.Second}
+	r.run(2 * time.Minute)
+	if count := r.exchanges(time.Minute, func() {}); count-r.asked[990] > 34 || r.asked[1010] < 30 {
+		t.Errorf("in 30 quiet rounds it asked %v", r.asked)
+	}
+	r.live = append(r.live, 1025)
+	r.hear(1025, gossip.RingReply)
+	if count := r.exchanges(20*time.Second, func() {}); count < 19 {
+		t.Errorf("in the ten rounds after a change it asked %v", r.asked)
+	}
+}
+
+func TestANoticeEvictsNobodyAndALiarIsSoonIgnored(t *testing.T) {
+	r := newRig(full...)
+	r.Sweep = gossip.Trickle{Longest: time.Hour}
+	r.run(time.Minute)
+	// Places have no low bits, so this names every member.
+	accuseAll := func() { r.TakeNotice(r.now, r.message(990, gossip.Notice, make([]byte, 4))) }
+	r.exchanges(time.Second, accuseAll)
+	if len(r.asked) != len(full) {
+		t.Errorf("it asked %v", r.asked)
+	}
+	r.exchanges(time.Minute, accuseAll)
+	if count := r.exchanges(time.Minute, accuseAll); count-r.asked[990] > 45 || len(r.silent) > 0 {
+		t.Errorf("the lies cost %d exchanges a minute, and the members %v", count, r.silent)
+	}
+}

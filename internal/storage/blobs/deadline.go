@@ -70,7 +70,7 @@ func (g *get) expire(now peer.Time) {
 // watch ends a get that is late through no need of its bytes. One overload in passing does not end a long transfer.
 func (g *get) watch(now peer.Time) {
 	d := &g.deadline
-	lag, took := max(g.Peers.LagOrSurge(now), now-d.lookAt), now-g.result.Began
+	lag, took := max(g.Peers.Lag(now), now-d.lookAt), now-g.result.Began
 	if lag >= budget.Call/2 || lag >= starvedLag && (g.gets > 1 || g.Door.Overloaded(now)) { // alone, it holds up nobody
 		d.starved += now - d.lookAt + budget.Beat
 	}

@@ -119,7 +119,7 @@ func (g *get) admitTransfer(now peer.Time, size int64) error {
 	if size <= large {
 		return nil
 	}
-	lag := g.Peers.LagOrSurge(now)
+	lag := g.Peers.Lag(now)
 	second := !g.isLarge && g.large > 0
 	if lag > farBehind || second && lag >= starvedLag && g.Door.Overloaded(now) {
 		return errStarved

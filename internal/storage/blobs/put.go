@@ -131,7 +131,7 @@ func (p *put) start(now peer.Time) {
 func (p *put) followLine(now peer.Time) {
 	switch {
 	case p.obstacle != env.NoObstacle: // it waits for a quorum, and not for them
-	case p.Peers.Lag(now) >= budget.Answer/4:
+	case p.Peers.Lagging(now):
 	case p.isSmall():
 		p.moved = max(p.moved, p.window.movedAt)
 	default:

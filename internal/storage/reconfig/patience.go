@@ -10,7 +10,7 @@ import (
 )
 
 // patience bounds how long puts and 404s wait for room. After that the work is done whatever it costs: it is soon over,
-// and until then each client's call costs more than all of it.
+// and until then each client's call costs more than all of it. Only 404s wait on while a minute is quite full.
 type patience struct {
 	shortFrom, shortAt peer.Time // the first and the last of a run of calls that found no room
 	overUntil          peer.Time
@@ -22,7 +22,7 @@ var longestWaits = map[upkeep.Priority]time.Duration{upkeep.Puts: budget.Call, u
 // ask reports whether so many exchanges may begin. with is zero unless they are with one known peer.
 func (p *patience) ask(now peer.Time, ceiling *upkeep.Ceiling, with ring.ID, priority upkeep.Priority, exchanges int) bool {
 	longest, bounded := longestWaits[priority]
-	mayOverdraw := ceiling.MayOverdraw(now, with, exchanges*exchangeBytes)
+	mayOverdraw := priority == upkeep.Puts || ceiling.MayOverdraw(now, with, exchanges*exchangeBytes)
 	granted := bounded && now < p.overUntil && mayOverdraw || ceiling.Welcomes(now, with, priority) && ceiling.Grant(now, priority, exchanges*exchangeBytes)
 	if granted || !bounded {
 		return granted

@@ -132,7 +132,11 @@ func TestOnlyRoutineWorkWaitsForRoomWithoutEnd(t *testing.T) {
 		const round = peer.WindowSize
 		waited := time.Duration(0)
 		for granted := 0; waited < time.Hour; waited += time.Second {
-			ceiling.Charge(time.Second+waited, 1<<30)
+			spent := 1 << 30
+			if priority == upkeep.Absence { // all the room, for 404s do wait while the minute itself is full
+				spent = max(0, ceiling.Room(time.Second+waited, upkeep.Ring))
+			}
+			ceiling.Charge(time.Second+waited, spent)
 			for granted < round && p.ask(time.Second+waited, &ceiling, 1, priority, 1) {
 				granted++
 			}
