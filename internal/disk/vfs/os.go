@@ -5,9 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
-	"sync"
 )
 
 const (
@@ -30,7 +28,7 @@ func OS(dir string) (FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFS{root, newPeeker(root), new(sync.Map)}, nil
+	return osFS{root, newPeeker(root)}, nil
 }
 
 // mkdirDurably syncs the parent of each directory that it makes: else a power cut could take away
@@ -52,14 +50,6 @@ func mkdirDurably(dir string) error {
 type osFS struct {
 	root *os.Root
 	peeker
-	turns *sync.Map // a mutex for each directory
-}
-
-// takeTurn has changes of one directory wait here. The kernel makes them one at a time too, and those that wait there spin.
-func (o osFS) takeTurn(name string) (end func()) {
-	turn, _ := o.turns.LoadOrStore(path.Dir(name), new(sync.Mutex))
-	turn.(*sync.Mutex).Lock()
-	return turn.(*sync.Mutex).Unlock
 }
 
 // maxPeek takes some tens of microseconds to read and hash, which is what handing the work to another thread costs.
@@ -77,17 +67,12 @@ func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
 }
 
 func (o osFS) Create(name string) (File, error) {
-	defer o.takeTurn(name)()
 	return o.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
-}
-
-func (o osFS) Rename(from, to string) error {
-	defer o.takeTurn(to)()
-	return o.root.Rename(from, to)
 }
 
 func (o osFS) Open(name string) (File, error) { return o.open(name, os.O_RDONLY) }
 func (o osFS) Edit(name string) (File, error) { return o.open(name, os.O_RDWR) }
+func (o osFS) Rename(from, to string) error   { return o.root.Rename(from, to) }
 func (o osFS) Remove(name string) error       { return o.root.Remove(name) }
 func (o osFS) Mkdir(dir string) error         { return o.root.MkdirAll(dir, 0o700) }
 func (o osFS) SyncDir(dir string) error       { return syncDir(filepath.Join(o.root.Name(), dir)) }
