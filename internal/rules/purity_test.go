@@ -22,12 +22,11 @@ var harmless = []string{
 	"bytes", "cmp", "container/heap", "container/list", "encoding/binary", "encoding/hex", "errors", "iter", "maps", "math",
 	"math/bits", "net/netip", "slices", "sort", "strconv", "strings",
 	"crypto/aes", "crypto/cipher", "crypto/hkdf", "crypto/hmac", "crypto/sha256", "crypto/subtle",
-	"golang.org/x/crypto/chacha20poly1305", "hash", "hash/crc32", "hash/fnv", "io",
+	"github.com/cloudflare/circl/dh/x25519", "golang.org/x/crypto/chacha20poly1305", "hash", "hash/crc32", "hash/fnv", "io",
 }
 
 // partlyHarmless packages may be used for the names that match.
 var partlyHarmless = map[string]*regexp.Regexp{
-	"crypto/ecdh":    oneOf(`PrivateKey|PublicKey|X25519`),
 	"crypto/ed25519": oneOf(`PrivateKey|\w+Size|Sign|Verify`),
 	"fmt":            oneOf(`Errorf|Sprint\w*`),
 	"math/rand/v2":   oneOf(`New\w*|ChaCha8|PCG|Rand`),
