@@ -15,6 +15,7 @@ type trialCommand struct {
 	AlwaysOn float64 `default:"20" help:"Percent of the nodes that are always on."`
 	Blobs    int     `default:"1000" help:"Blobs of 2 MB to put first."`
 	Crowd    float64 `default:"13.3" help:"Size of a crowd of newcomers, in percent of the nodes."`
+	Loss     float64 `default:"1" help:"Percent of the datagrams that are lost."`
 	Seed     uint64  `default:"1" help:"Decides everything that is random."`
 	Profile  string  `type:"path" placeholder:"FILE" help:"Write a CPU profile."`
 }
@@ -31,6 +32,9 @@ func (c *trialCommand) Validate() error {
 	if c.Nodes < 10 || c.Blobs < 2 || c.AlwaysOn < 0 || c.AlwaysOn > 100 {
 		return errors.New("give at least 10 --nodes and 2 --blobs, and a percentage for --always-on")
 	}
+	if c.Loss <= 0 || c.Loss >= 100 {
+		return errors.New("give a --loss above 0 and below 100")
+	}
 	return nil
 }
 
@@ -41,7 +45,7 @@ func (c *trialCommand) play() error {
 	preferHugePages(c.Nodes * heapPerNode)
 	for _, t := range trial.All {
 		if t.Name == c.Name {
-			return t.Run(trial.Config{Nodes: c.Nodes, AlwaysOn: c.AlwaysOn / 100, Blobs: c.Blobs, Crowd: c.Crowd / 100, Seed: c.Seed}, os.Stdout)
+			return t.Run(trial.Config{Nodes: c.Nodes, AlwaysOn: c.AlwaysOn / 100, Blobs: c.Blobs, Crowd: c.Crowd / 100, Lost: c.Loss / 100, Seed: c.Seed}, os.Stdout)
 		}
 	}
 	return fmt.Errorf("there is no trial %q; choose one of:\n%s", c.Name, c.Help())

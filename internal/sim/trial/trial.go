@@ -3,6 +3,7 @@
 package trial
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ type Config struct {
 	AlwaysOn float64 // share of the nodes
 	Blobs    int     // put before the trial begins
 	Crowd    float64 // how many newcomers a crowd has, as a share of the nodes
+	Lost     float64 // share of the datagrams; zero is 1%
 	Seed     uint64
 }
 
@@ -94,7 +96,7 @@ func (t Trial) Run(config Config, out io.Writer) error {
 
 func (t Trial) run(config Config, out io.Writer) ([]verdict, error) {
 	f := &fleet{World: whole.New(config.Seed), Config: config, out: out, blobSize: usualBlobSize, leastCampuses: 3}
-	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
+	f.Weather = whole.Weather{Loss: cmp.Or(config.Lost, 0.01), Jitter: 2 * time.Millisecond}
 	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
 	f.begin("cold start")
 	f.WatchUpkeep(f.noteMinute)
