@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood/internal/course"
 	"driftwood/internal/course/names"
 	"driftwood/internal/ring"
@@ -26,6 +28,7 @@ type Catalogue struct {
 	names     *names.Registry
 	reader    *reader
 	announcer *announcer
+	matching  *semaphore.Weighted
 	running   *sync.WaitGroup
 }
 
@@ -33,7 +36,7 @@ type Catalogue struct {
 func Start(ctx context.Context, registry *names.Registry) *Catalogue {
 	running := new(sync.WaitGroup)
 	net := network{store: registry.Store, patient: course.Patient(registry.Store, patience), node: registry.Node, self: registry.Self.ID}
-	c := &Catalogue{names: registry, reader: newReader(ctx, net, running), running: running}
+	c := &Catalogue{names: registry, reader: newReader(ctx, net, running), matching: semaphore.NewWeighted(1), running: running}
 	c.announcer = newAnnouncer(net, registry, filepath.Join(registry.Dir, "announced"), c.reader.outdate)
 	if registry.Self.MayPublish {
 		running.Go(func() { c.announcer.run(ctx) })

@@ -71,8 +71,8 @@ func (c *collection) drawers() map[ring.ID]*piece {
 	c.newest = map[ring.ID]*piece{}
 	oldestFirst := func(a, b ranked) int { return cmp.Or(cmp.Compare(a.batch, b.batch), cmp.Compare(a.serial, b.serial)) }
 	for _, held := range slices.SortedFunc(maps.Values(c.pieces), oldestFirst) {
-		for author := range held.drawers {
-			c.newest[author] = held.piece
+		for _, d := range held.drawers {
+			c.newest[d.author] = held.piece
 		}
 	}
 	return c.newest

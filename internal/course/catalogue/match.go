@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/internal/ring"
 )
@@ -18,6 +21,8 @@ const (
 	lengthSteps = 16
 	// clockSlack is how far ahead a card's date may be. A later one would be first for ever, so it comes last.
 	clockSlack = time.Hour
+	// piecesAtOnce is the cores of a small laptop.
+	piecesAtOnce = 4
 )
 
 var weights = [fields]uint8{inName: 4, inTitle: 4, inLecturer: 3, inDescription: 1}
@@ -37,27 +42,57 @@ func bestFirst(a, b hit) int {
 }
 
 // match returns the hits of a query, the best first. With no words it has every card, the newest first.
-func match(drawers map[ring.ID]*piece, query string, now time.Time) (hits []hit) {
-	terms, name := termsOf(query), strings.ToLower(query)
-	if len(terms) == 0 && query != "" {
+func match(drawers map[ring.ID]*piece, query string, now time.Time) []hit {
+	m := matcher{drawers, termsOf(query), strings.ToLower(query), now.Add(clockSlack).Unix()}
+	if len(m.terms) == 0 && query != "" {
 		return nil
 	}
-	latest := now.Add(clockSlack).Unix()
-	tables := map[*piece][]likenesses{}
-	for author, p := range drawers {
-		if tables[p] == nil {
-			tables[p] = p.vocabulary.likenesses(terms)
+	var hits []hit
+	var mu sync.Mutex
+	var pieces errgroup.Group
+	pieces.SetLimit(piecesAtOnce)
+	seen := map[*piece]bool{}
+	for _, p := range drawers {
+		if seen[p] {
+			continue
 		}
-		d, table, first := p.drawers[author], tables[p], len(hits)
+		seen[p] = true
+		pieces.Go(func() error {
+			found := m.inPiece(p)
+			mu.Lock()
+			defer mu.Unlock()
+			hits = append(hits, found...)
+			return nil
+		})
+	}
+	_ = pieces.Wait() // none fails
+	slices.SortFunc(hits, bestFirst)
+	return hits
+}
+
+type matcher struct {
+	drawers map[ring.ID]*piece
+	terms   []term
+	name    string
+	latest  int64 // of the dates that are believed
+}
+
+func (m matcher) inPiece(p *piece) (hits []hit) {
+	table := p.vocabulary.likenesses(m.terms)
+	for _, d := range p.drawers {
+		if m.drawers[d.author] != p {
+			continue
+		}
+		first := len(hits)
 		for i, e := range d.entries {
-			h := hit{author, score(p.words[e.firstWord:e.lastWord], table, len(terms)), e.time, int32(i)}
+			h := hit{d.author, score(p.words[e.firstWord:e.lastWord], table, len(m.terms)), e.time, int32(i)}
 			if h.score == 0 || !e.isOwn {
 				continue
 			}
-			if d.isNamed(e, name) {
+			if d.isNamed(e, m.name) {
 				h.score += sameName * lengthSteps
 			}
-			if int64(h.time) > latest {
+			if int64(h.time) > m.latest {
 				h.time = 0
 			}
 			hits = append(hits, h)
@@ -68,7 +103,6 @@ func match(drawers map[ring.ID]*piece, query string, now time.Time) (hits []hit)
 			own[i].score /= uint32(1 + i/fairShare)
 		}
 	}
-	slices.SortFunc(hits, bestFirst)
 	return hits
 }
 

@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"cmp"
 	"slices"
 
 	"driftwood/internal/course/names"
@@ -21,7 +22,7 @@ const (
 
 // A piece is a volume, made ready to search. It never changes.
 type piece struct {
-	drawers    map[ring.ID]indexed
+	drawers    []indexed // by author
 	vocabulary vocabulary
 	words      []uint32 // of all its cards in turn: a word's number, times fields, plus its field
 }
@@ -29,6 +30,7 @@ type piece struct {
 // indexed is a drawer, and an entry for each of its cards that is shown.
 type indexed struct {
 	drawer
+	author  ring.ID
 	entries []entry
 }
 
@@ -40,10 +42,15 @@ type entry struct {
 }
 
 func newPiece(v volume) *piece {
-	p := &piece{drawers: make(map[ring.ID]indexed, len(v))}
-	numbers := map[string]uint32{}
+	const bytesPerWord, usesPerWord = 6, 8 // about, so that little has to grow
+	words := 0
+	for _, d := range v {
+		words += len(d.texts) / bytesPerWord
+	}
+	p, numbers := &piece{words: make([]uint32, 0, words)}, make(map[string]uint32, words/usesPerWord)
 	var splitter splitter
-	for author, d := range v {
+	for _, author := range v.authors() {
+		d := v[author]
 		var entries []entry
 		d.each(author, func(c Card, from drawer) {
 			if !c.isShown() {
@@ -60,14 +67,19 @@ func newPiece(v volume) *piece {
 				firstWord: uint32(first), lastWord: uint32(len(p.words)), time: uint32(c.Time.Unix()), isOwn: c.Name.Publisher == author,
 			})
 		})
-		p.drawers[author] = indexed{d, slices.Clone(entries)}
+		p.drawers = append(p.drawers, indexed{d, author, entries})
 	}
-	p.words = slices.Clone(p.words) // without its spare room
 	return p
 }
 
-func (d indexed) card(author ring.ID, e entry) Card {
-	card, _, _ := drawer{d.texts[e.textsAt:], d.facts[e.factsAt:]}.cut(author)
+// drawerOf takes an author whose drawer the piece has.
+func (p *piece) drawerOf(author ring.ID) indexed {
+	at, _ := slices.BinarySearchFunc(p.drawers, author, func(d indexed, author ring.ID) int { return cmp.Compare(d.author, author) })
+	return p.drawers[at]
+}
+
+func (d indexed) card(e entry) Card {
+	card, _, _ := drawer{d.texts[e.textsAt:], d.facts[e.factsAt:]}.cut(d.author)
 	return card.whole()
 }
 
@@ -78,10 +90,10 @@ func (d indexed) isNamed(e entry, title string) bool {
 }
 
 // find returns the drawer's card of a course, or the zero one.
-func (d indexed) find(author ring.ID, name names.Name) Card {
+func (d indexed) find(name names.Name) Card {
 	for _, e := range d.entries {
-		if d.isNamed(e, name.Title) && d.card(author, e).Name == name {
-			return d.card(author, e)
+		if d.isNamed(e, name.Title) && d.card(e).Name == name {
+			return d.card(e)
 		}
 	}
 	return Card{}

@@ -11,6 +11,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/names"
+	"driftwood/internal/due"
 	"driftwood/internal/ring"
 )
 
@@ -20,7 +21,7 @@ const (
 	// glance is how long a search that has an answer waits for a better one, and longestWait one that has none.
 	glance, longestWait = 100 * time.Millisecond, 6 * time.Second
 	// ordersLimit is for a node that has just woken to fetch the takedowns.
-	ordersLimit = 2 * time.Second
+	ordersLimit = time.Second
 )
 
 // A Query asks for courses.
@@ -97,20 +98,22 @@ func (c *Catalogue) lookUp(ctx context.Context, name names.Name) Results {
 	if !edition.Confirmed {
 		r.Freshness = Incomplete
 	}
+	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
+	defer cancel()
 	c.addUnlessDown(ctx, &r, CardOf(edition))
 	return r
 }
 
 func (c *Catalogue) search(ctx context.Context, q Query) Results {
-	short, long := glance, longestWait
+	short, long := glance/2, longestWait
 	if q.Hurry {
 		short, long = 0, glance
 	}
 	r := Results{Freshness: c.reader.await(ctx, short, long)}
-	drawers, now := c.reader.copy.drawers(), c.names.Node.NetworkTime()
-	hits := match(drawers, q.Text, now)
-	if fewer := withoutShortWords(q.Text); len(hits) == 0 && fewer != "" && fewer != q.Text {
-		hits = match(drawers, fewer, now)
+	drawers := c.reader.copy.drawers()
+	hits, err := c.matchInTurn(ctx, drawers, q.Text)
+	if err != nil {
+		return Results{Freshness: Incomplete}
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
@@ -129,12 +132,28 @@ func (c *Catalogue) search(ctx context.Context, q Query) Results {
 	return r
 }
 
+// matchInTurn lets one search at a time have the processor, so that a crowd of visitors leaves some for the node.
+func (c *Catalogue) matchInTurn(ctx context.Context, drawers map[ring.ID]*piece, text string) ([]hit, error) {
+	ctx, cancel := context.WithTimeout(ctx, due.Step(ctx))
+	defer cancel()
+	if err := c.matching.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.matching.Release(1)
+	now := c.names.Node.NetworkTime()
+	hits := match(drawers, text, now)
+	if fewer := withoutShortWords(text); len(hits) == 0 && fewer != "" && fewer != text {
+		hits = match(drawers, fewer, now)
+	}
+	return hits, nil
+}
+
 // cardOf returns the owner's card, with its second publisher's edition if that is newer.
 func cardOf(drawers map[ring.ID]*piece, h hit) Card {
-	d := drawers[h.author].drawers[h.author]
-	card := d.card(h.author, d.entries[h.entry])
+	d := drawers[h.author].drawerOf(h.author)
+	card := d.card(d.entries[h.entry])
 	if p := drawers[card.SharedWith]; p != nil {
-		if seconds := p.drawers[card.SharedWith].find(card.SharedWith, card.Name); seconds.Number > card.Number {
+		if seconds := p.drawerOf(card.SharedWith).find(card.Name); seconds.Number > card.Number {
 			card.Edition, card.Record = seconds.Edition, seconds.Record
 		}
 	}

@@ -49,6 +49,10 @@ func (s *splitter) words(text string) iter.Seq[[]byte] {
 		s.word = s.word[:0]
 		last := between
 		for _, r := range norm.NFKD.String(text) {
+			if last == letter && 'a' <= r && r <= 'z' { // most are
+				s.word = append(s.word, byte(r))
+				continue
+			}
 			c := classOf(r)
 			if c == accent {
 				continue
