@@ -49,6 +49,7 @@ var All = []Trial{
 	{"full-index", "with the key records of --blobs blobs: a lab machine misses a night's, and another is replaced", (*fleet).fullIndex},
 	{"days", "with the key records of --blobs blobs: half of the labs close at one instant, open, and close again", (*fleet).days},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
+	{"searches", "maintenance traffic and gets under churn, while all search the catalogue", (*fleet).searches},
 	{"hall", "half of the nodes, on one campus, open one fresh blob within a second; its home is sound, is killed, or lies", (*fleet).hall},
 	{"first-reads", "first reads against their floor, half of them new to their campus; a class's crossings; the price of a small get", (*fleet).firstReads},
 	{"busy-hosts", "with processors 70% busy in the calm: a crowd, a lost fifth, its return, a split and its heal", (*fleet).busyHosts},
