@@ -152,12 +152,21 @@ func stock(b *testing.B, nodes []*localnet.Node, all volume) {
 
 // BenchmarkOnRealNodes times searches at laptops that have just joined. Run it on a loopback that is as slow as a real network.
 func BenchmarkOnRealNodes(b *testing.B) {
-	network := localtest.Start(b, 24)
+	ownAddress := func() []string {
+		return []string{"--listen", fmt.Sprintf("127.%d.0.%d:0", 1+rand.N(40), 1+rand.N(250))}
+	}
+	network := localtest.Start(b, 1)
+	for i := range 23 {
+		if _, err := network.Add(b.Context(), localnet.Spec{Name: fmt.Sprint("lab-", i), Campus: fmt.Sprint("lab-", i), AlwaysOn: true, Flags: ownAddress()}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	localtest.Eventually(b, func() error { return network.AwaitRing(b.Context()) })
 	all, cards := consortium(b)
 	stock(b, network.Nodes(), all)
 	waits := map[string][]time.Duration{}
 	for b.Loop() {
-		laptop, err := network.Add(b.Context(), localnet.Spec{Name: fmt.Sprint("laptop-", rand.Uint32()), Campus: fmt.Sprint("far-", rand.Uint32()), NoStore: true})
+		laptop, err := network.Add(b.Context(), localnet.Spec{Name: fmt.Sprint("laptop-", rand.Uint32()), Campus: fmt.Sprint("far-", rand.Uint32()), NoStore: true, Flags: ownAddress()})
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
@@ -79,17 +80,38 @@ type descent struct {
 	accept  func(checkpoint) bool
 	sighted func(at place, notes []blob.Key)
 
-	authors map[place][]ring.ID
-	doubt   error // why it may have missed a checkpoint
+	listings map[string]<-chan course.Listing // that have begun, by label. A descent comes to each label once.
+	authors  map[place][]ring.ID
+	doubt    error // why it may have missed a checkpoint
 }
 
 func (n network) newDescent() *descent {
-	return &descent{network: n, accept: func(checkpoint) bool { return true }, sighted: func(place, []blob.Key) {}, authors: map[place][]ring.ID{}}
+	return &descent{
+		network: n, accept: func(checkpoint) bool { return true }, sighted: func(place, []blob.Key) {},
+		listings: map[string]<-chan course.Listing{}, authors: map[place][]ring.ID{},
+	}
 }
 
 func (d *descent) newest(ctx context.Context) checkpoint {
 	found, _ := d.among(ctx, place{level: topLevel})
 	return found
+}
+
+// expect lists all the labels on the way to a checkpoint at once. If the newest is near it, the descent then takes one round trip.
+func (d *descent) expect(ctx context.Context, end uint32) {
+	for level := range topLevel + 1 {
+		d.listing(ctx, placeOf(end, level).label())
+	}
+}
+
+func (d *descent) listing(ctx context.Context, label string) <-chan course.Listing {
+	if begun := d.listings[label]; begun != nil {
+		return begun
+	}
+	listed := make(chan course.Listing, 1)
+	go func() { listed <- d.list(ctx, label, 0, math.MaxUint64) }()
+	d.listings[label] = listed
+	return listed
 }
 
 // among searches the label that has a place.
@@ -112,7 +134,9 @@ func (d *descent) follow(ctx context.Context, at place, notes []blob.Key) (check
 		found := d.agreed(ctx, at, notes)
 		return found, found.end > 0 && d.accept(found)
 	}
-	if at.level == baseTier && at.serial > 0 {
+	if at.serial == 0 { // the log is young
+		d.expect(ctx, 0)
+	} else if at.level == baseTier {
 		d.sighted(at, notes)
 	}
 	return d.among(ctx, place{at.level - 1, at.serial << digitBits})
@@ -120,7 +144,7 @@ func (d *descent) follow(ctx context.Context, at place, notes []blob.Key) (check
 
 func (d *descent) notesBySerial(ctx context.Context, first place) map[uint32][]blob.Key {
 	label := first.label()
-	listing := d.list(ctx, label, 0, math.MaxUint64)
+	listing := <-d.listing(ctx, label)
 	if !listing.Final() {
 		d.doubt = listing.Err()
 	}

@@ -136,7 +136,11 @@ func (r *reader) read(state reading) reading {
 		d.sighted = func(at place, notes []blob.Key) {
 			load.running.Go(func() { load.checkpoint(r.ctx, r.agreed(r.ctx, at, notes)) })
 		}
-		if found := d.newest(r.ctx); d.doubt == nil || found.end > state.from.end {
+		if state.from.end > 0 {
+			d.expect(r.ctx, state.from.end)
+		}
+		found := d.newest(r.ctx)
+		if d.doubt == nil || found.end > state.from.end {
 			state.from, state.foundAt = found, state.began
 		}
 		load.checkpoint(r.ctx, state.from)

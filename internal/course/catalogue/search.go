@@ -54,26 +54,22 @@ func (c *Catalogue) Search(ctx context.Context, q Query) (Results, error) {
 	case err != nil || q.Hurry:
 		return c.search(ctx, q), nil
 	}
+	return c.searchBeside(ctx, q, name), nil
+}
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	named, enough := make(chan Results, 1), time.After(glance)
-	go func() { named <- c.lookUp(ctx, name) }()
+// searchBeside searches while it looks a name up. It waits for the name only if the results leave a doubt about that.
+func (c *Catalogue) searchBeside(ctx context.Context, q Query, name names.Name) Results {
+	looking, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	named, began := make(chan Results, 1), time.Now()
+	go func() { named <- c.lookUp(looking, name) }()
 	found := c.search(ctx, q)
-	if found.Total == 0 {
-		enough = nil
+	namesakes := slices.DeleteFunc(slices.Clone(found.Cards), func(c Card) bool { return c.Name.Title != name.Title })
+	isPlainWord := !strings.ContainsAny(name.Title, "0123456789._-")
+	if len(namesakes) == 1 || isPlainWord && found.Total > 0 {
+		time.AfterFunc(glance-time.Since(began), giveUp)
 	}
-	select {
-	case exact := <-named:
-		return found.after(exact, q.Limit), nil
-	case <-enough:
-	}
-	select {
-	case exact := <-named: // both had come
-		return found.after(exact, q.Limit), nil
-	default:
-		return found, nil
-	}
+	return found.after(<-named, q.Limit)
 }
 
 // after puts the course that a name leads to before the other results.

@@ -63,9 +63,13 @@ func decodeVolume(text []byte) (volume, error) {
 }
 
 func (n network) putVolume(ctx context.Context, v volume) (blob.Key, error) {
+	text, level := v.encode(), zstd.SpeedDefault
+	if len(text) >= volumeSize { // it is written seldom, and every newcomer waits for it
+		level = zstd.SpeedBestCompression
+	}
 	compressor, _ := zstd.NewWriter(nil, // the options are valid
-		zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(volumeSize), zstd.WithSingleSegment(true), zstd.WithEncoderConcurrency(1))
-	body := compressor.EncodeAll(v.encode(), nil)
+		zstd.WithEncoderLevel(level), zstd.WithWindowSize(volumeSize), zstd.WithSingleSegment(true), zstd.WithEncoderConcurrency(1))
+	body := compressor.EncodeAll(text, nil)
 	key := blob.KeyOf(body)
 	return key, n.patient.Put(ctx, key, body)
 }
