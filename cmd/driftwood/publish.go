@@ -18,7 +18,7 @@ import (
 type publishCommand struct {
 	Path string `arg:"" type:"path" help:"The file or folder to publish, or - for standard input."`
 	Name string `type:"filled" placeholder:"COURSE" help:"Make it the newest edition of this course."`
-	// Hidden publishes a folder whole; there is no gain to measure. It is off because .env and .git hold secrets, and nothing can be unpublished.
+	// Hidden publishes a folder whole; there is no gain to measure. It is off because .env and .git hold secrets, and a key opens for ever.
 	// Turn it on after a look at --dry-run (journal/decisions/publish-leaves-out.md).
 	Hidden bool `help:"Publish hidden files and folders too, such as .env and .git."`
 	// DryRun shows what would go; there is no gain to measure. It is off because the command is there to publish. Turn it on before a folder's first edition (the same entry).

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 )
@@ -56,6 +57,35 @@ func Upload(ctx context.Context, store course.Store, next func() (path string, c
 				return manifest.Entry{}, err
 			}
 		}
+	})
+}
+
+// Join publishes the folder that has the files of several uploads. No path may be in two of them.
+func Join(ctx context.Context, store course.Store, uploads []blob.Key) (Result, error) {
+	var tree offeredTree
+	add := func(path string, entry manifest.Entry) error {
+		if entry.IsFolder() {
+			return nil
+		}
+		file, err := tree.add(path)
+		if err == nil {
+			file.entry = entry
+		}
+		return err
+	}
+	library := course.NewLibrary(store)
+	for _, key := range uploads {
+		root, err := library.Root(ctx, key)
+		if err == nil {
+			err = library.Walk(ctx, root, add)
+		}
+		if err != nil {
+			return Result{}, err
+		}
+	}
+	return run(ctx, store, Options{}, func(p *publication) (manifest.Entry, error) {
+		root, _, err := tree.root.publish(p)
+		return root, err
 	})
 }
 
@@ -129,7 +159,11 @@ func (o *offered) publish(p *publication) (_ manifest.Entry, held int, _ error) 
 		entry.Name = inner.name
 		folder = append(folder, entry)
 	}
-	return p.folder(folder, held)
+	entry, held, err := p.folder(folder, held)
+	if err != nil && p.ctx.Err() == nil { // it was no put that failed
+		err = fmt.Errorf("%w: %w", client.ErrTooLarge, err)
+	}
+	return entry, held, err
 }
 
 func (o *offered) sorted() []*offered {

@@ -10,13 +10,14 @@ import (
 	"path/filepath"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course/publish"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 )
 
-// maxOffers is about 130 bytes for each file of the largest upload.
-const maxOffers = 32 << 20
+// maxOffers is about 130 bytes for each file of the largest upload, and maxJoin holds thousands of keys.
+const maxOffers, maxJoin = 32 << 20, 1 << 20
 
 // plan is a dry run of an upload: it says which of a folder's files to send.
 func (g gateway) plan(w http.ResponseWriter, r *http.Request) error {
@@ -57,6 +58,24 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 		path, err := url.PathUnescape(part.FormName())
 		return path, formFile{part}, brokenForm(err)
 	})
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusCreated, files.Describe(result.Root))
+}
+
+// join makes one folder of several uploads. A browser cannot send very many files in one.
+func (g gateway) join(w http.ResponseWriter, r *http.Request) error {
+	var texts []string
+	err := json.NewDecoder(io.LimitReader(api.Upload(w, r), maxJoin)).Decode(&texts)
+	keys := make([]blob.Key, len(texts))
+	for i := 0; i < len(texts) && err == nil; i++ {
+		keys[i], err = blob.ParseKey(texts[i])
+	}
+	if err != nil {
+		return api.Errorf(client.ErrInvalid, "want a list of folders' keys: %w", err)
+	}
+	result, err := publish.Join(r.Context(), g.Store, keys)
 	if err != nil {
 		return err
 	}

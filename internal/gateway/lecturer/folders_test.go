@@ -44,8 +44,12 @@ func TestAnUploadedFolderHasTheKeyThatTheCommandGivesIt(t *testing.T) {
 	for _, path := range plan.Files {
 		files = append([]string{path, string(tree[path].Data)}, files...)
 	}
-	body, contentType := form(files...)
-	got := g.Do("POST", "/v1/folders", body, "Content-Type", contentType)
+	var halves [2]struct{ Key string }
+	for i, half := range [][]string{files[:4], files[4:]} {
+		body, contentType := form(half...)
+		json.Unmarshal([]byte(g.Do("POST", "/v1/folders", body, "Content-Type", contentType).Text), &halves[i])
+	}
+	got := g.Do("POST", "/v1/folders/join", `["`+halves[0].Key+`", "`+halves[1].Key+`"]`)
 	want, err := publish.Path(t.Context(), g.Store, dir, publish.Options{})
 	if err != nil || len(plan.Files) != 5 || !strings.Contains(got.Text, want.Root.Key.String()) {
 		t.Errorf("%v gave %s; want %s (%v)", plan.Files, got.Text, want.Root.Key, err)

@@ -24,6 +24,7 @@ func Register(server *api.Server, courses *files.Courses) {
 	server.Call("DELETE /v1/courses/{name}/shared", g.Change(g.unshare))
 	server.Call("POST /v1/folders/plan", g.plan)
 	server.Call("POST /v1/folders", g.upload)
+	server.Call("POST /v1/folders/join", g.join)
 }
 
 type gateway struct {

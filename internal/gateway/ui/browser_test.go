@@ -21,12 +21,12 @@ import (
 // page is a tab of a real Chromium. An uncaught exception in it fails the test, and so does whatever the
 // browser had to block in our own page, such as an outside request. In a published page, blocking is right.
 type page struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 
 // need skips a test whose tool is missing, which `make test` rules out.
-func need(t *testing.T, tool string) string {
+func need(t testing.TB, tool string) string {
 	path, err := exec.LookPath(tool)
 	if err != nil {
 		t.Skipf("needs %s: `make test` installs it", tool)
@@ -34,7 +34,7 @@ func need(t *testing.T, tool string) string {
 	return path
 }
 
-func openPage(t *testing.T, url string) page {
+func openPage(t testing.TB, url string) page {
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(need(t, "chromium")), chromedp.NoSandbox, chromedp.WSURLReadTimeout(localtest.Patience),
 		chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
@@ -69,7 +69,9 @@ func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
 // eval runs JavaScript, in which $ finds an element and $$ lists elements.
 func (p page) eval(script string) (any, error) {
 	const shorthands = "const $ = s => document.querySelector(s), $$ = s => [...document.querySelectorAll(s)];"
-	return chromedp.Run(p.ctx, chromedp.Evaluate[any]("{"+shorthands+script+"}", chromedp.EvalAwaitPromise))
+	ctx, cancel := context.WithTimeout(p.ctx, localtest.Patience)
+	defer cancel()
+	return chromedp.Run(ctx, chromedp.Evaluate[any]("{"+shorthands+script+"}", chromedp.EvalAwaitPromise))
 }
 
 // await repeats script until it is true.

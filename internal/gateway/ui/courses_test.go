@@ -15,7 +15,7 @@ import (
 
 const hostileName = "<img src=x onerror=alert(1)> 50% #1?.txt"
 
-func write(t *testing.T, path, text string) {
+func write(t testing.TB, path, text string) {
 	t.Helper()
 	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		t.Fatal(err)

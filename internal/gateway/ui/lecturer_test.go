@@ -1,6 +1,7 @@
 package ui_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -71,8 +72,16 @@ func TestALecturerPublishesAFolderAndLooksAfterIt(t *testing.T) {
 	page.awaitText("The course is shared.")
 	others.do(chromedp.Navigate(nodes[1].Client.URL("/#/course/tides-101")))
 	others.press("Manage")
+	for i := range 600 { // more than one form holds, and more than a listing shows at once
+		write(t, filepath.Join(dir, "gauges", fmt.Sprint(i, ".txt")), fmt.Sprint("reading ", i%7))
+	}
 	newEdition(others, "Week two.")
 	studentSees("Week two.")
+	others.press("gauges")
+	others.awaitText("600 items")
+	others.do(chromedp.SendKeys(chromedp.CSS(".listing input"), "599"))
+	others.press("599.txt")
+	others.awaitText("reading 4")
 
 	page.fill("Lecturer", "Dr Ann Lee"+kb.Enter)
 	page.awaitText("by the second publisher")

@@ -37,6 +37,9 @@ func TestAStudentFindsACourseAndPlaysALecture(t *testing.T) {
 	page.see("results")
 	page.press("Tides and Coasts")
 	page.awaitText("Start with the first lecture.")
+	page.press("Open it in other programs")
+	page.await("(([, s3, bucket]) => fetch(`${s3}/${bucket}/README.txt`))($$('.programs code').map(e => e.innerText)).then(answer => answer.ok)")
+	page.await("fetch($('.listing a[download]').href).then(answer => answer.text()).then(zip => zip.startsWith('PK'))")
 	page.see("course")
 
 	write(t, filepath.Join(tides, "README.txt"), "The exam is in May.")

@@ -47,7 +47,7 @@ export async function change(method, path, body) {
 export function upload(path, form, onProgress, signal) {
   return new Promise((resolve, reject) => {
     const request = Object.assign(new XMLHttpRequest(), { responseType: 'json' });
-    request.upload.onprogress = event => onProgress(event.loaded / event.total);
+    request.upload.onprogress = event => onProgress(event.loaded, event.total);
     request.onerror = request.onabort = () => reject(new Refusal(0));
     request.onload = () => (request.status < 300 ? resolve(request.response) : reject(new Refusal(request.status, request.response?.error)));
     signal.addEventListener('abort', () => request.abort());

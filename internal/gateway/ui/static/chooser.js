@@ -7,9 +7,10 @@ import { plainly } from './words.js';
 
 const ignoreFile = '.driftwoodignore';
 const namedAtMost = 200;
+const sizedAtMost = 1000; // a browser holds the page still for each size that it looks up
 
 export class Chooser {
-  chosen = null; // or { label, files: [[path, file]], size }
+  chosen = null; // or { label, files: [[path, file]] }
   #onChoice;
   #latest;
   #preview = html('div', { class: 'stack preview', role: 'status' });
@@ -51,7 +52,7 @@ export class Chooser {
       const plan = await call('/v1/folders/plan', { method: 'POST', body: JSON.stringify(await offersOf(files)) });
       if (this.#latest !== listing) return;
       show(this.#preview, preview(label, plan));
-      if (plan.files.length > 0) this.chosen = { label, size: plan.size, files: plan.files.map(path => [path, files.get(path)]) };
+      if (plan.files.length > 0) this.chosen = { label, files: plan.files.map(path => [path, files.get(path)]) };
       this.#onChoice(label);
     } catch (refusal) {
       if (this.#latest === listing) show(this.#preview, html('p', { class: 'problem' }, plainly(refusal, { 400: `This cannot be published: ${refusal.message}` })));
@@ -86,7 +87,7 @@ async function offersOf(files) {
   const offers = [];
   for (const [path, file] of files) {
     const saved = file.name === ignoreFile ? new Uint8Array(await file.arrayBuffer()) : [];
-    offers.push({ path, size: file.size, text: btoa(Array.from(saved, byte => String.fromCharCode(byte)).join('')) || undefined });
+    offers.push({ path, size: files.size > sizedAtMost ? 0 : file.size, text: btoa(Array.from(saved, byte => String.fromCharCode(byte)).join('')) || undefined });
   }
   return offers;
 }
@@ -98,7 +99,7 @@ function preview(label, plan) {
       lines.length > namedAtMost && html('li', {}, `and ${plural(lines.length - namedAtMost, 'other')}`)));
   return [
     plan.files.length === 0 && html('p', { class: 'problem' }, `${label} has nothing to publish.`),
-    fold(html('strong', {}, `${plural(plan.files.length, 'file')} will be published, ${bytes(plan.size)} in all`), plan.files),
+    fold(html('strong', {}, `${plural(plan.files.length, 'file')} will be published`, plan.size > 0 && `, ${bytes(plan.size)} in all`), plan.files),
     fold(`${plural(plan.left_out?.length ?? 0, 'item')} left out`, remarks(plan.left_out)),
     fold('Some students cannot save these unless you rename them', remarks(plan.unportable), true),
   ];

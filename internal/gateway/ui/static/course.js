@@ -7,6 +7,7 @@ import { isKey, shorten } from './format.js';
 import { courseHeader } from './header.js';
 import { courseCall, fullName } from './links.js';
 import { Listing } from './listing.js';
+import { otherPrograms } from './programs.js';
 import { forgetCourse, rememberCourse } from './recent.js';
 import { viewer } from './viewer.js';
 import { notice, plainly } from './words.js';
@@ -110,7 +111,8 @@ class OpenCourse {
   #frame(view, onlyEntry) {
     const heading = this.#edition?.title || this.#edition?.name || onlyEntry || shorten(this.ref);
     rememberCourse(this.ref, this.#edition ? fullName(this.#edition) : this.ref, heading);
-    show(view, html('div', { class: 'course stack' }, courseHeader(heading, this.#root, this.#edition, this.#stay.signal), this.#news, this.#panes));
+    show(view, html('div', { class: 'course stack' },
+      courseHeader(heading, this.#root, this.#edition, this.#stay.signal), this.#news, this.#panes, otherPrograms(this.ref, this.#root)));
     scrollTo(0, 0);
   }
 

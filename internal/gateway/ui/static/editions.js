@@ -6,13 +6,14 @@ import { courseLink } from './links.js';
 
 const shownAtFirst = 6;
 
-// editionList leaves out those that changed no file. act takes what to say afterwards, and a call's method, path and body.
+// editionList gives no row to those that changed no file. act takes what to say afterwards, and a call's method, path and body.
 export function editionList({ editions, complete }, isOwner, act) {
-  const changes = editions.filter((edition, i) => edition.key !== editions[i + 1]?.key);
-  const rows = changes.map((edition, i) => {
-    const last = i > 0 ? editions[editions.indexOf(changes[i - 1]) + 1] : editions[0];
-    return row(edition, last, editions[0], isOwner && changes.length > 1, act);
-  });
+  const runs = []; // of editions with the same files, each the oldest first
+  for (const edition of editions) {
+    if (edition.key === runs.at(-1)?.[0].key) runs.at(-1).unshift(edition);
+    else runs.push([edition]);
+  }
+  const rows = runs.map(run => row(run, editions[0], isOwner && runs.length > 1, act));
   return [
     !complete && html('p', { class: 'caution' }, 'Some machines cannot be reached, so editions may be missing here.'),
     html('ul', { class: 'editions' }, rows.slice(0, shownAtFirst)),
@@ -21,8 +22,8 @@ export function editionList({ editions, complete }, isOwner, act) {
   ];
 }
 
-// row stands for the editions from one to the last that has its files.
-function row({ number, key, time, signed_by }, last, newest, mayWithdraw, act) {
+function row(run, newest, mayWithdraw, act) {
+  const [{ number, key, time, signed_by }, ...unchanged] = run;
   const isShown = key === newest.key;
   const goBack = async () => {
     if (await ask(`Give students the files of edition ${number} again?`, 'Go back to it')) act(`The course has the files of edition ${number} again.`, 'PUT', [], { key });
@@ -33,9 +34,10 @@ function row({ number, key, time, signed_by }, last, newest, mayWithdraw, act) {
   };
   return html('li', { class: 'row wrap' },
     html('div', { class: 'grow' },
-      html('div', { class: 'row wrap' }, html('strong', {}, last.number === number ? `Edition ${number}` : `Editions ${number} to ${last.number}`),
-        last === newest && html('span', { class: 'tag' }, 'What students see')),
-      html('p', { class: 'soft' }, moment(time), signed_by && ', by the second publisher')),
+      html('div', { class: 'row wrap' }, html('strong', {}, `Edition ${number}`),
+        run.includes(newest) && html('span', { class: 'tag' }, 'What students see')),
+      html('p', { class: 'soft' }, moment(time), signed_by && ', by the second publisher',
+        unchanged.length > 0 && `. Unchanged in ${unchanged.map(edition => edition.number).join(', ')}.`)),
     html('div', { class: 'row' },
       html('a', { class: 'button', href: courseLink([key]), 'aria-label': `Open edition ${number}` }, 'Open'),
       !isShown && html('button', { onclick: goBack, 'aria-label': `Go back to edition ${number}` }, 'Go back'),

@@ -9,7 +9,7 @@ import { plainly } from './words.js';
 
 const [pageSize, maxResults] = [20, 1000];
 const [typingMs, restingMs] = [120, 600]; // the pauses after which this node is asked, and the network
-const retryMs = 5000;
+const [updatingMs, retryMs] = [200, 5000];
 
 export class Results {
   #visit;
@@ -37,7 +37,7 @@ export class Results {
   async submit(text) {
     const found = await this.#ask(text, pageSize, 0);
     if (found?.opens) location.hash = courseLink(found.opens.split('/'));
-    else if (text && found?.total === 1) location.hash = courseLink([fullName(found.courses[0])]);
+    else if (text && found?.total === 1 && found.complete) location.hash = courseLink([fullName(found.courses[0])]);
   }
 
   async #showMore() {
@@ -51,23 +51,25 @@ export class Results {
     this.#asking = new AbortController();
     [this.#text, this.#limit] = [text, limit];
     const signal = AbortSignal.any([this.#visit, this.#asking.signal]);
-    const search = hurry => call(`/v1/catalogue?${new URLSearchParams({ q: text, limit })}${hurry ? '&hurry' : ''}`, { signal });
-    let found;
+    const search = async manner => {
+      for (;;) {
+        const found = await call(`/v1/catalogue?${new URLSearchParams({ q: text, limit })}${manner}`, { signal });
+        this.#draw(found);
+        if (!found.updating || found.opens) return found;
+        await pause(updatingMs);
+      }
+    };
     try {
       await pause(delayMs);
-      found = await search(true);
-      this.#draw(found);
-      await pause(text && delayMs && !found.updating ? restingMs : 0);
-      do {
-        found = await search(false);
-        this.#draw(found);
-      } while (found.updating);
+      await search('&hurry');
+      await pause(delayMs && restingMs);
+      return await search('');
     } catch (refusal) {
       if (signal.aborted) return null;
       refresh(this.#doubt, plainly(refusal));
       if (refusal.willPass) this.#ask(text, limit, retryMs);
+      return null;
     }
-    return found;
   }
 
   #draw({ courses, total, complete, updating, opens }) {

@@ -2,10 +2,11 @@
 
 import { change, thisNode, upload } from './api.js';
 import { html, show } from './dom.js';
-import { bytes } from './format.js';
+import { plural } from './format.js';
 import { courseCall, courseLink, fullName } from './links.js';
 import { plainly } from './words.js';
 
+const filesAtOnce = 500; // a form of very many holds the page still, and then fails
 const published = 'driftwood-published';
 
 export const onPublished = (listener, signal) => addEventListener(published, listener, { signal });
@@ -19,7 +20,8 @@ export function startUpload(chosen, name, about) {
 }
 
 class Upload {
-  #key; // once the files are stored, so that another try need not send them
+  #sent = []; // the key of each form that is stored, so that another try goes on from there
+  #key;
 
   constructor(card, chosen, name, about) {
     Object.assign(this, { card, chosen, name, about });
@@ -40,16 +42,22 @@ class Upload {
   }
 
   async #send(running) {
-    const { files, size, label } = this.chosen;
+    const { files, label } = this.chosen;
     const [bar, state] = [html('progress', { value: 0, 'aria-label': label }), html('p', { class: 'soft', 'aria-live': 'off' }, 'Starting.')];
     this.#draw('Publishing', html('button', { onclick: () => running.abort() }, 'Cancel'), bar, state);
-    const form = new FormData();
-    for (const [path, file] of files) form.append(encodeURIComponent(path), file, 'file');
-    const onProgress = share => {
-      bar.value = share;
-      state.textContent = share < 1 ? `${bytes(share * size)} of ${bytes(size)}. Keep this tab open.` : 'Making safe copies.';
+    const onProgress = (sent, size) => {
+      const before = this.#sent.length * filesAtOnce;
+      bar.value = (before + Math.min(filesAtOnce, files.length - before) * (size && sent / size)) / files.length;
+      state.textContent = bar.value < 1 ? `${Math.floor(100 * bar.value)}% of ${plural(files.length, 'file')}. Keep this tab open.` : 'Making safe copies.';
     };
-    return (await upload('/v1/folders', form, onProgress, running.signal)).key;
+    for (let first = this.#sent.length * filesAtOnce; first < files.length; first += filesAtOnce) {
+      const form = new FormData();
+      for (const [path, file] of files.slice(first, first + filesAtOnce)) form.append(encodeURIComponent(path), file);
+      this.#sent.push((await upload('/v1/folders', form, onProgress, running.signal)).key);
+    }
+    const key = this.#sent.length === 1 ? this.#sent[0] : (await change('POST', '/v1/folders/join', this.#sent)).key;
+    running.signal.throwIfAborted();
+    return key;
   }
 
   async #finish() {

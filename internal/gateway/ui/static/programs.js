@@ -1,0 +1,15 @@
+// A course's addresses for programs other than this page.
+
+import { isPublic, join } from './api.js';
+import { html } from './dom.js';
+
+export function otherPrograms(ref, key) {
+  const ways = [
+    ['A file manager, by WebDAV', `${location.origin}/dav/${join([ref])}/`],
+    ['The S3 endpoint, for data tools', `${location.origin}/s3`],
+    ['The S3 bucket of this edition', key],
+    !isPublic && ['A terminal', `driftwood fetch ${ref}`],
+  ];
+  return html('details', { class: 'soft programs' }, html('summary', {}, 'Open it in other programs'),
+    html('dl', {}, ways.filter(Boolean).map(([what, address]) => [html('dt', {}, what), html('dd', {}, html('code', {}, address))])));
+}
