@@ -19,9 +19,10 @@ type downloads struct {
 }
 
 func newDownloads(config Config) *downloads {
-	d := &downloads{reader: pull.NewReader(config.Socket.Send, config.DownloadLimit)}
+	d := new(downloads)
+	d.reader = pull.NewReader(d.outbox.Add, config.DownloadLimit)
 	d.reader.Locate(config.Wired)
-	d.start(d.reader)
+	d.start(d.reader, config.Socket)
 	return d
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/transport/datagram"
 )
 
 // A machine is one half of the protocol.
@@ -15,7 +16,8 @@ type machine interface {
 
 // A driver gives a machine a clock and a timer, and lets one goroutine at a time at it.
 type driver struct {
-	epoch time.Time
+	epoch  time.Time
+	outbox datagram.Outbox // for what the machine sends
 
 	mu      sync.Mutex
 	machine machine
@@ -23,7 +25,8 @@ type driver struct {
 	alarm   peer.Time
 }
 
-func (d *driver) start(m machine) {
+func (d *driver) start(m machine, socket *datagram.Socket) {
+	d.outbox.Socket = socket
 	d.epoch, d.machine, d.alarm = time.Now(), m, peer.Never
 	d.timer = time.AfterFunc(peer.Never, func() {
 		d.do(func(now peer.Time) {
@@ -37,6 +40,7 @@ func (d *driver) now() peer.Time { return time.Since(d.epoch) }
 
 // do runs step, and brings the timer forward if the machine now wants it sooner.
 func (d *driver) do(step func(now peer.Time)) {
+	defer d.outbox.Flush()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()

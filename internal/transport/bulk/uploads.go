@@ -37,7 +37,7 @@ func newUploads(config Config) *uploads {
 	u.server = pull.NewServer(serverHost{u}, rand.Reader, config.UploadLimit)
 	u.server.Short, u.server.RunningOut = config.Short, config.RunningOut
 	u.server.Locate(config.Campus, config.Wired)
-	u.start(u.server)
+	u.start(u.server, config.Socket)
 	return u
 }
 
@@ -149,7 +149,7 @@ func (u *uploads) transmit(upload *pull.Upload, body Body, batch pull.Batch) boo
 // serverHost is the pull.Host. Its methods run under the driver's lock.
 type serverHost struct{ *uploads }
 
-func (h serverHost) Send(to netip.AddrPort, datagram []byte) { h.config.Socket.Send(to, datagram) }
+func (h serverHost) Send(to netip.AddrPort, datagram []byte) { h.outbox.Add(to, datagram) }
 
 func (h serverHost) Transmit(upload *pull.Upload, batch pull.Batch) {
 	batches, ok := h.batches[upload]

@@ -191,8 +191,10 @@ func (r *Reader) Tick(now peer.Time) {
 	}
 	r.weigh(now, r.near)
 	r.weigh(now, r.far)
-	r.share(now, elapsed)
-	r.hedge(now)
+	if r.backlog < maxBacklog-maxBacklog/8 { // so that one pull asks for several pieces
+		r.share(now, elapsed)
+		r.hedge(now)
+	}
 	for _, f := range r.fetches {
 		for _, s := range f.streams {
 			if f.active() && s.hasNews(now) {

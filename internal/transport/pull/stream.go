@@ -312,7 +312,7 @@ func (s *stream) hasNews(now peer.Time) bool {
 		return false
 	case s.repeated[0] > 0:
 		return true
-	case len(s.runs) > 0 || s.arrived != s.reported:
+	case len(s.runs) > 0 && s.outstanding > 0 || s.arrived != s.reported:
 		return now-s.pulledAt >= reportEvery
 	}
 	return s.awaited() && (s.pulls == 0 || now-max(s.pulledAt, s.aliveAt) >= s.callAfter())
