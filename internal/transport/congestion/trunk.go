@@ -48,6 +48,7 @@ type Trunk struct {
 	round          tally
 	roundLeast     time.Duration
 	crowded        bool      // others had a queue there first, which is as good as a second witness
+	deep           bool      // its buffer has shown a queue
 	fullBuffer     bool      // this round has had a loss in a queue that all met
 	floor          *Floor    // of the latest transfer
 	metAt          peer.Time // when that began
@@ -98,7 +99,7 @@ func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 	if t.load > 0 || now-t.heardAt < forgetTime {
 		return
 	}
-	t.rate = t.peak
+	t.rate, t.deep = t.peak, false
 	if crowded {
 		t.rate *= crowdedStart
 	} else if blind {
@@ -140,6 +141,9 @@ func (t *Trunk) Standing(now peer.Time) time.Duration {
 	}
 	return t.queue
 }
+
+// Drained takes the word of a Window's method of that name.
+func (t *Trunk) Drained() { t.deep, t.waryUntil = true, 0 }
 
 // Lost notes the loss of a datagram that was asked for at some time.
 func (t *Trunk) Lost(transfer uint32, askedAt peer.Time) {
@@ -214,7 +218,8 @@ func (t *Trunk) endRound(now peer.Time) {
 	switch {
 	case overflowed:
 		t.cut(now, used)
-		if t.queue+t.trough <= allowedQueue {
+		t.deep = t.deep || t.queue > allowedQueue
+		if !t.deep {
 			t.waryUntil = now + waryRounds*t.span
 		}
 	case t.fullBuffer, t.round.lost > 0 && now < t.waryUntil:

@@ -33,7 +33,6 @@ const (
 type Window struct {
 	size      float64
 	base      time.Duration // the least round trip seen; until one is, a guess
-	first     time.Duration // round trip
 	measured  bool
 	queue     time.Duration // the least of the last round
 	scavenger bool
@@ -44,7 +43,7 @@ type Window struct {
 	filled     bool          // the window held something back in this round
 	recovering bool          // this round's losses date from before the last cut
 	wary       int
-	fullRTT    time.Duration // at the last overflow
+	longest    time.Duration // of the rounds' least round trips
 	doubtful   bool          // it has met a full buffer, which its base may include
 	cubic      cubic
 }
@@ -78,6 +77,9 @@ func (w *Window) Base() time.Duration { return w.base }
 // RTT is the path's round trip as it is now.
 func (w *Window) RTT() time.Duration { return w.base + w.queue }
 
+// Drained reports that a long queue has gone, so the path's buffer is deep enough to give warning before it overflows.
+func (w *Window) Drained() bool { return w.RTT()+2*allowedQueue < w.longest }
+
 // Admits reports whether there is room for one more, and notes when there is not.
 func (w *Window) Admits(outstanding int) bool {
 	room := float64(outstanding) < w.size
@@ -102,14 +104,14 @@ func (w *Window) Lost() { w.round.lost++ }
 // Shared is the part of their queue that a Trunk answers for.
 func (w *Window) Arrived(now peer.Time, count int, rtt, hostDelay, shared time.Duration) {
 	if !w.measured {
-		w.first, w.base, w.measured = rtt, rtt, true
+		w.longest, w.base, w.measured = rtt, rtt, true
 		w.round, w.roundLeast, w.cubic = tally{began: now}, rtt, cubic{w.size, now}
 	}
 	w.base, w.roundLeast = min(w.base, rtt), min(w.roundLeast, rtt)
 	w.round.arrived += count
 	w.hostDelay = max(w.hostDelay, hostDelay)
 	if now-w.round.began >= max(w.roundLeast, leastRound) {
-		w.queue = w.roundLeast - w.base
+		w.queue, w.longest = w.roundLeast-w.base, max(w.longest, w.roundLeast)
 		w.endRound(now, min(shared, w.queue))
 		w.round, w.roundLeast, w.hostDelay, w.filled = tally{began: now}, rtt, 0, false
 	}
@@ -121,14 +123,14 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 	queue, harmless := w.queue-shared, rate*(w.base+shared+allowedQueue).Seconds()
 	recovering := w.recovering
 	w.recovering, w.wary = false, max(w.wary-1, 0)
-	if w.roundLeast+2*allowedQueue < w.fullRTT { // the buffer is deep enough to give warning
+	if w.Drained() {
 		w.wary = 0
 	}
 	switch {
 	case recovering:
 	case w.round.overflowed():
 		w.cut(now, min(cubicBeta*w.size, harmless))
-		w.wary, w.doubtful, w.fullRTT = waryRounds, true, max(w.fullRTT, w.first, w.roundLeast)
+		w.wary, w.doubtful = waryRounds, true
 	case queue <= allowedQueue && w.wary == 0:
 		if w.filled {
 			gain := idleGain - (idleGain-1)*float64(queue)/float64(allowedQueue)

@@ -79,27 +79,35 @@ func (f *Fetch) steal(now peer.Time) *stream {
 	for _, victim := range f.streams {
 		before := victim.owed()
 		for _, c := range slices.Backward(victim.claims) {
-			expected := max(c.askedAt+victim.window.RTT()-now, time.Duration(before)*victim.gap, victim.overdue(now))
+			expected := c.expected(now, before)
 			before -= bits.OnesCount64(c.missing)
-			if claims := f.slots[c.piece].claims; claims[len(claims)-1] != c {
-				continue // it has been stolen already
+			if claims := f.slots[c.piece].claims; expected <= stealMargin || claims[len(claims)-1] != c {
+				continue // it is about to come, or has been stolen already
 			}
 			thief := f.thief(now, c.piece, expected-stealMargin)
-			if thief == nil {
-				break
+			if thief != nil {
+				f.claim(thief, c.piece)
+				return thief
 			}
-			f.claim(thief, c.piece)
-			return thief
 		}
 	}
 	return nil
 }
 
+// expected is how long a claim will take, if its source has so many chunks to send until its end.
+func (c *claim) expected(now peer.Time, chunks int) time.Duration {
+	s, askedAt := c.stream, c.askedAt
+	if c.unasked != 0 {
+		askedAt = now
+	}
+	return max(askedAt+s.window.RTT()-now, time.Duration(chunks)*s.gap, s.overdue(now)) + s.setback()
+}
+
 // thief returns the usable stream that would bring a piece soonest, if that is within a time.
 func (f *Fetch) thief(now peer.Time, piece int, within time.Duration) (best *stream) {
 	for _, s := range f.streams {
-		delay := s.delay(f.chunksOf(piece))
-		if delay < within && s.has(piece) && f.claimOf(s, piece) == nil && !s.trunk.Congested() && s.usable(now) {
+		delay := s.delay(f.chunksOf(piece)) + 3*s.trunk.Standing(now) // where there is a queue, it would hold others up too
+		if delay < within && s.has(piece) && f.claimOf(s, piece) == nil && s.usable(now) {
 			best, within = s, delay
 		}
 	}

@@ -1,10 +1,6 @@
 package pull
 
-import (
-	"slices"
-
-	"driftwood/internal/wire"
-)
+import "slices"
 
 // An Opener decrypts one stream's datagrams, and may run beside the reader's methods. The zero Opener fits none.
 type Opener struct {
@@ -18,7 +14,10 @@ type Opened struct {
 	size, count int
 }
 
-func streamOf(datagram []byte) uint32 { return readHeader(wire.NewReader(datagram)).stream }
+func streamOf(datagram []byte) uint32 {
+	h, _ := parseHeader(datagram)
+	return h.stream
+}
 
 // Lane is the same for all datagrams of a stream, and spreads streams evenly. They must reach the reader in order.
 func Lane(datagram []byte) uint32 {
@@ -36,7 +35,7 @@ func (r *Reader) Opener(datagram []byte) Opener {
 
 // Fits reports whether a datagram is of the opener's stream.
 func (o *Opener) Fits(datagram []byte) bool {
-	return o.stream != 0 && len(datagram) >= headerSize && streamOf(datagram) == o.stream
+	return o.stream != 0 && streamOf(datagram) == o.stream
 }
 
 // Open decrypts datagrams in place, up to the first that is not its stream's own.

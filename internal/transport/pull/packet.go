@@ -52,7 +52,13 @@ func (h header) append(datagram []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(datagram, h.kind), h.stream), h.number)
 }
 
-func readHeader(r *wire.Reader) header { return header{r.U8(), r.U32(), r.U32()} }
+// parseHeader and parseData run for each datagram of a body, where a wire.Reader would cost as much as a copy of it.
+func parseHeader(datagram []byte) (header, bool) {
+	if len(datagram) < headerSize {
+		return header{}, false
+	}
+	return header{datagram[0], binary.BigEndian.Uint32(datagram[1:]), binary.BigEndian.Uint32(datagram[5:])}, true
+}
 
 // IsPull reports whether a datagram is for a Server. Any other is for a Reader.
 func IsPull(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == kindPull }
@@ -173,8 +179,10 @@ func (d data) append(datagram []byte) []byte {
 }
 
 func parseData(plain []byte) (data, bool) {
-	r := wire.NewReader(plain)
-	return data{int(r.U16()), unpackDelay(r.U16()), r.Rest()}, r.OK()
+	if len(plain) < dataFields {
+		return data{}, false
+	}
+	return data{int(binary.BigEndian.Uint16(plain)), unpackDelay(binary.BigEndian.Uint16(plain[2:])), plain[dataFields:]}, true
 }
 
 // A note says how many pieces a source has. It is the sign of life of one that has nothing else to send.

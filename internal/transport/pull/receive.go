@@ -7,7 +7,6 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/traffic"
-	"driftwood/internal/wire"
 )
 
 // A sample is answers that were asked for, sent and received together, and so are measured as one.
@@ -46,13 +45,12 @@ func (r *Reader) ReceiveOpened(now peer.Time, waited time.Duration, o Opened) {
 
 // receive reports whether the datagram answers an ask.
 func (r *Reader) receive(now peer.Time, waited time.Duration, datagram []byte, opened bool) (_ sample, answers bool) {
-	fields := wire.NewReader(datagram)
-	h := readHeader(fields)
+	h, ok := parseHeader(datagram)
 	if h.stream%2 == 1 {
 		r.crossed += int64(len(datagram) + ipHeader)
 	}
 	s := r.streams[h.stream]
-	if !fields.OK() || s == nil || s.fault != NoFault {
+	if !ok || s == nil || s.fault != NoFault {
 		return sample{}, false
 	}
 	var plain []byte
@@ -119,6 +117,9 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 		standing = 0
 	}
 	s.window.Arrived(now, count, rtt, m.held+waited, standing)
+	if s.window.Drained() {
+		s.trunk.Drained()
+	}
 	queue := rtt - s.window.Base()
 	s.heard(now, m.askedAt, count, queue, m.held+waited)
 

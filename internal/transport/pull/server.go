@@ -239,7 +239,8 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 // loss, for the next has repeated it.
 func (s *Server) authenticate(now peer.Time, datagram []byte) (g *grant, h header, p pull, ok bool) {
 	r := wire.NewReader(datagram)
-	h, g = readHeader(r), s.grants[r.U64()]
+	h, _ = parseHeader(r.Raw(headerSize))
+	g = s.grants[r.U64()]
 	if !r.OK() || h.kind != kindPull || g == nil || now >= g.expires ||
 		h.stream < g.stream || h.stream == g.stream && h.number <= g.lastPull {
 		return g, h, p, false

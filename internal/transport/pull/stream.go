@@ -108,11 +108,22 @@ func (s *stream) owed() int {
 
 // delay is how long the source would take to send so many more chunks.
 func (s *stream) delay(chunks int) time.Duration {
-	delay := max(s.window.RTT(), time.Duration(s.owed())*s.gap) + time.Duration(chunks)*s.gap
+	delay := max(s.window.RTT(), time.Duration(s.owed())*s.gap) + time.Duration(chunks)*s.gap + s.setback()
 	if s.firstAsk == 0 && len(s.asks) == 0 {
 		delay += openingTime
 	}
 	return delay
+}
+
+// overflows reports more loss than a bad radio explains.
+func (s *stream) overflows() bool { return s.lost >= s.arrived/10+probeSize }
+
+// setback is what its losses are likely to add to a piece's time.
+func (s *stream) setback() time.Duration {
+	if s.overflows() {
+		return s.window.RTT()
+	}
+	return 0
 }
 
 // awaited reports whether the source owes chunks, or is a relay that has yet to get a piece which is wanted.
@@ -199,7 +210,7 @@ func (s *stream) askPending(now peer.Time, most int) int {
 
 // asksTwice reports whether a second loss would cost a round trip of its own, and the path has room to prevent that.
 func (s *stream) asksTwice() bool {
-	clear := s.window.RTT() < s.floor.Least(s.window.Base())+stealMargin && s.lost < s.arrived/10+probeSize
+	clear := s.window.RTT() < s.floor.Least(s.window.Base())+stealMargin && !s.overflows()
 	return s.fetch.fresh == s.fetch.pieces && (clear || s.owed() <= 2*probeSize)
 }
 
@@ -246,7 +257,7 @@ func (s *stream) heard(now, askedAt peer.Time, count int, queue, inHosts time.Du
 	n := time.Duration(count)
 	s.arrived += uint32(count)
 	s.inHosts += (inHosts - s.inHosts) * n / min(time.Duration(s.arrived), gapMemory+n)
-	s.gap += (max(now-max(s.heardAt, askedAt+s.window.Base()), 0) - n*s.gap) / (gapMemory + n)
+	s.gap += (max(now-max(s.heardAt, askedAt+s.window.Base()), 0) - n*s.gap) / min(time.Duration(s.arrived)+gapMemory/8, gapMemory+n)
 	s.heardAt, s.probes = now, 0
 	s.queueSum += n * queue
 	s.pause -= s.pause * n / (pauseMemory + n)
