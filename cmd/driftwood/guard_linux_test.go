@@ -59,14 +59,15 @@ func TestAnotherLoginMayOnlyRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// send writes a request from the student's shell. then is what that does with the socket afterwards.
+	// send writes a request from the student's shell, in one piece, since the node may hang up once it has the header.
+	// then is what that does with the socket afterwards.
 	send := func(call, header, body, then string) string {
 		request := fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: %d\r\n%s\r\n%s", call, len(body), header, body)
 		var escaped strings.Builder
 		for _, b := range []byte(request) {
 			fmt.Fprintf(&escaped, `\x%02x`, b)
 		}
-		return runAs(t, student, "bash", "-c", `exec 3<>/dev/tcp/$0; printf "$1" >&3; `+then, strings.Replace(lab.API, ":", "/", 1), escaped.String())
+		return runAs(t, student, "bash", "-c", `exec 3<>/dev/tcp/$0; printf "$1" | dd bs=64k iflag=fullblock status=none >&3; `+then, strings.Replace(lab.API, ":", "/", 1), escaped.String())
 	}
 
 	// The node looks at this only after the caller has hung up, when the kernel calls the socket root's.

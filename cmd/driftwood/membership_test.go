@@ -189,8 +189,10 @@ func TestANetworkIsFoundedOnceAndOnlyInAnUnusedFolder(t *testing.T) {
 
 func TestAWriteOffNamesTheMissingOrACampus(t *testing.T) {
 	t.Parallel()
-	m := members{localtest.Start(t, 7), t}
-	desk, gone := m.Nodes()[0], m.Nodes()[1:3]
+	m := members{localtest.Start(t, 1), t}
+	desk, gone := m.Nodes()[0], m.Grow(2, "--always-on") // a laptop is missed only until the lists have gone on without it
+	m.Grow(4)
+	slices.SortFunc(gone, func(a, b *localnet.Node) int { return strings.Compare(a.ID, b.ID) })
 	writeOff := func(code int, says string, args ...string) string {
 		t.Helper()
 		return m.expect(code, says, append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", desk.API}, args...)...)
