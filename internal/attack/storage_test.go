@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -134,6 +135,7 @@ func TestAKeeperCannotFillTheKeyIndex(t *testing.T) {
 		eventually(t, "the victim takes more, or has had enough", func() bool {
 			rest.First++ // one late reply ends a pull, and this attacker can go on only where it has fed nothing yet
 			attacker.call(victim, rpc.Report, histories(rest, 1<<30, quorum.History{}))
+			time.Sleep(time.Second) // a flood of reports would leave the victim no room to pull
 			return hasHadEnough() || n.metric(victim, "key_records") > had+quota/20
 		})
 	}

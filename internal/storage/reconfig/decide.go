@@ -123,9 +123,6 @@ func (l *leader) count(pieces []piece) {
 func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
 	l.openedAt, l.outgrownAt, l.dueAt, l.canvassing = now, 0, 0, true
 	l.stirredAt = now
-	if pieces[0].history().Newest().Epoch <= l.refusedEpoch {
-		l.outbidAt = now + outbidGap
-	}
 	if id := soleChange(pieces, next); id == l.restless {
 		l.restlessFor++
 	} else {

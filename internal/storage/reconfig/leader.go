@@ -38,8 +38,7 @@ type leader struct {
 	fetching   wait // for a history
 	canvassing bool // its proposal is with the backers alone
 
-	refusedEpoch uint32    // its next proposal must be newer: see outbid
-	outbidAt     peer.Time // when it may make one for that alone
+	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
 	restless    ring.ID // the one node for which its last proposals were made
 	restlessFor int

@@ -154,3 +154,22 @@ func (l *leader) mayBeThronged(f *follower) bool {
 	unseen := l.Directory.LeftAt(f.ID) == 0 && (!l.hasLeftView(f.ID) || l.anyHistory(l.span, few))
 	return unseen && f.tries < mostTries && l.anyHistory(l.span, l.hasOutrunSome)
 }
+
+// isFounding reports whether some of the leader's partitions have no history, or still wait for the founder.
+func (l *leader) isFounding() bool {
+	isFounders := func(c quorum.Config) bool { return len(c.Members) < quorum.MinMembers && !c.Settled() }
+	return l.anyHistory(l.span, func(h quorum.History) bool { return h.Empty() || slices.ContainsFunc(h.Active, isFounders) })
+}
+
+// holdsOn reports whether a founding leader keeps the partitions that are now a newcomer's, who leads nothing until it has a view.
+// It must still be near enough to their start to be believed.
+func (l *leader) holdsOn(now peer.Time) bool {
+	list, _ := placement.PreferenceList(l.Overlay.Keepers(), l.span.First)
+	return now < l.startAt+budget.Settle && l.isFounding() && placement.Includes(list[:min(len(list), mayLead)], l.Self.ID)
+}
+
+// hasOverstayed reports whether it has such partitions, and no more reason to.
+func (l *leader) hasOverstayed(now peer.Time) bool {
+	own := l.Role.Ranges().At(l.span.Last)
+	return own != nil && own.Span != l.span && !l.holdsOn(now)
+}

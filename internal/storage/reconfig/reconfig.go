@@ -88,7 +88,10 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 		if !slices.EqualFunc(l.list, own.Keepers, func(a, b peer.Info) bool { return a.Contact == b.Contact }) {
 			l.move(now, r.Waits)
 		}
-		l.span, l.list, l.reviewAt = own.Span, own.Keepers, 0
+		if l.list == nil || !l.holdsOn(now) {
+			l.span = own.Span
+		}
+		l.list, l.reviewAt = own.Keepers, 0
 		r.leaders = append(r.leaders, l)
 	}
 }
@@ -100,7 +103,8 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
 	}
-	if r.watchLeaders(now) {
+	changed := r.watchLeaders(now)
+	if changed || slices.ContainsFunc(r.leaders, func(l *leader) bool { return l.hasOverstayed(now) }) {
 		r.takePosts(now)
 	}
 	for _, l := range r.leaders {
@@ -189,10 +193,7 @@ func (r *Reconfigurer) Settling(now peer.Time) bool {
 }
 
 // Founding reports whether the node leads partitions that have yet to take their first put, as far as it knows.
-func (r *Reconfigurer) Founding() bool {
-	unborn := func(h quorum.History) bool { return len(h.Current().Members) < quorum.MinMembers }
-	return slices.ContainsFunc(r.leaders, func(l *leader) bool { return r.anyHistory(l.span, unborn) })
-}
+func (r *Reconfigurer) Founding() bool { return slices.ContainsFunc(r.leaders, (*leader).isFounding) }
 
 // Voting reports whether the node has its votes after a reboot: the configurations of its former runs wait for nobody, and this run
 // is a member wherever the node keeps, unless a large configuration is complete without it.

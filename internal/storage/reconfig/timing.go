@@ -203,7 +203,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return true
 	case l.Role.Stable && next.Margin() > c.Margin(): // it may be what lets the list bear a power cut
 		return true
-	case c.Epoch <= l.refusedEpoch && now >= l.outbidAt:
+	case c.Epoch <= l.refusedEpoch && (since >= outbidGap || leaderOf(l.list).ID != l.Self.ID): // a deputy does not stand in for so long
 		return true
 	case d.added > 0 && (len(c.Members) < smallestConfig/2 || l.hasOutrun(c)):
 		return true
