@@ -51,7 +51,8 @@ That run failed the budget in its cold start, before any search. 60,000 nodes we
 
 Measured twice on 24 real nodes, of which one was killed and replaced every 8 s for 100 s, while all published and searched: no complete answer of 407 lacked a course that was announced 30 s before, and a newcomer found all 77 and 47.
 22 and 2 more had been answered with `catalogue_pending`, since each listing waits half a second for a dead keeper. Of those, 5 and 1 were not listed at the end; whether their nodes had been killed first was not traced.
-Listing a young tree's four labels at once is what cut 22 to 2, and that newcomer from 2.0 to 1.2 s.
+Between those runs a young tree's four labels came to be listed at once, and the newcomer's wait fell from 2.0 to 1.2 s.
+A third run waited 20 s at its end. None of 278 answers lacked a course, and the newcomer found all 178, and the 5 that had been pending, through six checkpoints.
 The first five nodes began as cf50dd8. Its course was found by a mistyped word as soon as the upgrade was vouched for.
 
 ## What is left
