@@ -56,7 +56,6 @@ type Trunk struct {
 	filledAt       peer.Time // when it last held something back
 	cutAt          peer.Time // what was asked for before is no reason for another cut
 	drainUntil     peer.Time // it lets a queue that it shares with others run down, which shows the true floors
-	waryTime time.Duration // grows each time
 	waryUntil      peer.Time // it has overflowed, with no queue to warn of that
 }
 
@@ -100,7 +99,7 @@ func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 	if t.load > 0 || now-t.heardAt < forgetTime {
 		return
 	}
-	t.rate, t.deep, t.waryTime, t.waryUntil = t.peak, false, 0, 0
+	t.rate, t.deep = t.peak, false
 	if crowded {
 		t.rate *= crowdedStart
 	} else if blind {
@@ -209,7 +208,7 @@ func (t *Trunk) beginRound(now peer.Time) {
 }
 
 func (t *Trunk) endRound(now peer.Time) {
-	overflowed := t.round.overflowed() && (t.losers.two || t.crowded || now-t.metAt > loneTime)
+	overflowed := t.round.overflowed() && (t.losers.two || t.crowded)
 	if overflowed { // so the floors are right
 		t.queue, t.span, t.trough = t.queue+t.trough, max(t.span-t.trough, allowedQueue), 0
 	}
@@ -221,8 +220,7 @@ func (t *Trunk) endRound(now peer.Time) {
 		t.cut(now, used)
 		t.deep = t.deep || t.queue > allowedQueue
 		if !t.deep {
-			t.waryTime = min(max(4*t.waryTime, waryRounds*t.span), rivalTime)
-			t.waryUntil = now + t.waryTime
+			t.waryUntil = now + waryRounds*t.span
 		}
 	case t.fullBuffer, t.round.lost > 0 && now < t.waryUntil:
 		t.cut(now, used)
