@@ -48,7 +48,6 @@ type Trunk struct {
 	round          tally
 	roundLeast     time.Duration
 	crowded        bool      // others had a queue there first, which is as good as a second witness
-	deep           bool      // its buffer has shown a queue
 	fullBuffer     bool      // this round has had a loss in a queue that all met
 	floor          *Floor    // of the latest transfer
 	metAt          peer.Time // when that began
@@ -56,7 +55,6 @@ type Trunk struct {
 	filledAt       peer.Time // when it last held something back
 	cutAt          peer.Time // what was asked for before is no reason for another cut
 	drainUntil     peer.Time // it lets a queue that it shares with others run down, which shows the true floors
-	waryUntil      peer.Time // it has overflowed, with no queue to warn of that
 }
 
 // witnesses counts different transfers, up to two.
@@ -99,7 +97,7 @@ func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 	if t.load > 0 || now-t.heardAt < forgetTime {
 		return
 	}
-	t.rate, t.deep = t.peak, false
+	t.rate = t.peak
 	if crowded {
 		t.rate *= crowdedStart
 	} else if blind {
@@ -141,9 +139,6 @@ func (t *Trunk) Standing(now peer.Time) time.Duration {
 	}
 	return t.queue
 }
-
-// Drained takes the word of a Window's method of that name.
-func (t *Trunk) Drained() { t.deep, t.waryUntil = true, 0 }
 
 // Lost notes the loss of a datagram that was asked for at some time.
 func (t *Trunk) Lost(transfer uint32, askedAt peer.Time) {
@@ -193,7 +188,7 @@ func (t *Trunk) takeIdle(now peer.Time, count int, base, queue time.Duration) {
 	if now-t.drainUntil < rivalTime { // a queue that is harmless alone is a larger share beside TCP
 		queue *= 2
 	}
-	if queue >= allowedQueue || now < max(t.waryUntil, t.drainUntil) || now-t.filledAt > t.span {
+	if queue >= allowedQueue || now < t.drainUntil || now-t.filledAt > t.span {
 		return
 	}
 	growth := t.headroom
@@ -208,23 +203,16 @@ func (t *Trunk) beginRound(now peer.Time) {
 }
 
 func (t *Trunk) endRound(now peer.Time) {
-	overflowed := t.round.overflowed() && (t.losers.two || t.crowded)
+	overflowed := t.overflowed()
 	if overflowed { // so the floors are right
 		t.queue, t.span, t.trough = t.queue+t.trough, max(t.span-t.trough, allowedQueue), 0
 	}
 	carried, span := t.round.rate(now), t.span.Seconds()
 	t.learnPeak(carried)
 	used := min(t.rate, carried*(t.span+max(t.queue-allowedQueue, 0)).Seconds()/span)
-	switch {
-	case overflowed:
+	if overflowed || t.fullBuffer {
 		t.cut(now, used)
-		t.deep = t.deep || t.queue > allowedQueue
-		if !t.deep {
-			t.waryUntil = now + waryRounds*t.span
-		}
-	case t.fullBuffer, t.round.lost > 0 && now < t.waryUntil:
-		t.cut(now, used)
-	case t.filledAt >= t.round.began:
+	} else if t.filledAt >= t.round.began {
 		t.fair += t.cubic.growth(now, t.fair*span) / span
 	}
 	if t.cutAt == now && (overflowed || carried < peakFade*t.peak) {
@@ -235,6 +223,12 @@ func (t *Trunk) endRound(now peer.Time) {
 		t.rate = min(t.rate, carried)
 	}
 	t.rate = max(t.rate, t.fair)
+}
+
+// overflowed reports heavy loss in this round. With no sign of a queue it must be a third, or one bad link would hold all transfers to a crawl.
+func (t *Trunk) overflowed() bool {
+	heavy := t.round.overflowed() && (t.losers.two || t.crowded)
+	return heavy && (t.queue+t.trough > allowedQueue || t.round.lost > t.round.arrived/2+leastWindow)
 }
 
 func (t *Trunk) learnPeak(carried float64) {

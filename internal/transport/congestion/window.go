@@ -77,9 +77,6 @@ func (w *Window) Base() time.Duration { return w.base }
 // RTT is the path's round trip as it is now.
 func (w *Window) RTT() time.Duration { return w.base + w.queue }
 
-// Drained reports that a long queue has gone, so the path's buffer is deep enough to give warning before it overflows.
-func (w *Window) Drained() bool { return w.RTT()+2*allowedQueue < w.longest }
-
 // Admits reports whether there is room for one more, and notes when there is not.
 func (w *Window) Admits(outstanding int) bool {
 	room := float64(outstanding) < w.size
@@ -123,7 +120,7 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 	queue, harmless := w.queue-shared, rate*(w.base+shared+allowedQueue).Seconds()
 	recovering := w.recovering
 	w.recovering, w.wary = false, max(w.wary-1, 0)
-	if w.Drained() {
+	if w.RTT()+2*allowedQueue < w.longest { // the buffer is deep enough to give warning
 		w.wary = 0
 	}
 	switch {

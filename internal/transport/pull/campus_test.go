@@ -225,3 +225,16 @@ func TestOnlyItsOwnLinkLowersALabsCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestHeavyLossWithNoQueueDoesNotHoldAllTransfersToACrawl(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, a, b := n.warm(laptop, 0), n.warm(laptop, 20*ms), n.warm(laptop, 40*ms)
+	n.loss = 0.2
+	var last *transfer
+	for range 30 {
+		last = reader.get(twoMB/2, a, b)
+		n.runFor(250 * ms)
+	}
+	endsWithin(t, last, time.Second)
+}

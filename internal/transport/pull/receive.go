@@ -117,9 +117,6 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 		standing = 0
 	}
 	s.window.Arrived(now, count, rtt, m.held+waited, standing)
-	if s.window.Drained() {
-		s.trunk.Drained()
-	}
 	queue := rtt - s.window.Base()
 	s.heard(now, m.askedAt, count, queue, m.held+waited)
 
