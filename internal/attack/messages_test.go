@@ -115,6 +115,7 @@ func listing(list []peer.Info, pauseSeconds uint8) (w wire.Writer) {
 	const spelledOut = 255
 	w.Flags(true, false, true)
 	w.U8(pauseSeconds)
+	w.U8(0) // no rest
 	w.Uvarint(uint64(len(list)))
 	for _, info := range list {
 		w.U8(spelledOut)
