@@ -12,7 +12,6 @@ import (
 // under its limit. A node that is short still answers whatever comes, if only with "later", and is never taken for dead.
 
 // A Shortage is the set of priorities for which a node has no room to answer. It takes five bits, for Vital has none.
-// It has the ring's only if the node cannot even overdraw.
 type Shortage uint8
 
 func shortageOf(p Priority) Shortage { return 1 << p >> 1 }
@@ -34,16 +33,18 @@ const (
 	maxHolds = 512
 )
 
-// Shortage is what the node tells others with each message.
+// Shortage is what the node tells others with each message. It keeps changes of configuration away only while its minute is
+// quite full: each needs most of a list, and those that wait for one member pile up in the next minute.
 func (c *Ceiling) Shortage(now peer.Time) Shortage {
-	var s Shortage
-	for p := Routine; p > Ring && !c.FitsAnswer(now, p, 0); p-- {
-		if c.shut || !c.others.lasts(now, p) {
-			s |= shortageOf(p)
-		}
+	if c.FitsAnswer(now, Routine, 0) {
+		return 0
 	}
-	if s != 0 && !c.MayOverdraw(now, 0, 0) {
-		s |= shortageOf(Ring)
+	s := shortageOf(Routine)
+	if c.shut || !c.MayOverdraw(now, 0, 0) {
+		s |= shortageOf(Puts) | shortageOf(Absence)
+	}
+	if c.shut || !c.FitsAnswer(now, Holders, 0) && !c.others.lasts(now, Holders) {
+		s |= shortageOf(Holders)
 	}
 	return s
 }

@@ -125,7 +125,7 @@ func (c *Ceiling) GrantAnswer(now peer.Time, p Priority, bytes int) bool {
 // waits afterwards, but not while either end would then pass the limit. A zero peer is none.
 func (c *Ceiling) MayOverdraw(now peer.Time, with ring.ID, bytes int) bool {
 	c.refill(now)
-	return bytes <= c.credit-int(c.seconds[0])-c.invited && c.Welcomes(now, with, Ring)
+	return bytes <= c.credit-int(c.seconds[0])-c.invited && c.Welcomes(now, with, Absence)
 }
 
 // Bill has the lookups that begin during a call count as upkeep, at every node on their way. Billing reports whether they do now.

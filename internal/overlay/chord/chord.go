@@ -23,11 +23,11 @@ const side = 12
 var (
 	ringShape = tman.Shape{
 		Kind: gossip.Ring, Calm: 2, Sweep: gossip.Trickle{Brisk: 15 * time.Second, Longest: 15 * time.Second},
-		Burst: 2, Meets: 2, Priority: upkeep.Holders, Tries: 8, HearsayTries: 2,
+		Burst: 2, Meets: 2, Priority: upkeep.Holders, Imposes: upkeep.Puts, Tries: 8, HearsayTries: 2,
 	}
 	fingerShape = tman.Shape{
 		Kind: gossip.Finger, Calm: 1.5, Sweep: gossip.Trickle{Brisk: time.Minute, Longest: 5 * time.Second},
-		Burst: 2, Meets: 0.6, Priority: upkeep.Routine, Tries: 3, HearsayTries: 2,
+		Burst: 2, Meets: 0.6, Priority: upkeep.Routine, Imposes: upkeep.Routine, Tries: 3, HearsayTries: 2,
 	}
 )
 

@@ -54,6 +54,8 @@ type Shape struct {
 	// At the highest it does not stop without room, but keeps to the calm pace.
 	Burst, Meets float64
 	Priority     upkeep.Priority
+	// Imposes is the priority for which the other side must have room, for such a meeting or a sweep.
+	Imposes upkeep.Priority
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
 	Tries, HearsayTries uint8
 }
@@ -265,7 +267,7 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	for i := range v.hearsay {
 		e := &v.hearsay[i]
 		rank, _ := v.ranking.rank(&e.Info)
-		welcome := v.Priority == upkeep.Ring || v.port.Ceiling.Welcomes(now, e.ID, v.Priority)
+		welcome := v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
 		if e.tries == 0 && (rank == 0 || mayMeet && welcome) {
 			consider(e, rank)
 		}
@@ -285,7 +287,7 @@ func (v *View) stalest(now peer.Time, staleness func(*Entry) peer.Time) (found *
 	}
 	for i := range v.members {
 		e := &v.members[i]
-		idle := e.tries == 0 && v.port.Ceiling.Welcomes(now, e.ID, v.Priority)
+		idle := e.tries == 0 && v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
 		if idle && (found == nil || staleness(e) > staleness(found)) {
 			found = e
 		}
