@@ -5,6 +5,7 @@ import (
 	"hash"
 	"io"
 	"sync"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
@@ -46,6 +47,7 @@ type run struct {
 	local   io.ReaderAt
 	steady  bool
 	short   bool // it is to end so soon that all its parts are wanted at once
+	began   time.Time
 	ctx     context.Context
 	cancel  context.CancelFunc
 
@@ -63,7 +65,7 @@ type run struct {
 
 // newRun begins at the reader's offset. sum is that of all before it, or nil.
 func newRun(reader *Reader, sum hash.Cloner) *run {
-	r := &run{library: reader.library, file: reader.file, local: reader.Local, steady: reader.Steady, until: reader.file.Size}
+	r := &run{library: reader.library, file: reader.file, local: reader.Local, steady: reader.Steady, until: reader.file.Size, began: time.Now()}
 	offset := reader.offset
 	if reader.Until > offset {
 		r.until, r.short = min(reader.Until, r.until), reader.Until-offset <= manifest.MaxPartSize
@@ -120,13 +122,13 @@ func (r *run) depth() int {
 	case r.read < readAheadAfter:
 		return 0
 	}
-	return int(min(r.read*readAheadFactor/averagePart, mostAhead))
+	return int(min(r.read*readAheadFactor/averagePart, mostAhead*Widening(r.read, r.began)))
 }
 
 // width doubles with each round trip, as in TCP's slow start. So the first parts after a seek have the link to themselves.
 func (r *run) width() int {
 	if r.steady || r.short {
-		return mostAhead + 1
+		return r.depth() + 1
 	}
 	return max(1, r.arrived)
 }

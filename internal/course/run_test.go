@@ -50,6 +50,24 @@ func TestAfterASeekThePartsComeOneByOneAndThenMoreAtOnce(t *testing.T) {
 	})
 }
 
+func TestOnlyAReaderOfGigabitsGetsTwiceTheWindow(t *testing.T) {
+	for pause, want := range map[time.Duration]int64{time.Millisecond: 16, 16 * time.Millisecond: 8} {
+		inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+			file, _ := addSlowLecture(store)
+			store.Before(nil)
+			reader := library.NewReader(t.Context(), file)
+			defer reader.Close()
+			for range 10 {
+				io.CopyN(io.Discard, reader, partSize)
+				time.Sleep(pause)
+			}
+			if ahead := store.Served()/partSize - 10; ahead != want {
+				t.Errorf("at %v a part it has %d ahead", pause, ahead)
+			}
+		})
+	}
+}
+
 func TestNothingIsReadBeyondARange(t *testing.T) {
 	for _, c := range []struct {
 		length int64

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -15,6 +16,16 @@ const (
 	// windowCalls bounds small transfers, which cost round trips and syncs instead of bytes.
 	windowCalls = 64
 )
+
+// Widening is how many windows' worth a download may have under way. At gigabits a second one window leaves
+// cores idle. On a slow link, more would only make each part late.
+func Widening(received int64, since time.Time) int64 {
+	const fast = 200 << 20 // bytes a second
+	if received >= windowBytes && float64(received) > fast*time.Since(since).Seconds() {
+		return 2
+	}
+	return 1
+}
 
 // Window runs transfers side by side: many small ones, or a few large. The first failure stops the rest.
 type Window struct {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
@@ -114,6 +115,7 @@ type job struct {
 	names    *nameIndex
 	leftOut  sync.Map     // the paths that are not fetched
 	missing  atomic.Int64 // how many of them for their names
+	began    time.Time
 	received atomic.Int64
 	naming   sync.Mutex // a tree may have a file with the very name that the user's is moved to
 
@@ -121,7 +123,7 @@ type job struct {
 }
 
 func newJob(ctx context.Context, library *course.Library, root *os.Root, progress Progress) *job {
-	j := &job{library: library, root: root, progress: progress, ledger: &ledger{}, names: newNameIndex(root.FS())}
+	j := &job{library: library, root: root, progress: progress, began: time.Now(), ledger: &ledger{}, names: newNameIndex(root.FS())}
 	j.window, j.ctx = course.NewWindow(ctx)
 	return j
 }
