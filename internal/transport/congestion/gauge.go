@@ -154,7 +154,7 @@ func (g *Gauge) learn(now peer.Time) {
 	g.queue = g.queueSum / time.Duration(g.sample.arrived)
 	rate, binds := g.sample.rate(now), now < g.bindsUntil
 	contended := now < g.contendedUntil
-	overflows := g.sample.overflowed() && (g.queue > gaugeQueue || contended) // transfers that begin in a full buffer see no queue
+	overflows := g.sample.overflowed() && (g.queue > 2*gaugeQueue || contended) // transfers that begin in a full buffer see no queue
 	bloated := g.queue > bloatedQueue && rate < g.peak/2
 	swamped := overflows || bloated || contended && g.queue > 2*gaugeQueue && rate < g.peak/3
 	shown := min(rate, g.lastRate, g.peak*(1+g.headroom))

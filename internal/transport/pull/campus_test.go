@@ -171,7 +171,7 @@ func TestARelayThatWaitsIsToldFromOneThatHasDied(t *testing.T) {
 	}{
 		"waits":          {wait: 2 * time.Second},
 		"dies":           {wait: time.Hour, dies: true, least: 650 * ms, most: 720 * ms},
-		"waits for ever": {wait: time.Hour, least: 3 * time.Second, most: 3100 * ms},
+		"waits for ever": {wait: time.Hour, least: 6 * time.Second, most: 6100 * ms},
 	} {
 		n := newNetwork(1)
 		site := n.campus(laptop)

@@ -124,8 +124,9 @@ func (f *Fetch) chargeSources(now peer.Time, elapsed time.Duration) {
 		return
 	}
 	for _, s := range f.streams {
-		if s.trunk.HasRoom(now) && (s.awaited() || f.class == traffic.Client && !f.ready()) {
-			f.behind += elapsed
+		due := s.awaited() || f.class == traffic.Client && !f.ready()
+		if due && s.trunk.HasRoom(now) {
+			f.behind += elapsed / s.leniency()
 			return
 		}
 	}

@@ -131,6 +131,15 @@ func (s *stream) awaited() bool {
 	return s.fault == NoFault && (s.outstanding > 0 || s.pieces <= s.fetch.fresh && s.pieces < s.fetch.pieces)
 }
 
+// leniency is twofold for a relay that has sent all it has: if its readers left it, they would only fill the link that it waits for.
+// It still leaves a get time for another source.
+func (s *stream) leniency() time.Duration {
+	if s.outstanding == 0 && s.awaited() {
+		return 2
+	}
+	return 1
+}
+
 func (s *stream) patience() time.Duration {
 	return cmp.Or(s.Patience, s.fetch.patience.stall+2*s.window.RTT())
 }
@@ -210,7 +219,7 @@ func (s *stream) askPending(now peer.Time, most int) int {
 
 // asksTwice reports whether a second loss would cost a round trip of its own, and the path has room to prevent that.
 func (s *stream) asksTwice() bool {
-	clear := s.window.RTT() < s.floor.Least(s.window.Base())+stealMargin && !s.overflows()
+	clear := s.window.RTT() < s.floor.Least(s.window.Base())+stealMargin && s.lost < s.arrived/2+probeSize
 	return s.fetch.fresh == s.fetch.pieces && (clear || s.owed() <= 2*probeSize)
 }
 
