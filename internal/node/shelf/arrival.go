@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/transport/bulk"
 )
+
+// maxParked bounds the unfinished bodies that linger for this node's clients alone, since each keeps room for all of itself.
+const maxParked = 8
 
 var (
 	errOtherSize = errors.New("the body has proved to be of another size")
@@ -25,6 +29,7 @@ type arrival struct {
 	// Under the shelf's lock:
 	proven   int64
 	fetches  int
+	offered  bool
 	unwanted bool        // it is not to linger
 	expiry   *time.Timer // while it lingers
 	handle   *Handle     // its own use of the body, once that has room
@@ -63,13 +68,34 @@ func (s *Shelf) join(key blob.Key, size int64) *arrival {
 func (s *Shelf) leave(a *arrival) {
 	s.mu.Lock()
 	a.fetches--
-	unwanted := a.unwanted
-	if a.idle() && !unwanted && s.arriving[a.key] == a {
+	var surplus *arrival
+	if a.unwanted {
+		surplus = a
+	} else if a.idle() && s.arriving[a.key] == a {
 		a.expiry = time.AfterFunc(env.Linger, func() { s.drop(a, (*arrival).idle) })
+		surplus = s.park(a)
 	}
 	s.mu.Unlock()
-	if unwanted {
-		s.drop(a, (*arrival).idle)
+	if surplus != nil {
+		s.drop(surplus, (*arrival).idle)
+	}
+}
+
+// park notes an arrival that lingers, and returns the oldest if there are too many.
+func (s *Shelf) park(a *arrival) (oldest *arrival) {
+	s.parked = append(slices.DeleteFunc(s.parked, func(p *arrival) bool { return p == a }), a)
+	s.parked = slices.DeleteFunc(s.parked, func(p *arrival) bool { return p.offered || !p.idle() || s.arriving[p.key] != p })
+	if len(s.parked) > maxParked {
+		oldest, s.parked = s.parked[0], s.parked[1:]
+	}
+	return oldest
+}
+
+func (s *Shelf) noteOffered(key blob.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a := s.arriving[key]; a != nil {
+		a.offered = true
 	}
 }
 

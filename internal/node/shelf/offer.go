@@ -55,6 +55,7 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 	}
 	offer := env.Offer{Size: holding.Size, Arriving: !holding.Whole(), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}
 	if relay != nil {
+		s.noteOffered(key)
 		offer.Ticket = relay.Grant(reader)
 	} else {
 		offer.Ticket = s.Transport.Grant(key, blob.ChainSize(holding.Size), reader)

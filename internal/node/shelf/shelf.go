@@ -73,6 +73,7 @@ type Shelf struct {
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
 	arriving map[blob.Key]*arrival
+	parked   []*arrival // oldest first; some may have moved on
 	opening  map[blob.Key]*opening
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
 	doomed   []deletion                 // in order; the first is under way

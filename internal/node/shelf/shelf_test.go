@@ -381,3 +381,22 @@ func TestATakedownErasesAFileThatIsSetAside(t *testing.T) {
 		})
 	}
 }
+
+func TestManyCancelledGetsLeaveRoomForTheNext(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		const size = 1000
+		b.sends = nil
+		for i := range byte(100) {
+			transfer := b.Shelf.Fetch(blob.Key{i}, size, env.ForClient, env.Source{Contact: peer.Contact{ID: 2}}, func(peer.Time, env.Fetched) {})
+			if i == 0 {
+				b.Offer(blob.Key{i}, peer.Identity{})
+			}
+			transfer.Cancel()
+			b.letIn()
+		}
+		_, relayed := b.Holds(blob.Key{0})
+		if memory, _ := b.Spool.InUse(); memory != (maxParked+1)*size || !relayed {
+			t.Errorf("%d bytes linger, and the one that another node reads: %v", memory, relayed)
+		}
+	})
+}

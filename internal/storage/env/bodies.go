@@ -15,6 +15,7 @@ const (
 	// MaxEnclosed is the largest body that travels in its offer.
 	MaxEnclosed = 1 << 10
 	// Linger is how long an unfinished body waits for another Fetch, with its proven blocks and its own readers.
+	// Of those that were never offered, only the last few do.
 	Linger = 3 * time.Second
 )
 
@@ -102,7 +103,7 @@ type Source struct {
 	Campus peer.Campus   // the transport remembers the round trip to each
 	Near   bool          // on this node's campus
 	// Patience is how long it may give no sign of life. Zero leaves that to the transport, which allows a client's source a second.
-	// One that waits for its own source, its disk or its uplink says so, and is alive.
+	// One that waits for its own source, its disk or its uplink says so, and is alive. A relay may bring nothing for six seconds.
 	Patience time.Duration
 }
 
