@@ -19,7 +19,8 @@ On this VM a wake-up costs about 0.1 ms, mostly in cold caches, so the floor is 
 
 What remains is the protocols' own events: three exchanges a second, and three timers that find nothing to do. Other systems keep Go's timers and the hand-over, and were not measured.
 
-`GOMAXPROCS=1` had halved the wake-ups, but a get of 2 MiB needs several cores, and changing it as load comes and goes stops the world. A longer timer slack would quiet the monitor thread,
+`GOMAXPROCS=1` had halved the wake-ups, but a get of 2 MiB needs several cores, and changing it as load comes and goes stops the world. In one later run on four cores, a lone get of 1 KiB cost 0.47, 0.54 and 0.96 CPU-ms in all with 1, 2 and 4,
+so a machine that runs hundreds of nodes should set it to 2. A longer timer slack would quiet the monitor thread,
 which is 7% of a keeper under puts. But that thread starts before `main`, and no call reaches it in a build with cgo.
 
 ## The handshake
