@@ -5,6 +5,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
@@ -35,7 +36,37 @@ func (d *Directory) Guess(now peer.Time, p partition.ID) []peer.Info {
 		return nil
 	}
 	d.survey(now, p)
+	d.meetOne(now, list)
 	return list
+}
+
+// meetings are enough for a home's keepers at its start, and again as their sessions lapse.
+var meetings = peer.Allowance{Burst: 256, Rate: 0.2}
+
+// meetOne has a lab machine open a session with one more keeper of a list that it has use for. Otherwise the slowest gets,
+// whose nearest holder is far and so is seldom asked, would also be the ones that wait for a handshake.
+func (d *Directory) meetOne(now peer.Time, list []peer.Info) {
+	if !d.meetings.Allows(now) || !d.Overlay.Self().Stable || d.Peers.Congested(now) {
+		return
+	}
+	for first, i := d.Rand.IntN(len(list)), 0; i < len(list); i++ {
+		keeper := list[(first+i)%len(list)]
+		if keeper.ID != d.Self.ID && d.Peers.Misses(keeper.ID) == 0 && !d.Peers.Met(now, keeper.Contact) {
+			d.meetings.Spend(now, 1)
+			d.hail(now, keeper)
+			return
+		}
+	}
+}
+
+// hail takes nothing from the budget for extra work.
+func (d *Directory) hail(now peer.Time, keeper peer.Info) {
+	c := &rpc.Canvass[rpc.Raw, *rpc.Raw]{
+		Endpoint: d.Calls, Kind: rpc.Hail, Request: func(peer.Contact) rpc.Message { return rpc.Raw{} },
+		Heard: func(peer.Time, peer.Info, rpc.Raw, rpc.Reply) {},
+	}
+	c.Ask(now, keeper)
+	c.Doubt(keeper.Contact)
 }
 
 // survey looks up the part of a list that is missing or stale. Nobody waits for it, so it is done only now and then, and in no overload.

@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/upkeep"
 )
 
 // home makes a get a second, of keys that lie around the ring's zero.
@@ -26,7 +29,7 @@ func newHome(keepers int) *home {
 	h := &home{dice: rand.New(rand.NewPCG(1, 2)), truth: peer.Keepers{Arc: ring.Whole}}
 	for range keepers {
 		id := ring.ID(h.dice.Uint64())
-		h.truth.List = slices.Insert(h.truth.List, h.truth.Index(id), peer.Info{Contact: peer.Contact{ID: id}})
+		h.truth.List = slices.Insert(h.truth.List, h.truth.Index(id), peer.Info{Contact: peer.Contact{ID: id, Addr: netip.MustParseAddrPort("192.0.2.1:7400")}})
 	}
 	h.Directory = &Directory{Env: &env.Env{Peers: new(rpc.Peers), Overlay: overlay{answer: func(target ring.ID) []peer.Info {
 		h.lookups++
@@ -82,5 +85,32 @@ func TestAHomeTellsOnlyItsOwnCampusWhatItRemembers(t *testing.T) {
 				t.Errorf("campus %d is told of %d keepers", campus, got)
 			}
 		})
+	}
+}
+
+type labsOverlay struct{ env.Overlay }
+
+func (labsOverlay) Self() peer.Info { return peer.Info{Role: peer.Role{Stable: true}} }
+
+// sessions counts what is sent to each peer.
+type sessions map[ring.ID]int
+
+func (s sessions) Send(_ peer.Time, to peer.Contact, _ []byte) int {
+	s[to.ID]++
+	return 0
+}
+
+func TestALabMeetsOneMoreKeeperWithEachGetUntilItKnowsThemAll(t *testing.T) {
+	const read partition.ID = 0x8000
+	h, met := newHome(4000), sessions{}
+	h.Overlay, h.Rand, h.meetings = labsOverlay{h.Overlay}, h.dice, meetings
+	h.Peers.Sessions = func(_ peer.Time, with peer.Contact) bool { return met[with.ID] > 0 }
+	h.Calls = rpc.NewEndpoint(rpc.Config{Sender: met, Alarms: new(rpc.Alarms), Peers: h.Peers, Ceiling: new(upkeep.Ceiling)})
+	h.Locate(0, read, func(peer.Time, Located) {})
+	for gets := 1; gets <= 2*peer.WindowSize; gets++ {
+		h.Guess(0, read)
+		if len(met) != min(gets, peer.WindowSize) || slices.Max(slices.Collect(maps.Values(met))) > 1 {
+			t.Fatalf("after %d gets it has called %v", gets, met)
+		}
 	}
 }
