@@ -94,14 +94,22 @@ func (r *Roster) takeDifference(now peer.Time, m *gossip.Message) {
 	r.endRequest(now, d.busy)
 	if !d.busy && c.underWay && d.from == c.from {
 		r.takeWords(now, d.words)
-		for i, w := range c.asked {
-			if e := r.list.find(w.ID); w.ID <= d.to && !d.shares(i) && e != nil && e.word() == w && e.accord == agreed {
-				e.accord = offered
-			}
-		}
+		r.offerUnshared(d)
 		r.compareOn(now, d.to)
 	}
 	r.planRequest(now)
+}
+
+// offerUnshared marks the homes of the excerpt that the parent lacks.
+func (r *Roster) offerUnshared(d difference) {
+	for i, w := range r.upstream.comparison.asked {
+		if w.ID > d.to || d.shares(i) {
+			continue
+		}
+		if e := r.list.find(w.ID); e != nil && e.word() == w && e.accord == agreed {
+			e.accord = offered
+		}
+	}
 }
 
 // compareOn moves the walk past an id.

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 
 type upstream struct {
 	parent     peer.Contact
+	drawnAt    peer.Time
 	lot        uint64 // is drawn again when the parent has no room
 	bookmark   bookmark
 	behind     bool // it has yet to have the parent's latest page
@@ -72,6 +74,7 @@ func (r *Roster) follow(now peer.Time) {
 	}
 	if u.tries == 0 && (u.parent.ID == 0 || r.mayChangeParent(now)) {
 		r.adopt(r.chooseParent(now))
+		u.drawnAt = now
 	}
 	if u.parent.ID == 0 {
 		r.beRoot(now)
@@ -91,8 +94,13 @@ func (r *Roster) follow(now peer.Time) {
 // mayChangeParent has a laptop stay with any member while labs are coming or going in numbers. They have no room for it then.
 func (r *Roster) mayChangeParent(now peer.Time) bool {
 	u := &r.upstream
-	isCalm := now-r.urgentAt > calmPause/4 || r.list.has(r.port.Self.ID)
-	return r.needsOtherParent() && !u.comparison.underWay || now >= u.dueAt && isCalm
+	if now-u.drawnAt > calmPause*3/4 { // however often it polls, or laptops that follow each other in a circle would stay so
+		return true
+	}
+	if now >= u.dueAt {
+		return now-r.urgentAt > calmPause/4 || r.list.has(r.port.Self.ID) || r.lonely()
+	}
+	return r.needsOtherParent() && !u.comparison.underWay
 }
 
 // isBranch reports whether others draw this node for their parent.
@@ -142,6 +150,9 @@ func (r *Roster) beRoot(now peer.Time) {
 // chooseParent draws by lot among the homes that rank before this node (rendezvous hashing), so that followers are spread evenly
 // and seldom move. A node that knows no home takes its first copy from any member of the campus.
 func (r *Roster) chooseParent(now peer.Time) peer.Contact {
+	if r.lonely() && r.upstream.refusals > 0 {
+		return cmp.Or(r.anyLaptop(), r.nextStranger(now, peer.Never))
+	}
 	if r.lonely() {
 		return r.nextStranger(now, peer.Never)
 	}

@@ -107,6 +107,22 @@ func TestOnlyStoringMembersOfTheCampusAreBelievedAboutLabs(t *testing.T) {
 	}
 }
 
+func TestALaptopThatKeepsPollingAnotherStillGoesBackToALab(t *testing.T) {
+	r := withLabs(t, 10, rand.New(rand.NewPCG(1, 2)))
+	r.port.Self.Role, r.port.Standing = peer.Role{}, gossip.Guest
+	r.adopt(message(0, nil).ReplyTo)
+	for now := time.Second; !r.list.has(r.upstream.parent.ID); now += time.Second {
+		if now > 2*calmPause {
+			t.Fatal("it still follows the laptop")
+		}
+		var w wire.Writer
+		page{bookmark: bookmark{epoch: 1}, digest: r.list.digest, pause: calmPause}.write(&w)
+		r.Receive(now, message(gossip.RosterReply, w))
+		r.pollSoon(now)
+		r.Tick(now + time.Second/2)
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	var pageBody, hail wire.Writer
 	page{bookmark: bookmark{1, 1}, words: []word{strike(1)}}.write(&pageBody)

@@ -70,6 +70,17 @@ func (r *Roster) takeTheWay(now peer.Time, m *gossip.Message) {
 	}
 }
 
+// noteRoot takes the first home of another's tree. It is believed if it can be, or all who hear of it would hail it.
+func (r *Roster) noteRoot(now peer.Time, root word, fromKeeper bool) {
+	isNews := r.list.find(root.ID) == nil && root.post != struck && r.isStranger(r.describe(root))
+	if isNews && (fromKeeper || root.post == standIn) {
+		r.change(now, root, offered)
+		r.pollSoon(now)
+	} else {
+		r.noteStranger(r.describe(root), now+newsTime)
+	}
+}
+
 func (r *Roster) isStranger(member peer.Info) bool {
 	if member.ID == r.port.Self.ID || r.list.has(member.ID) {
 		return false

@@ -171,7 +171,7 @@ func (r *Roster) takeHail(now peer.Time, m *gossip.Message) {
 		r.trim(now)
 	}
 	for _, root := range words[1:] {
-		r.noteStranger(r.describe(root), now)
+		r.noteRoot(now, root, m.MayStore)
 	}
 	if m.Kind == gossip.Hail {
 		var w wire.Writer
