@@ -55,7 +55,7 @@ func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
 	for _, w := range p.offers {
 		if e := r.list.find(w.ID); e == nil {
 			p.words = append(p.words, w)
-		} else if e.word() != w {
+		} else if e.word() != w && r.isBranch() { // another laptop is as likely to be behind as the follower
 			r.list.repeat(w.ID)
 		}
 	}
