@@ -44,7 +44,7 @@ const (
 	laptopRate, labRate = 100e6 / 8, 1e9 / 8 // bytes a second, each way
 	dripRate            = 2 << 10
 	// usualPatience is how long a source may give no sign of life, and stallTime how long all may only wait.
-	usualPatience, stallTime = time.Second, 3 * time.Second
+	usualPatience, stallTime = time.Second, 6 * time.Second
 	// As in the real node, no transfer for a put lasts longer than these allow.
 	transferGrace, slowestRate = 30 * time.Second, 16 << 10
 )
