@@ -3,7 +3,8 @@
 // A Gauge belongs to one direction of a node's own link. It remembers that link's rate from one
 // transfer to the next, which spares each its slow start. A Window belongs to one path, and answers
 // for everything between the two ends: it takes what is idle, as FAST TCP does (Wei et al., 2006),
-// and where a queue stands it behaves as CUBIC does (RFC 9438).
+// and where a queue stands it behaves as CUBIC does (RFC 9438). A Trunk does the same for
+// a queue that all of a node's paths share.
 //
 // Amounts are full datagrams, and rates are datagrams a second: 100 Mbit/s is about 10,000.
 package congestion

@@ -23,10 +23,13 @@ func (c *campus) add(rate float64) *node {
 	return h
 }
 
-// holders are labs on twelve other campuses.
+// holders are labs on twelve other campuses, which know how fast they are.
 func (n *network) holders() (list []*node) {
 	for i := range 12 {
-		list = append(list, n.warm(lab, time.Duration(10+4*i)*ms))
+		h := n.add(lab, time.Duration(10+4*i)*ms)
+		rate, _ := firstRates(true)
+		h.server.uplink.Guess(rate, rate)
+		list = append(list, h)
 	}
 	return list
 }

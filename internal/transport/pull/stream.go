@@ -19,12 +19,6 @@ const (
 	repeats = 3
 	// reportEvery is how often a source hears of its datagrams when there is nothing new to ask.
 	reportEvery = 4 * time.Millisecond
-	// probeSize is how many chunks a silent source is asked for. Either answer reveals what was lost.
-	probeSize = 2
-	// callsPerPatience is how often a source that says nothing is called on before it is given up.
-	callsPerPatience = 6
-	// goneAfter, beyond its time, a source is more than held up, and others take its pieces over.
-	goneAfter = 60 * time.Millisecond
 	// gapMemory is how many datagrams the mean gap between them looks back: more than a batch.
 	gapMemory = 64
 	// Even the least window overflows the buffer of a very slow link. A repair then pauses between its asks: half as long again
@@ -125,37 +119,6 @@ func (s *stream) setback() time.Duration {
 	}
 	return 0
 }
-
-// awaited reports whether the source owes chunks, or is a relay that has yet to get a piece which is wanted.
-func (s *stream) awaited() bool {
-	return s.fault == NoFault && (s.outstanding > 0 || s.pieces <= s.fetch.fresh && s.pieces < s.fetch.pieces)
-}
-
-// leniency is twofold for a relay that has sent all it has: if its readers left it, they would only fill the link that it waits for.
-// It still leaves a get time for another source.
-func (s *stream) leniency() time.Duration {
-	if s.outstanding == 0 && s.awaited() {
-		return 2
-	}
-	return 1
-}
-
-func (s *stream) patience() time.Duration {
-	return cmp.Or(s.Patience, s.fetch.patience.stall+2*s.window.RTT())
-}
-
-// overdue is how long ago a silent source should have been heard.
-func (s *stream) overdue(now peer.Time) time.Duration {
-	if !s.silent() {
-		return 0
-	}
-	return now - s.lateAt
-}
-
-func (s *stream) gone(now peer.Time) bool { return s.probes > 1 && s.overdue(now) > goneAfter }
-
-// silent reports that the source has missed its time, and not been heard since.
-func (s *stream) silent() bool { return s.probes > 0 }
 
 // usable reports whether the stream can take another ask, or two for one chunk.
 func (s *stream) usable(now peer.Time) bool {
@@ -300,31 +263,6 @@ func (s *stream) findLosses(now peer.Time) {
 	}
 }
 
-// probeIfLate asks again for the oldest chunks of a source that has missed its time. That recovers a
-// lost tail; meanwhile the other sources take its work over.
-func (s *stream) probeIfLate(now peer.Time) {
-	if s.fault != NoFault || s.passed == len(s.asks) {
-		return
-	}
-	rtt, late := s.window.RTT(), s.fetch.patience.late
-	due := max(s.heardAt, s.asks[s.passed].at+rtt) + max(late, rtt/4, MaxBatch*s.gap/2)
-	if s.silent() {
-		due = s.probedAt + max(rtt+late, min((rtt+late)<<min(s.probes-1, 3), s.fetch.patience.stall/8))
-	}
-	if now < due {
-		return
-	}
-	if !s.silent() {
-		s.lateAt = now
-	}
-	s.probes, s.probedAt = s.probes+1, now
-	for i := range probeSize {
-		oldest := &s.asks[min(s.passed+i, len(s.asks)-1)]
-		oldest.doubled = true
-		s.ask(now, oldest.claim, run{oldest.chunk, 1})
-	}
-}
-
 // hasNews reports whether a pull is due: at once for new asks, soon for repeats and reports, and now and then for a sign of life.
 func (s *stream) hasNews(now peer.Time) bool {
 	switch {
@@ -336,14 +274,6 @@ func (s *stream) hasNews(now peer.Time) bool {
 		return now-s.pulledAt >= reportEvery
 	}
 	return s.awaited() && (s.pulls == 0 || now-max(s.pulledAt, s.aliveAt) >= s.callAfter())
-}
-
-// callAfter is how long an awaited source may say nothing before it is asked for a note. A relay's last one may have been lost.
-func (s *stream) callAfter() time.Duration {
-	if s.outstanding == 0 {
-		return min(s.patience()/callsPerPatience, goneAfter)
-	}
-	return min(s.patience(), 2*uploadIdle) / callsPerPatience
 }
 
 // pull makes the next pull, in scratch.
