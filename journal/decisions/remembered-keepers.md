@@ -6,9 +6,10 @@ A laptop's own memory cannot help, since it makes some 750 gets in its life, amo
 | Option | Why, or why not |
 |---|---|
 | **Homes keep all that their lookups bring, as one table** | Chosen. Lists that meet join, so a few lookups cover an arc. One that is used after five minutes is looked up again in the background, so an idle home sends nothing. |
-| Homes look their arcs up, and meet the keepers, ahead of need | It would be upkeep, about 50 B/s (reckoned), and helps only in a home's first minutes. Not built. |
-| A request in the handshake's first flight | A warm home makes 0.04 to 0.06 handshakes a get, so there is little left to gain. And whoever overhears a hello could read the key. Not built. |
-| The holder starts to send with its offer | It would save 20 ms at the median and 45 at p99 of a cold read (reckoned). But those bytes would go round the reader's one window, which is what keeps a full uplink from collapsing. Not built; it is what the miss below needs. |
+| **With each get a lab meets one more keeper of that list** | Chosen. It costs a handshake and a call, up to 256 at once and then one in five seconds, and nothing once it knows them all. These count as the gets' traffic, as the lookups do. |
+| Homes do both at their start, whether or not anybody reads | That is upkeep, of some 150 B/s (reckoned). Not built. |
+| A request in the handshake's first flight | A warm home makes 0.02 handshakes a get, so there is little left to gain. And whoever overhears a hello could read the key. Not built. |
+| The holder starts to send with its offer | It would save 20 ms at the median and 45 at p99 of a cold read (reckoned). But those bytes would go round the reader's one window, which is what keeps a full uplink from collapsing. Not built. |
 
 ## What each gains by itself
 
@@ -16,14 +17,21 @@ A laptop's own memory cannot help, since it makes some 750 gets in its life, amo
 
 | | 1 kB | 2 MB | Datagrams; handshakes |
 |---|---|---|---|
-| As it is | 11 / 91 | 193 / 289 | 3.6; 0.04 |
+| As it is | 13 / 67 | 193 / 270 | 3.6; 0.02 |
+| The same with 0.1% loss | 7 / 52 | 192 / 265 | 3.5; 0.02 |
+| A keeper is met only when it is asked, as in all the rows below | 11 / 91 | 193 / 289 | 3.6; 0.04 |
+| With 0.1% loss | 7 / 78 | 193 / 284 | |
 | Nothing is remembered for gets | 21 / 174 | 214 / 366 | 7.8; 0.14 |
 | A lost question is repeated after 200 ms, and not one round trip | 12 / 214 | 193 / 393 | 3.6; 0.04 |
 | Sessions last two minutes, and not twenty | 8 / 89 | 193 / 291 | 3.6; 0.05 |
 | Holders are ranked by the mean round trip, and not by the time-out (not kept) | 8 / 85 | 193 / 289 | 3.6; 0.04 |
 
-The trial is too short and too busy for long sessions to show. We had guessed that the tail was handshakes. It is loss: a cold get has four datagrams in a row before its bytes, so at 1% one get in thirty loses one.
-To send each twice would cure that, but doubles the load of an uplink that loses them because it is full. The early repeat is held to one call in twenty for the same reason.
+The trial is too short and too busy for long sessions to show.
+
+**We took the last 20 ms of the tail for loss, and were wrong:** a tenth of the loss gained only 5. The slowest reads were those whose nearest holder is far. Such a keeper is seldom the nearest, and so was still a stranger,
+which made three long round trips of two. So four handshakes in a hundred gets were most of the slowest one in a hundred.
+
+The early repeat is held to one call in twenty, since an uplink may lose datagrams because it is full.
 
 ## A 404 is still dear
 

@@ -46,6 +46,13 @@ A calm was right at once. All the trouble was a campus that starts within second
 **Copying by a parent's serials was the wrong guess.** A follower that moved began again, and with hundreds of labs every bucket differed. Among 3,000 members with 601 labs each spent 200 KB on a list of 9 KB, for four minutes, and four nodes never agreed.
 Why those four differed was not traced. Now every page carries the digest, so any difference is found, and a comparison goes on with another parent.
 
+Laptops that copy from each other brought two faults of their own. Three that followed each other in a circle stayed so, since their frequent polls kept putting off the next draw of a parent; the draw now has its own timer.
+And an old word that a lab was gone went round for a minute, overruling the follower at each step. Now only a node that others draw as a parent overrules one.
+
+When a campus of 500 came back within two seconds, all who heard of its first lab hailed it, which cost that one 130 KB in the minute. A keeper's word on it is now believed, and the busiest node spends 95 KB, and the mean 32.
+Leaving the joining of trees to the labs alone gave 73 KB, but a campus of 1,000 that started at once then had 720 members wrong after a minute, and not 85. That was not kept.
+Among 6,000 real nodes a lab's roster took 75 B/s in the calm, and 1,341 in the 30 s after every lab had restarted (measured at 5e61a2c7, before these changes).
+
 Versions on entries were planned, and are not needed: the root puts changes in order, a member corrects what is said of it, and its watcher strikes it again if it is dead.
 
 ## What it does now

@@ -56,3 +56,16 @@ In a profile of 600 nodes, `reconfig`'s beat took 24% and the garbage collector 
 
 We guessed that the door refused gets in vain, since they are a seventh of the work. It does not, and none of these is kept. Such a host has room for some ten more datagrams for each node and second.
 The split takes 3.6 in requests of the ring, 2.4 in heartbeats, 2.4 for copies and 1.3 for the keepers' view.
+
+## The audit, with guests, loss and no labs
+
+Real processes, once each, **with 48 nodes and at 0.4 of their length,** on five to seven cores, between 8905e2db and 3cdd5463. All four pass.
+
+| | Gets in 2 s | First reads, p50 / p99 in ms | Over their floor |
+|---|---|---|---|
+| `behind-nat` | 100% | 120 / 694 | 1.11 / 1.10 |
+| `no-labs` | 100% | 175 / 767 | 1.10 / 1.15 |
+| `lossy` | 100% | 149 / 729 | 1.26 / 1.17 |
+| `term-start` | 96.9% while a campus is cut off, counting that campus's own | | |
+
+With all 120 nodes on five cores, `behind-nat` and `no-labs` collapsed within ten seconds, and were stopped (29a9bab2). The cores were 100% busy, and most first reads failed, many with no answer in ten seconds.
