@@ -19,6 +19,7 @@ Trickle slows a check for as long as it finds nothing. That is only free where n
 | Heartbeats | not metered apart | 170 | Gossip flags a young process; whoever loses a copy sees its digest change |
 | Orders | 64 | 60 | Not slowed: a rumour misses one node in 400, whose next exchange must come within a takedown's 10 s. It would save 30 B/s |
 
+In the trial `quiet`, with a tenth of the nodes keepers and a trickle of puts, a keeper's mean is 1,263 B/s at 600 nodes and 1,369 at 6,000.
 Sessions had to outlast the pauses, or every check would have paid a handshake.
 
 **Notices.** The node that missed its successor used to have a full exchange with each of 52 members, who inferred the death from a Bloom filter. It now sends each 70 bytes.
@@ -41,6 +42,8 @@ so only the callers can keep a node under its limit. Small requests are never re
 | Holding back checks and meetings of the keepers' view too | Changes of role were late. They are cheap for the receiver, and finite. |
 | Routine work leaves 80 KB, not 55 | No clear gain (the worst minute of a return, 5,796 and 5,626), since routine work is small. Guests lost their fingers' upkeep, and had late lists on 9 seeds of 12. Undone. |
 | **Overdue 404s wait while the minute is quite full** | The heal in `consortium` at 300 nodes, 6,374 to 4,951 (puts waited too in that run). Puts do not, since a boot is always full. |
+| Puts and rebooted members wait for a full minute too, with 40 KB to spare | The best for upkeep: `shocks` at 400 nodes, 5,426 at worst after the cold start. But `roll-out` refused puts after 10 s. With lists that are outrun excepted the gain was gone (6,467), and three stories of reboots failed. Not taken. |
+| Callers hold changes back from any peer that lacks room for them | Worse: the heal 6,526 against 5,232, the restart 6,894 against 6,327. The work goes anyway when its patience ends, and then falls into the next event. So only a full minute keeps it away. |
 | **Keepers that restart together wait 4.5 s** | Keepers' gossip in that minute, 1,495 to 726 B/s. A link challenges every hello in its first seconds. Where others have run on it is worse, so there it is off. |
 
 A wrong guess cost a quarter of an hour. After a mass resignation, views were late on 60 seeds of 200 in place of 4. We blamed the lower room and the holds.
