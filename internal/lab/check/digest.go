@@ -138,8 +138,6 @@ func abridge(s *scenario.Scenario, e record.Entry) record.Entry {
 		return e
 	}
 	switch {
-	case e.Outcome == record.RetryLater:
-		e.Text = ""
 	case e.Outcome != record.OK:
 	case e.Kind == record.Put && e.N >= minHolders:
 		return record.Entry{Kind: e.Kind, At: e.At, Wait: e.Wait, Blob: e.Blob, Flags: e.Flags, N: minHolders}
