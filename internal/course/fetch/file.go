@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"driftwood/client"
@@ -23,9 +24,10 @@ type download struct {
 	resumable     int64       // the size that an earlier fetch left
 	private       bool        // the partial file has a name that no later fetch will look for
 
-	users  atomic.Int64 // the parts under way, and the loop that starts them
-	failed atomic.Bool
-	gone   atomic.Bool // taken down, which does not fail the rest of a tree
+	writing sync.Mutex   // the kernel takes one write to a file at a time, and would have the others spin
+	users   atomic.Int64 // the parts under way, and the loop that starts them
+	failed  atomic.Bool
+	gone    atomic.Bool // taken down, which does not fail the rest of a tree
 }
 
 // file starts the transfers of a file, and returns without waiting for them.
@@ -111,11 +113,13 @@ func (d *download) write(span course.Span) error {
 	if err != nil {
 		return err
 	}
+	d.writing.Lock()
 	if span.Offset < d.resumable { // zeros too must replace what an earlier fetch left
 		_, err = d.file.WriteAt(body, span.Offset)
 	} else {
 		err = writeSparse(d.file, body, span.Offset)
 	}
+	d.writing.Unlock()
 	if err != nil {
 		return err
 	}
