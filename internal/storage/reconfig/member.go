@@ -148,13 +148,14 @@ func (m *member) report(now peer.Time) {
 			return
 		}
 		leader, span := leaderOf(found.Keepers), partition.LedFrom(first, found.Keepers[0].ID)
-		mine := m.compose(span, nil)
-		if last := m.spoken.At(first); last.gap == 0 || last.called { // if the guess is wrong, the next report makes up for it
+		mine, last := m.compose(span, nil), m.spoken.At(first)
+		if last.gap == 0 || last.called { // if the guess is wrong, the next report makes up for it
 			mine = m.compose(span, m.knownTo(leader.ID, span))
 		}
 		mine.priority = priority
+		isReminder := last.gap != 0 && !last.called && priority >= upkeep.Absence && !m.Role.Draining
 		m.spoke(now, mine.span, false)
-		if leader.ID != m.Self.ID {
+		if leader.ID != m.Self.ID && (!isReminder || m.Ceiling.Welcomes(now, leader.ID, priority)) {
 			m.reporting++
 			m.exchange(now, leader.Contact, mine, func(now peer.Time, _ *report) {
 				m.reporting--
