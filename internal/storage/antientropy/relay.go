@@ -117,17 +117,21 @@ func (r *Relay) Flush(now peer.Time) {
 }
 
 // learnWaiting takes the records that wait on an arc into this node's own index, and returns them.
+// One whose key it does not know is left to be published: the keepers that do may have a better one.
 func (r *Relay) learnWaiting(now peer.Time, arc ring.Arc) (records []keyindex.Record) {
-	for batch := r.take(arc); len(batch) > 0; batch = r.take(arc) {
+	for batch := r.take(arc, true); len(batch) > 0; batch = r.take(arc, true) {
 		r.index.Learn(now, r.Self.ID, budget.Writes, batch...)
 		records = append(records, batch...)
 	}
 	return records
 }
 
-func (r *Relay) take(arc ring.Arc) (batch keyindex.Records) {
+func (r *Relay) take(arc ring.Arc, onlyKnown bool) (batch keyindex.Records) {
 	for key, l := range r.waiting.On(arc) {
-		known, _ := r.index.Get(key)
+		known, has := r.index.Get(key)
+		if onlyKnown && !has {
+			continue
+		}
 		if batch = append(batch, keyindex.Record{Key: key, Location: l, Proof: known.Proof}); batch.Full() {
 			break
 		}
@@ -149,10 +153,11 @@ func (r *Relay) publish(now peer.Time) {
 	r.directory.Fresh(now, span.First, func(now peer.Time, keepers []peer.Info) {
 		if len(keepers) == 0 {
 			r.calling--
-			r.take(span.Arc())
+			r.take(span.Arc(), false)
 			return
 		}
-		to, batch := keepers[r.Rand.IntN(len(keepers))], r.take(partition.LedFrom(span.First, keepers[0].ID).Arc())
+		to := keepers[r.Rand.IntN((len(keepers)+1)/2)] // after a loss, the later ones are new to the list
+		batch := r.take(partition.LedFrom(span.First, keepers[0].ID).Arc(), false)
 		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, func(now peer.Time, theirs keyindex.Records, reply rpc.Reply) {
 			r.calling--
 			r.index.Learn(now, to.ID, budget.Hearsay, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
@@ -171,7 +176,12 @@ func (r *Relay) publish(now peer.Time) {
 // servePublish relays what is news, and returns its own records, which may be newer.
 func (r *Relay) servePublish(now peer.Time, from peer.Identity, records keyindex.Records, respond rpc.Respond) {
 	records = slices.DeleteFunc(records, func(record keyindex.Record) bool { return r.role.Ranges().At(partition.Of(record.Key)) == nil })
-	news, ok := r.index.Learn(now, from.ID, budget.Hearsay, records...)
+	// A holder that has not seen the record learns of it first, and sends a later one if it must.
+	later := slices.DeleteFunc(slices.Clone(records), func(record keyindex.Record) bool {
+		own, has := r.index.Get(record.Key)
+		return has && record.Version <= own.Version
+	})
+	news, ok := r.index.Learn(now, from.ID, budget.Hearsay, later...)
 	if !ok {
 		return
 	}
@@ -191,4 +201,9 @@ func (r *Relay) serveRelay(now peer.Time, from peer.Identity, records keyindex.R
 		return own == nil || !placement.Includes(own.Keepers, from.ID)
 	})...)
 	r.Calls.Wasted(now, max(0, from.Cost-worth(news)))
+	for _, record := range news { // two holders often mend the same record
+		if own, waits := r.waiting.Get(record.Key); waits && own.Version <= record.Version {
+			r.waiting.Remove(record.Key)
+		}
+	}
 }
