@@ -36,6 +36,7 @@ type commands struct {
 	Join      joinCommand      `cmd:"" group:"network" help:"Become a member with a token, and run a node."`
 	Node      nodeCommand      `cmd:"" group:"network" help:"Run a node."`
 	Status    statusCommand    `cmd:"" group:"network" help:"Show how a node is doing."`
+	Health    healthCommand    `cmd:"" group:"network" help:"Show how the whole network is doing, and say what to do."`
 	Doctor    doctorCommand    `cmd:"" group:"network" help:"Check this machine and its node, and say what to do."`
 	Service   serviceCommand   `cmd:"" group:"network" help:"Have the system run the node."`
 	Drain     drainCommand     `cmd:"" group:"network" help:"Hand a node's copies over, to retire its machine."`
@@ -56,7 +57,7 @@ func newParser() *kong.Kong {
 	return kong.Must(&commands{},
 		kong.Name("driftwood"),
 		kong.Description(description),
-		kong.Vars{"version": version(), "default_api": client.DefaultAddr},
+		kong.Vars{"version": "driftwood " + version(), "default_api": client.DefaultAddr},
 		folderVars(),
 		kong.NamedMapper("path", kong.MapperFunc(mapPath)),
 		kong.NamedMapper("filled", kong.MapperFunc(mapFilled)),
@@ -98,7 +99,7 @@ func run(ctx context.Context, args []string) error {
 
 func version() string {
 	if build, ok := debug.ReadBuildInfo(); ok {
-		return "driftwood " + build.Main.Version
+		return build.Main.Version
 	}
-	return "driftwood (unknown version)"
+	return "(unknown version)"
 }

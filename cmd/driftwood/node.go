@@ -118,7 +118,7 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 	credential, err := keyfile.Load(c.Credential)
 	config := node.Config{
-		Credential: credential, DataDir: c.Data, RunDir: cmp.Or(c.RunDir, folders.Run()), AlwaysOn: c.isLab(), OpenHours: c.OpenHours.timetable,
+		Credential: credential, Version: version(), DataDir: c.Data, RunDir: cmp.Or(c.RunDir, folders.Run()), AlwaysOn: c.isLab(), OpenHours: c.OpenHours.timetable,
 		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
 		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), Private: c.Private,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit),
@@ -143,6 +143,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self memb
 	reader := follows.Before(running, follower)
 	server := api.New(reader, token)
 	api.RegisterOperator(server, running)
+	api.RegisterFleet(server, running)
 	courses := files.NewCourses(names.Config{
 		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions"), Follower: follower,
 	})

@@ -105,3 +105,42 @@ groups:
         annotations:
           summary: A node's credential ends within three days and has not been renewed.
           action: Check that `driftwood authority serve` runs, and that the node can reach it.
+
+  # These need /metrics/fleet of one node, or of a few on different campuses, as the job "driftwood-fleet".
+  - name: driftwood-health
+    rules:
+      - alert: DriftwoodBlobsAreLost
+        expr: max(driftwood_fleet_finding{code="lost"})
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Blobs have lost every copy.
+          action: "`driftwood authority lost DIR` names them and their courses. Publishing those again mends them."
+      - alert: DriftwoodIsFailing
+        expr: max by (code) (driftwood_fleet_finding{verdict="failing",code!="lost"})
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Some gets or puts fail ({{ $labels.code }}).
+          action: "`driftwood health` says why, and what to do."
+      - alert: DriftwoodCampusIsDown
+        expr: max by (campus) (driftwood_fleet_machines{state="down"}) > max by (campus) (driftwood_fleet_machines{state=~"up|closed"})
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Most lab machines of {{ $labels.campus }} are down.
+          action: Check the power and the link there.
+      - alert: DriftwoodBlobsHaveOneCopy
+        expr: min(driftwood_fleet_blobs{copies="1"} and ignoring (copies) driftwood_fleet_missed_ratio < 0.5) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: Blobs are down to their last copy, and repair has not ended that.
+          action: Switch nothing off. Bring machines back, or add some with room.
+      - alert: DriftwoodHealthIsIncomplete
+        expr: min(driftwood_fleet_missed_ratio) > 0.01 or max(up{job="driftwood-fleet"}) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Part of the fleet is not being counted, so a loss there would go unseen.
+          action: Run `driftwood doctor` on the nodes that are scraped, and look for an overload.

@@ -39,5 +39,11 @@ tests:
       - {series: driftwood_journal_sync_seconds_total, values: 0+10x120}
       - {series: driftwood_bad_copies_total, values: 0+1x120}
       - {series: driftwood_credential_expiry_timestamp_seconds, values: 86400x120}
+      - {series: 'driftwood_fleet_finding{code="lost",verdict="failing"}', values: 1x120}
+      - {series: 'driftwood_fleet_finding{code="puts",verdict="failing"}', values: 1x120}
+      - {series: 'driftwood_fleet_machines{campus="north",state="down"}', values: 9x120}
+      - {series: 'driftwood_fleet_machines{campus="north",state="up"}', values: 0x120}
+      - {series: 'driftwood_fleet_blobs{copies="1"}', values: 5x120}
+      - {series: driftwood_fleet_missed_ratio, values: 0.1x120}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 13}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 18}]}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 )
@@ -103,7 +104,9 @@ func TestDrainingNeverLeavesABlobWithUnderThreeCopies(t *testing.T) {
 
 func TestTheAlertsAndTheDashboardUseOnlyMetricsThatExist(t *testing.T) {
 	var page strings.Builder
-	newFleet(t).grow(1).nodes[0].WriteMetrics(&page)
+	n := newFleet(t).grow(1).nodes[0]
+	n.WriteMetrics(&page)
+	n.WriteFleetMetrics(&page, client.Health{})
 	for _, file := range []string{"alerts.yml", "dashboard.json"} {
 		text, err := os.ReadFile("../../deploy/monitoring/" + file)
 		if err != nil {

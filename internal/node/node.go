@@ -39,6 +39,8 @@ import (
 // Config is what a node starts from.
 type Config struct {
 	Credential member.Credential
+	// Version is the program's, for the operator to see.
+	Version string
 	// DataDir is made if need be.
 	DataDir string
 	// RunDir is a folder that a reboot empties, and is made if need be. Without one, every start counts as a reboot.
@@ -192,6 +194,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	n.journal = newSyncer(n.loop, n.log)
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.core = core.New(now, n.coreConfig(remembered, addresses))
+	n.core.Storage.Health.Machine = n.describeMachine
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
 

@@ -46,6 +46,8 @@ const (
 	Have                  // I can lend these bodies to our campus (no reply)
 	Hail                  // are you there? A reader waits
 	Settled               // has the network got over its founding?
+	Health                // sum up the fleet, a branch of its tree, or yourself
+	Tally                 // sum up your copies on this arc
 
 	kinds
 )
@@ -92,6 +94,8 @@ type rule struct {
 const (
 	// brief is for a sync or a lookup, and long for a body that waits behind clients' traffic, or for its hash.
 	brief, long = 2 * time.Second, time.Minute
+	// sweeping is for a question that the callee puts to many others.
+	sweeping = 10 * time.Second
 )
 
 // queues reports whether calls may wait in line at the callee for long, and by the hundred, as repairs do.
@@ -125,6 +129,8 @@ var rules = [kinds]rule{
 	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true},
 	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Roll:    {mayAsk: anybody, mayAnswer: keeper},
+	Health:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
+	Tally:   {mayAsk: keeper, mayAnswer: keeper, work: brief},
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Confirm: {mayAsk: publisher, mayAnswer: keeper, work: brief},

@@ -2,6 +2,7 @@
 // and when a node may say that it does not exist. This package only joins the parts, each of which owns its
 // state and imports only those on the lines below it (internal/rules holds them to this table):
 //
+//	health                            sums up the fleet for its operator
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
 //	campus       intake               shares a get with this campus; takes a copy
 //	antientropy  fetch      partners  spreads key records; moves a body; watches the other holders
@@ -28,6 +29,7 @@ import (
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
@@ -64,6 +66,8 @@ type Config struct {
 type Node struct {
 	// Blobs takes clients' requests.
 	Blobs *blobs.Service
+	// Health takes the operator's questions.
+	Health *health.Service
 	// Campus is to be given the way to get a blob for others.
 	Campus *campus.Campus
 	// Role is told by the host what kind of machine this is.
@@ -114,6 +118,7 @@ func New(c Config) *Node {
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
 		Campus: n.Campus, Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
 	})
+	n.Health = health.New(health.Parts{Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig})
 	rpc.Handle(e.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	process := max(1, c.Rand.Uint32())
 	e.Calls.Process = func() uint32 {
@@ -168,6 +173,7 @@ func (n *Node) beat(now peer.Time) {
 		n.reconfig.Follow(now)
 		n.partners.Follow()
 		n.repair.Follow(now)
+		n.Health.Follow(now)
 	}
 	period := budget.Beat
 	if n.Role.Idle() && n.Inventory.Len() == 0 {

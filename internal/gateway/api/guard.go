@@ -30,7 +30,7 @@ func (s *Server) admit(r *http.Request, forPages bool) error {
 	if origin := r.Header.Get("Origin"); origin != "" && !isOriginOf(origin, r.Host) && !(forPages && origin == "null") {
 		return Errorf(client.ErrForbidden, "a page from %.100q may not use this node: open the node's own page instead", origin)
 	}
-	if s.hasToken(r) {
+	if s.hasToken(r) || s.isMonitor(r) {
 		return nil
 	}
 	if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() {
@@ -83,13 +83,22 @@ func isOriginOf(origin, host string) bool {
 	return strings.EqualFold(origin, "http://"+host) || strings.EqualFold(origin, "https://"+host)
 }
 
-// hasToken also takes the token as a password, which is all that browsers, WebDAV and Git can send.
-func (s *Server) hasToken(r *http.Request) bool {
+func (s *Server) hasToken(r *http.Request) bool { return shows(r, s.token) }
+
+// monitored is all that the monitor's token opens. None of it names a blob or a course.
+var monitored = []string{"/metrics", "/metrics/fleet", "/v1/health", "/readyz"}
+
+func (s *Server) isMonitor(r *http.Request) bool {
+	return s.token != "" && IsRead(r) && slices.Contains(monitored, r.URL.EscapedPath()) && shows(r, monitorToken(s.token))
+}
+
+// shows also takes a token as a password, which is all that browsers, WebDAV and Git can send.
+func shows(r *http.Request, token string) bool {
 	scheme, shown, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		_, shown, _ = r.BasicAuth()
 	}
-	return s.token != "" && subtle.ConstantTimeCompare([]byte(shown), []byte(s.token)) == 1
+	return token != "" && subtle.ConstantTimeCompare([]byte(shown), []byte(token)) == 1
 }
 
 func namesLoopback(host string) bool {

@@ -235,8 +235,10 @@ func (s *Server) ready(w http.ResponseWriter, r *http.Request) error {
 	return WriteJSON(w, http.StatusOK, map[string]bool{"ready": true})
 }
 
+const metricsType = "text/plain; version=0.0.4; charset=utf-8"
+
 func (s *Server) metrics(w http.ResponseWriter, _ *http.Request) error {
-	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	w.Header().Set("Content-Type", metricsType)
 	s.node.WriteMetrics(w)
 	return nil
 }

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +18,16 @@ import (
 // TokenFile is the name of the file, in a node's data folder, that has the API's token.
 const TokenFile = "api-token"
 
-// LoadToken returns the token that is kept in dir, and makes one if there is none.
+// MonitorTokenFile has a token that can only read metrics and health. It changes with the API's.
+const MonitorTokenFile = "monitor-token"
+
+func monitorToken(token string) string {
+	mac := hmac.New(sha256.New, []byte(token))
+	mac.Write([]byte(MonitorTokenFile))
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// LoadToken returns the token that is kept in dir, and makes one if there is none. It lays the monitor's beside it.
 func LoadToken(dir string) (string, error) {
 	path := filepath.Join(dir, TokenFile)
 	text, err := textfile.Read(path)
@@ -29,5 +41,6 @@ func LoadToken(dir string) (string, error) {
 			return "", fmt.Errorf("cannot keep the API's token: %w", err)
 		}
 	}
+	_ = os.WriteFile(filepath.Join(dir, MonitorTokenFile), []byte(monitorToken(token)+"\n"), 0o600) // a full disk must not stop the node
 	return token, nil
 }

@@ -53,6 +53,7 @@ func upkeepOver(b bounds) shortfall {
 
 var shortfalls = map[string][]shortfall{
 	"half":            {upkeepOver(assembled)},
+	"health":          {upkeepOver(assembled)},
 	"hostile":         {upkeepOver(assembled)},
 	"upkeep":          {upkeepOver(assembled)},
 	"crowd":           {upkeepOver(assembled)},

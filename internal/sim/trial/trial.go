@@ -62,6 +62,7 @@ var All = []Trial{
 	{"lab-reboot", "the same when the machines reboot, and the operator vouches once", (*fleet).labReboot},
 	{"shocks", "with no clients, so that all on the wire counts: a crowd, a lost fifth, a split, a reboot of every lab", (*fleet).shocks},
 	{"three-addresses", "a crowd that has all been given the same three addresses", (*fleet).threeAddresses},
+	{"health", "what the fleet says of itself, against its disks: in the calm, with a campus off, and with a blob's holders wiped", (*fleet).health},
 	{"young", "a network of laptops only grows from its founder, and churns", (*fleet).young},
 }
 

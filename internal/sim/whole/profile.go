@@ -30,13 +30,14 @@ const (
 	Records
 	Histories
 	Holders
+	Questions // an operator's
 
 	Causes // how many there are
 )
 
 func (c Cause) String() string {
 	return [Causes]string{"timers", "calls", "bodies", "syncs", "ring", "keepers", "orders",
-		"lookups", "asks", "reads", "writes", "records", "histories", "holders"}[c]
+		"lookups", "asks", "reads", "writes", "records", "histories", "holders", "questions"}[c]
 }
 
 // Cost is what one cause has taken so far. Only machines with a Host do work.
@@ -71,6 +72,8 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Records
 	case rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet:
 		return Histories
+	case rpc.Health, rpc.Tally:
+		return Questions
 	}
 	return Holders
 }
@@ -99,7 +102,7 @@ func labelOf(layer mux.LayerID, message []byte) label {
 
 // serves reports whether clients' calls send such messages.
 func (l label) serves() bool {
-	return l.Cause == Lookups || l.Cause == Asks || l.Cause == QuorumReads || l.Cause == Puts
+	return l.Cause == Lookups || l.Cause == Asks || l.Cause == QuorumReads || l.Cause == Puts || l.Cause == Questions
 }
 
 // String gives a kind of message the number that it has in its own layer.

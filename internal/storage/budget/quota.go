@@ -35,6 +35,8 @@ const (
 	Holdings
 	// Claims is the labels that are listed for a publisher, to see whether they are free.
 	Claims
+	// Scans is the copies that are gone through for a member that asks how they are doing.
+	Scans
 	// Complaints and Remarks are the times that a member is named in the log.
 	Complaints
 	Remarks
@@ -61,6 +63,7 @@ var quotaRules = [quotas]struct {
 	Errands:       {peer.Allowance{Rate: 32 << 20, Burst: 1 << 30}, ""},
 	Holdings:      {peer.Allowance{Rate: 64, Burst: 8192}, ""},
 	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
+	Scans:         {peer.Allowance{Rate: 100_000, Burst: 4_000_000}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 	Remarks:       {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 }

@@ -176,3 +176,19 @@ func (d *Directory) startSearch(now peer.Time) {
 		d.Calls.Ceiling.Bill(func() { d.Overlay.Search(now, id, take) })
 	}
 }
+
+// Seek finds a member for a client that must have today's answer, and remembers nothing. If it is not found, it has no address.
+// It may call done before it returns.
+func (d *Directory) Seek(now peer.Time, id ring.ID, done func(peer.Time, peer.Contact)) {
+	if keeper, inView := d.InView(id); inView {
+		done(now, keeper.Contact)
+		return
+	}
+	d.Overlay.Search(now, id, func(now peer.Time, found peer.Found) {
+		if found.OK && found.Owner.ID == id {
+			done(now, found.Owner.Contact)
+		} else {
+			done(now, peer.Contact{ID: id})
+		}
+	})
+}

@@ -40,8 +40,8 @@ func NewSketch(differences int, salt uint32) *Sketch {
 	return &Sketch{salt, make([]cell, rows*row)}
 }
 
-// mix is the finalizer of SplitMix64.
-func mix(x uint64) uint64 {
+// Mix is the finalizer of SplitMix64.
+func Mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
@@ -51,16 +51,16 @@ func mix(x uint64) uint64 {
 func (s *Sketch) Tag(key blob.Key) Tag {
 	hash := uint64(s.salt)
 	for at := 0; at < len(key); at += 8 {
-		hash = mix(hash ^ binary.BigEndian.Uint64(key[at:]))
+		hash = Mix(hash ^ binary.BigEndian.Uint64(key[at:]))
 	}
 	return Tag(hash)
 }
 
-func (t Tag) check() uint16 { return uint16(mix(^uint64(t))) }
+func (t Tag) check() uint16 { return uint16(Mix(^uint64(t))) }
 
 // Toggle puts a tag in, or takes it out. After the tags of two sets, only those in which they differ are left.
 func (s *Sketch) Toggle(tag Tag) {
-	width, places, check := len(s.cells)/rows, mix(uint64(tag)), tag.check()
+	width, places, check := len(s.cells)/rows, Mix(uint64(tag)), tag.check()
 	for row := range rows {
 		c := &s.cells[row*width+int(uint16(places>>(16*row)))*width>>16]
 		c.tag, c.check = c.tag^tag, c.check^check

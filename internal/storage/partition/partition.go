@@ -31,6 +31,9 @@ func Fallback(key blob.Key) blob.Key {
 	return key
 }
 
+// IsAlias reports whether Fallback has made a key.
+func IsAlias(key blob.Key) bool { return string(key[aliasMarkAt:][:len(aliasMark)]) == aliasMark }
+
 // aliasMark follows the position in every alias. At 96 bits, no hash will be found that has it.
 const aliasMark, aliasMarkAt = "is an alias.", 8
 

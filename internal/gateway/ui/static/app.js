@@ -44,7 +44,7 @@ function offerThemes() {
 
 offerThemes();
 if (!isPublic) {
-  watchHealth(document.getElementById('health'));
+  watchHealth(document.getElementById('health'), document.getElementById('fleet'));
   mayPublish().then(may => (document.querySelector('[data-view=teach]').hidden = !may));
 }
 addEventListener('hashchange', route);

@@ -1,14 +1,42 @@
-// The light at the top of the page.
+// The light at the top of the page, and the fleet's health that opens from it.
 
 import { call, poll } from './api.js';
-import { plural } from './format.js';
+import { html, refresh } from './dom.js';
+import { bytes, plural } from './format.js';
 
+// The node keeps the fleet's figures for longer than this, so an open page adds nothing to the keepers' work.
 const pollMs = 3000;
 
-export const watchHealth = health => poll(pollMs, null, async () => {
-  const status = await call('/v1/status').catch(() => null);
-  health.classList.toggle('troubled', !status?.ready);
-  if (!status) health.textContent = 'Driftwood is not running';
-  else if (!status.ready) health.textContent = 'Looking for the network';
-  else health.textContent = `${status.campus} · about ${plural(status.population, 'machine')}`;
+const labels = { ok: 'All is well', warning: 'Needs attention', failing: 'Not all works' };
+
+const failure = (code, text, advice) => ({ verdict: 'failing', findings: [{ code, verdict: 'failing', text, advice }], campuses: [] });
+
+const askHealth = () => call('/v1/health').catch(refusal => failure(refusal.status ? 'alone' : 'stopped', 'The network cannot be asked.', refusal.message));
+
+export const watchHealth = (light, panel) => poll(pollMs, null, async () => {
+  const health = await askHealth();
+  light.dataset.verdict = health.verdict;
+  light.textContent = { stopped: 'Driftwood is not running', alone: 'Looking for the network' }[health.findings[0]?.code] ?? labels[health.verdict];
+  refresh(panel, html('h2', {}, light.textContent), health.findings.map(finding), health.campuses.length > 0 && figures(health));
 });
+
+const withCode = text => text.split('`').map((part, i) => (i % 2 ? html('code', {}, part) : part));
+
+const finding = ({ verdict, text, advice, machines }) => html('div', { class: 'finding', 'data-verdict': verdict },
+  html('strong', {}, text), html('p', {}, withCode(advice)), machines && html('code', {}, machines.join(' ')));
+
+const table = (caption, heads, rows) => html('table', {}, html('caption', {}, caption),
+  html('tr', {}, heads.map(head => html('th', { scope: 'col' }, head))),
+  rows.map(row => html('tr', {}, row.map(cell => html('td', {}, cell.toLocaleString('en'))))));
+
+function figures({ blobs, campuses, population, age_seconds: age, missed }) {
+  const versions = new Map();
+  for (const [version, keepers] of campuses.flatMap(campus => Object.entries(campus.versions))) versions.set(version, keepers + (versions.get(version) ?? 0));
+  return [
+    table(`Copies of ${plural(blobs.total, 'blob')}`, ['Three or more', 'Two', 'One', 'None'], [[blobs.three_or_more, blobs.two_copies, blobs.one_copy, blobs.lost]]),
+    table(`About ${plural(population, 'machine')}`, ['Campus', 'Keepers', 'Down', 'Closed', 'Free'],
+      campuses.map(campus => [campus.name, campus.keepers, campus.down, campus.closed, bytes(Math.max(0, campus.limit_bytes - campus.used_bytes))])),
+    table('Programs', ['Version', 'Keepers'], [...versions]),
+    html('p', { class: 'soft' }, `The figures are under ${Math.floor(age / 30 + 1) * 30} s old, and cover ${Math.floor(1000 * (1 - missed)) / 10}% of keys.`),
+  ];
+}

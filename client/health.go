@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// A Verdict is how well the fleet is.
+type Verdict string
+
+const (
+	Well    Verdict = "ok"
+	Warning Verdict = "warning" // users are served, but some slack is gone
+	Failing Verdict = "failing" // some blob is out of reach, or some put is refused
+)
+
+// Health is the state of the whole fleet, as far as one node can reach it.
+type Health struct {
+	Verdict  Verdict   `json:"verdict"`
+	Findings []Finding `json:"findings"` // the worst first
+	// AgeSeconds is that of the oldest figure.
+	AgeSeconds float64 `json:"age_seconds"`
+	// Missed is the share of all keys that the figures leave out, since their keepers did not answer.
+	Missed float64 `json:"missed"`
+	// Population estimates the running machines, with those that keep nothing.
+	Population int            `json:"population"`
+	Blobs      BlobHealth     `json:"blobs"`
+	Waiting    Waiting        `json:"waiting"`
+	Campuses   []CampusHealth `json:"campuses"`
+}
+
+// A Finding is one thing that is wrong.
+type Finding struct {
+	Code    string  `json:"code"`
+	Verdict Verdict `json:"verdict"`
+	Text    string  `json:"text"`
+	Advice  string  `json:"advice"`
+	// Machines are the ids of a few that it concerns.
+	Machines []string `json:"machines,omitempty"`
+}
+
+// BlobHealth counts blobs by their copies on running machines.
+type BlobHealth struct {
+	Total int64 `json:"total"`
+	Lost  int64 `json:"lost"` // have none
+	// Awaited are those of Lost that a machine which is down may still have.
+	Awaited     int64 `json:"awaited"`
+	OneCopy     int64 `json:"one_copy"`
+	TwoCopies   int64 `json:"two_copies"`
+	ThreeOrMore int64 `json:"three_or_more"`
+	// Unsure could not be counted, since their holders disagree.
+	Unsure int64 `json:"unsure"`
+}
+
+// Waiting has shares of all keys.
+type Waiting struct {
+	Puts     float64 `json:"puts"`      // whose partitions refuse puts
+	NotFound float64 `json:"not_found"` // whose partitions cannot prove them absent
+	Vouch    float64 `json:"vouch"`     // for which a vouch would end either
+}
+
+// CampusHealth is one campus's part.
+type CampusHealth struct {
+	Name    string `json:"name"`
+	Keepers int64  `json:"keepers"` // that are running
+	// Down and Closed count lab machines that do not answer. The latter are off at their usual hours.
+	Down       int64            `json:"down"`
+	Closed     int64            `json:"closed"`
+	UsedBytes  int64            `json:"used_bytes"`
+	LimitBytes int64            `json:"limit_bytes"`
+	Versions   map[string]int64 `json:"versions"`
+}
+
+// Health sums up the fleet.
+func (c *Client) Health(ctx context.Context) (Health, error) {
+	return call[Health](ctx, c, http.MethodGet, "/v1/health", nil)
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"driftwood/client"
+)
+
+type healthCommand struct {
+	apiFlags
+	retryFlag
+}
+
+func (healthCommand) Help() string {
+	return `Any node can tell, since it asks all the keepers. The figures may be half a minute old.
+The exit code is 0 if all is well, and 1 if not.
+
+Examples:
+
+	driftwood health
+	driftwood health --json | jq .blobs.lost`
+}
+
+func (c healthCommand) Run(ctx context.Context) error {
+	health, err := client.Retry(ctx, c.Retry, func() (client.Health, error) { return c.client().Health(ctx) })
+	switch {
+	case errors.Is(err, client.ErrRetryLater):
+		return fmt.Errorf("the keepers do not answer: %v", err)
+	case err != nil:
+		return err
+	case c.JSON:
+		err = printJSON(health)
+	default:
+		err = printHealth(health)
+	}
+	if err == nil && health.Verdict != client.Well {
+		return errors.New("not all is well")
+	}
+	return err
+}
+
+func printHealth(h client.Health) error {
+	if h.Verdict == client.Well {
+		fmt.Println("All is well.")
+	}
+	for _, f := range h.Findings {
+		fmt.Printf("%s  %s\n         %s\n", strings.ToUpper(string(f.Verdict)), f.Text, f.Advice)
+		for ids := range slices.Chunk(f.Machines, idsPerLine) {
+			fmt.Println("        ", strings.Join(ids, " "))
+		}
+	}
+	if len(h.Campuses) == 0 {
+		return nil
+	}
+	b := h.Blobs
+	fmt.Printf("\nBlobs: %d. With three copies or more: %d, two: %d, one: %d, none: %d.\n\n", b.Total, b.ThreeOrMore, b.TwoCopies, b.OneCopy, b.Lost)
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CAMPUS\tKEEPERS\tDOWN\tCLOSED\tUSED\tFREE\tVERSIONS")
+	for _, c := range h.Campuses {
+		var versions []string
+		for _, version := range slices.Sorted(maps.Keys(c.Versions)) {
+			versions = append(versions, fmt.Sprintf("%s (%d)", version, c.Versions[version]))
+		}
+		free := byteSize(max(0, c.LimitBytes-c.UsedBytes))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%v\t%v\t%s\n", c.Name, c.Keepers, c.Down, c.Closed, byteSize(c.UsedBytes), free, strings.Join(versions, ", "))
+	}
+	fmt.Fprintf(table, "\nAbout %d machines run in all. The figures are up to %.0f s old, and cover %.4g%% of keys.\n", h.Population, h.AgeSeconds, 100*(1-h.Missed))
+	return table.Flush()
+}

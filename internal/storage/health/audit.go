@@ -1,0 +1,300 @@
+package health
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/partners"
+)
+
+const (
+	// An audit begins no more than maxRounds of calls, and none after auditTime. It estimates what is left.
+	maxRounds, auditTime = 12, 2 * budget.Call
+	// fewRecords are cheaper to compare one by one than to narrow down.
+	fewRecords = 1024
+	// maxSearches bounds an audit's lookups of holders that only the records name.
+	maxSearches = 16
+)
+
+// An audit compares the records on some arcs with the copies that there are. While they agree, that takes one small call to each holder,
+// however many blobs there are. Otherwise it looks for more holders, and then narrows the difference down to its keys.
+type audit struct {
+	*Service
+	seats  ring.Arc
+	until  peer.Time
+	rounds int
+
+	asked  []peer.Contact
+	silent []ring.ID
+	holds  map[ring.ID]bool // has all who have answered
+	named  map[ring.ID]bool // by a record
+
+	blobs   Blobs
+	missed  []partners.Missed
+	refused bool // by a holder, so the counts mean nothing
+}
+
+func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
+	a := &audit{Service: s, seats: seats, until: now + auditTime, rounds: maxRounds, holds: map[ring.ID]bool{}, named: map[ring.ID]bool{}}
+	for _, k := range s.Overlay.Keepers().From(s.Self.ID, peer.WindowSize) {
+		a.invite(k.Contact)
+	}
+	for _, holder := range s.holders {
+		a.invite(holder)
+	}
+	return a
+}
+
+// invite has a machine asked from now on. One that was silent is tried again only at another address.
+func (a *audit) invite(holder peer.Contact) (isNews bool) {
+	if k, inView := a.Directory.InView(holder.ID); inView {
+		holder = k.Contact
+	}
+	i := slices.IndexFunc(a.asked, func(c peer.Contact) bool { return c.ID == holder.ID })
+	switch {
+	case i < 0 && len(a.asked) < maxHolders:
+		a.asked = append(a.asked, holder)
+	case i >= 0 && holder.Addr.IsValid() && a.asked[i] != holder && (a.isSilent(holder.ID) || !a.asked[i].Addr.IsValid()):
+		a.asked[i], a.silent = holder, slices.DeleteFunc(a.silent, func(id ring.ID) bool { return id == holder.ID })
+	default:
+		return false
+	}
+	return true
+}
+
+func (a *audit) isSilent(id ring.ID) bool { return slices.Contains(a.silent, id) }
+
+func (a *audit) answers(id ring.ID) bool {
+	_, heard := a.holds[id]
+	return heard && !a.isSilent(id)
+}
+
+// mayReturn reports whether a machine that a record names could still bring a copy.
+func (a *audit) mayReturn(id ring.ID) bool { return !a.answers(id) && !a.isGivenUp(id, time.Time{}) }
+
+func (a *audit) holding() []peer.Contact {
+	return slices.DeleteFunc(slices.Clone(a.asked), func(c peer.Contact) bool { return !a.holds[c.ID] })
+}
+
+func (a *audit) mayGoOn(now peer.Time) bool { return a.rounds > 0 && now < a.until && !a.refused }
+
+// run audits the arcs in turn, and then calls the machines that are missed, for they may only be resting.
+func (a *audit) run(now peer.Time, arcs []ring.Arc, done func(peer.Time, *audit)) {
+	if len(arcs) > 0 {
+		a.examine(now, arcs[0], inAll, func(now peer.Time) { a.run(now, arcs[1:], done) })
+		return
+	}
+	a.noteMissed(a.missedOn(now, a.seats))
+	var labs []peer.Contact
+	for _, m := range a.missed {
+		if !a.answers(m.ID) {
+			labs = append(labs, m.Contact)
+		}
+	}
+	a.ask(now, labs, inquiry{}, func(statement) {}, func(now peer.Time) { done(now, a) })
+}
+
+func (a *audit) noteMissed(labs []partners.Missed) {
+	for _, lab := range labs {
+		i := slices.IndexFunc(a.missed, func(m partners.Missed) bool { return m.ID == lab.ID })
+		if i >= 0 {
+			a.missed[i].Closed = a.missed[i].Closed && lab.Closed
+		} else if len(a.missed) < maxMissed && a.seats.Contains(lab.ID) && !slices.Contains(a.Overlay.Keepers().Drained, lab.ID) {
+			a.missed = append(a.missed, lab)
+		}
+	}
+}
+
+// ask is one round of calls.
+func (a *audit) ask(now peer.Time, holders []peer.Contact, q inquiry, heard func(statement), done func(peer.Time)) {
+	a.rounds--
+	for _, to := range holders {
+		if !to.Addr.IsValid() && to.ID != a.Self.ID && !a.isSilent(to.ID) {
+			a.silent = append(a.silent, to.ID)
+		}
+	}
+	holders = slices.DeleteFunc(slices.Clone(holders), func(c peer.Contact) bool { return a.isSilent(c.ID) })
+	q.seats, q.silent = a.seats, slices.Clone(a.silent[:min(len(a.silent), maxHolders)])
+	one := rpc.Countdown(now, len(holders), done)
+	for _, to := range holders {
+		rpc.Call(a.Calls, now, to, rpc.Tally, q, func(now peer.Time, m statement, reply rpc.Reply) {
+			if reply.OK {
+				a.holds[to.ID], a.refused = a.holds[to.ID] || m.holds, a.refused || m.refused
+				a.noteMissed(m.missed)
+				heard(m)
+			} else {
+				a.silent = append(a.silent, to.ID)
+			}
+			one(now)
+		})
+	}
+}
+
+// records leaves out those that no copy answers to: of blobs that were taken down, and aliases.
+func (a *audit) records(first blob.Key, last ring.ID) iter.Seq2[blob.Key, keyindex.Location] {
+	return func(yield func(blob.Key, keyindex.Location) bool) {
+		for r := range a.Index.From(first, last) {
+			if !partition.IsAlias(r.Key) && !a.Inventory.Banned(r.Key) && !yield(r.Key, r.Location) {
+				return
+			}
+		}
+	}
+}
+
+// A balance sets the records on an arc against what all its holders have said.
+type balance struct {
+	tally
+	arc      ring.Arc
+	records  int64
+	recorded uint64 // the sum of their tags
+}
+
+func (b balance) even() bool { return b.discord == 0 && b.keys == b.recorded && b.Held() == b.records }
+
+// weigh reads the records first, since a blob has its copies before it has a record. It tells whether it has learnt more of who holds them.
+func (a *audit) weigh(now peer.Time, q inquiry, done func(now peer.Time, parts []balance, isNews bool)) {
+	var parts []balance
+	for _, arc := range q.parts() {
+		parts = append(parts, balance{arc: arc})
+	}
+	part := 0
+	visit := func(key blob.Key, at keyindex.Location) {
+		for key.Position() > parts[part].arc.Last {
+			part++
+		}
+		parts[part].records++
+		parts[part].recorded += tagOf(key)
+		if q.detail == withFellows {
+			for _, id := range at.Holders() {
+				a.named[id] = true
+			}
+		}
+	}
+	var fellows []peer.Contact
+	heard := func(m statement) {
+		for i := range min(len(parts), len(m.tallies)) {
+			parts[i].add(m.tallies[i])
+		}
+		fellows = append(fellows, m.fellows...)
+	}
+	env.Scan(a.Env, now, a.records, q.arc, visit, func(now peer.Time) {
+		wereSilent := len(a.silent)
+		a.ask(now, a.asked, q, heard, func(now peer.Time) {
+			isNews := len(a.silent) > wereSilent
+			for _, fellow := range fellows {
+				isNews = a.invite(fellow) || isNews
+			}
+			done(now, parts, isNews)
+		})
+	})
+}
+
+// examine weighs a whole arc, until it is even or no more holders turn up.
+func (a *audit) examine(now peer.Time, arc ring.Arc, how detail, done func(peer.Time)) {
+	a.weigh(now, inquiry{detail: how, arc: arc}, func(now peer.Time, whole []balance, isNews bool) {
+		switch {
+		case whole[0].even() || !a.mayGoOn(now):
+			a.settle(now, whole, done)
+		case how == inAll || isNews:
+			a.examine(now, arc, withFellows, done)
+		default:
+			a.seekNamed(now, func(now peer.Time, found bool) {
+				if found {
+					a.examine(now, arc, withFellows, done)
+				} else {
+					a.settle(now, whole, done)
+				}
+			})
+		}
+	})
+}
+
+// seekNamed looks up the holders that the records name, and nobody else has.
+func (a *audit) seekNamed(now peer.Time, done func(now peer.Time, found bool)) {
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(a.named)), func(id ring.ID) bool { return a.isSilent(id) || a.answers(id) })
+	a.Rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] }) // or the dead could hide the others for good
+	ids = ids[:min(len(ids), maxSearches)]
+	isNews := false
+	one := rpc.Countdown(now, len(ids), func(now peer.Time) { done(now, isNews) })
+	for _, id := range ids {
+		a.Directory.Seek(now, id, func(now peer.Time, at peer.Contact) {
+			isNews = a.invite(at) && at.Addr.IsValid() || isNews
+			one(now)
+		})
+	}
+}
+
+// settle counts the blobs of some arcs in turn, and first narrows down those that are not even.
+func (a *audit) settle(now peer.Time, parts []balance, done func(peer.Time)) {
+	if len(parts) == 0 {
+		done(now)
+		return
+	}
+	b, next := parts[0], func(now peer.Time) { a.settle(now, parts[1:], done) }
+	switch {
+	case b.even() || !a.mayGoOn(now):
+		a.believe(b)
+		next(now)
+	case max(b.records, b.Held()) <= fewRecords || b.arc.First == b.arc.Last:
+		a.compare(now, b.arc, next)
+	default:
+		a.weigh(now, inquiry{detail: byPart, arc: b.arc}, func(now peer.Time, parts []balance, _ bool) { a.settle(now, parts, next) })
+	}
+}
+
+// believe takes the holders' counts as they are.
+func (a *audit) believe(b balance) {
+	lacking := max(0, b.records-b.Held())
+	switch {
+	case b.discord != 0:
+		b.Unsure = lacking
+	case lacking > 0 && slices.ContainsFunc(slices.AppendSeq(slices.Clone(a.silent), maps.Keys(a.named)), a.mayReturn):
+		b.None, b.Awaited = lacking, lacking
+	default:
+		b.None = lacking
+	}
+	addNumbers(a.blobs.numbers(), b.numbers())
+}
+
+// compare counts the copies of each key on an arc. No holder's word on another comes into it.
+func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
+	var records []keyindex.Record
+	copies := map[uint64]int{}
+	note := func(key blob.Key, at keyindex.Location) {
+		records = append(records, keyindex.Record{Key: key, Location: at})
+	}
+	heard := func(m statement) {
+		for _, tag := range m.tags {
+			copies[tag]++
+		}
+	}
+	count := func(now peer.Time) {
+		for _, n := range copies {
+			a.blobs.count(n)
+		}
+		for _, r := range records {
+			if copies[tagOf(r.Key)] == 0 {
+				a.noteLoss(r)
+			}
+		}
+		done(now)
+	}
+	env.Scan(a.Env, now, a.records, arc, note, func(now peer.Time) { a.ask(now, a.asked, inquiry{detail: byKey, arc: arc}, heard, count) })
+}
+
+func (a *audit) noteLoss(r keyindex.Record) {
+	a.blobs.None++
+	if slices.ContainsFunc(r.Holders(), a.mayReturn) {
+		a.blobs.Awaited++
+	}
+}

@@ -1,0 +1,194 @@
+package health
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partners"
+	"driftwood/internal/wire"
+)
+
+const (
+	// maxHolders is those that one audit asks. A leader's blobs are on some 75 machines.
+	maxHolders = 256
+	// maxTags fit one reply.
+	maxTags = 8192
+	// callCost is what a call takes besides its scan, and tagCost a tag in its reply, in copies scanned.
+	callCost, tagCost = 1024, 16
+)
+
+// detail is how much a holder is to say of its copies on an arc.
+type detail uint8
+
+const (
+	inAll       detail = iota // one tally
+	withFellows               // and who else holds them
+	byPart                    // a tally for each part of the arc
+	byKey                     // a tag for each
+)
+
+// An inquiry asks a holder about its copies.
+type inquiry struct {
+	detail
+	arc    ring.Arc
+	seats  ring.Arc  // on which it is to name the machines that it misses
+	silent []ring.ID // their copies do not count
+}
+
+func (q inquiry) parts() []ring.Arc {
+	if q.detail == byPart {
+		return keyset.Arc(q.arc).Split()
+	}
+	return []ring.Arc{q.arc}
+}
+
+// A tally stands for the copies on an arc, of one holder or of several.
+type tally struct {
+	// Each blob is counted by the holder with the least id, and keys is the sum of those blobs' tags.
+	Blobs
+	keys uint64
+	// Two holders of a blob add opposite numbers to discord. So over all holders it is zero, unless one is wrong about another.
+	discord uint64
+}
+
+func (t *tally) add(other tally) {
+	addNumbers(t.numbers(), other.numbers())
+	t.keys, t.discord = t.keys+other.keys, t.discord+other.discord
+}
+
+// A statement is the answer to an inquiry.
+type statement struct {
+	refused bool // the caller has asked too much
+	holds   bool // any copy on the arc
+	tallies []tally
+	tags    []uint64
+	fellows []peer.Contact
+	missed  []partners.Missed
+}
+
+// tagOf is a key's short name, which does not give the key away.
+func tagOf(key blob.Key) (tag uint64) {
+	for at := 0; at < len(key); at += 8 {
+		tag = keyset.Mix(tag ^ binary.BigEndian.Uint64(key[at:]))
+	}
+	return tag
+}
+
+func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
+	copies := s.Inventory.Count(q.arc)
+	cost := callCost + copies
+	if q.detail == byKey {
+		cost += copies * tagCost
+	}
+	if q.detail == byKey && copies > maxTags || !s.Budget.Grant(now, from.ID, budget.Scans, cost) {
+		respond(now, statement{refused: true})
+		return
+	}
+	m := statement{holds: copies > 0, missed: s.missedOn(now, q.seats)}
+	visit := func(key blob.Key, _ []ring.ID) { m.tags = append(m.tags, tagOf(key)) }
+	if q.detail != byKey {
+		visit = s.tallier(q, &m)
+	}
+	env.Scan(s.Env, now, s.Inventory.From, q.arc, visit, func(now peer.Time) { respond(now, m) })
+}
+
+// tallier returns what adds each copy to a statement, in the order of their keys.
+func (s *Service) tallier(q inquiry, m *statement) func(blob.Key, []ring.ID) {
+	parts, part, self := q.parts(), 0, s.Self.ID
+	m.tallies = make([]tally, len(parts))
+	counting := map[ring.ID]bool{}
+	counts := func(id ring.ID) bool {
+		if does, known := counting[id]; known {
+			return does
+		}
+		absent, _ := s.Partners.Absent(id)
+		_, inView := s.Directory.InView(id)
+		counting[id] = (inView || !absent) && !slices.Contains(q.silent, id)
+		if counting[id] && q.detail == withFellows && len(m.fellows) < maxHolders {
+			m.fellows = append(m.fellows, s.Partners.Contact(id))
+		}
+		return counting[id]
+	}
+	return func(key blob.Key, others []ring.ID) {
+		for key.Position() > parts[part].Last {
+			part++
+		}
+		t, tag := &m.tallies[part], tagOf(key)
+		copies, least := 1, true
+		for _, id := range others {
+			if counts(id) {
+				copies, least = copies+1, least && self < id
+				t.discord += keyset.Mix(tag+uint64(self-3*id)) - keyset.Mix(tag+uint64(id-3*self))
+			}
+		}
+		if least {
+			t.count(copies)
+			t.keys += tag
+		}
+	}
+}
+
+func (q inquiry) Write(w *wire.Writer) {
+	w.U8(uint8(q.detail))
+	keyset.Arc(q.arc).Write(w)
+	keyset.Arc(q.seats).Write(w)
+	writeIDs(w, q.silent)
+}
+
+func (q *inquiry) Read(r *wire.Reader) {
+	q.detail = min(detail(r.U8()), byKey)
+	(*keyset.Arc)(&q.arc).Read(r)
+	q.seats = ring.Arc{First: ring.ID(r.U64()), Last: ring.ID(r.U64())}
+	q.silent = readIDs(r, maxHolders)
+}
+
+func (m statement) Write(w *wire.Writer) {
+	w.Flags(m.refused, m.holds)
+	w.Uvarint(uint64(len(m.tallies)))
+	for _, t := range m.tallies {
+		writeNumbers(w, &t.One, &t.Two, &t.More)
+		w.Uvarint(t.keys)
+		w.Uvarint(t.discord)
+	}
+	w.Uvarint(uint64(len(m.tags)))
+	for _, tag := range m.tags {
+		w.U64(tag)
+	}
+	w.Uvarint(uint64(len(m.fellows)))
+	for _, f := range m.fellows {
+		w.U64(uint64(f.ID))
+		w.Addr(f.Addr)
+	}
+	w.Uvarint(uint64(len(m.missed)))
+	for _, lab := range m.missed {
+		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Closed}}.Write(w)
+	}
+}
+
+func (m *statement) Read(r *wire.Reader) {
+	const maxParts = 16
+	r.Flags(&m.refused, &m.holds)
+	m.tallies = make([]tally, r.Count(maxParts))
+	for i := range m.tallies {
+		t := &m.tallies[i]
+		readNumbers(r, &t.One, &t.Two, &t.More)
+		t.keys, t.discord = r.Uvarint(), r.Uvarint()
+	}
+	for range r.Count(maxTags) {
+		m.tags = append(m.tags, r.U64())
+	}
+	for range r.Count(maxHolders) {
+		m.fellows = append(m.fellows, peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()})
+	}
+	for range r.Count(maxMissed) {
+		lab := peer.ReadInfo(r)
+		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly})
+	}
+}
