@@ -3,9 +3,9 @@ package health
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -149,7 +149,13 @@ func writeName(w *wire.Writer, name string) { w.Bytes([]byte(name[:min(len(name)
 
 // readName drops what a terminal would act on.
 func readName(r *wire.Reader) string {
-	return strings.Join(strings.FieldsFunc(strings.ToValidUTF8(string(r.Raw(r.Count(maxName))), ""), func(c rune) bool { return !unicode.IsPrint(c) }), "")
+	printable := func(c rune) rune {
+		if !strconv.IsPrint(c) {
+			return -1
+		}
+		return c
+	}
+	return strings.Map(printable, string(r.Raw(r.Count(maxName))))
 }
 
 func writeIDs(w *wire.Writer, ids []ring.ID) {
