@@ -18,8 +18,9 @@ const (
 	// copyWork is a small copy at both its ends. mostOwed lets a few batches go together.
 	copyWork Work = 12
 	mostOwed      = 64 * copyWork
-	// clientsGone is longer than the gap between two calls at a node whose clients are being turned away.
-	clientsGone = 10 * time.Second
+	// clientsGone is longer than the gap between two calls at a node whose clients are being turned away, and than a lull
+	// in their reading. A repair that began with its whole window in such a lull would have them turned away for seconds after it.
+	clientsGone = 30 * time.Second
 )
 
 // Processor weighs a node's work for clients against its copies, so that blobs at risk and clients can share it evenly.
