@@ -166,6 +166,7 @@ func TestAnOverloadedNodeAnswersWithinTenSeconds(t *testing.T) {
 		s := f.strain()
 		lectures := s.Stock(40, usualBlobSize)
 		defer s.calm((*strained).processors, true)()
+		s.resizeHosts(coresPerNode * float64(s.Nodes))
 		var gets, late int
 		var longest time.Duration
 		s.repeat(phaseTime/2, 4*getsPerNode*float64(s.Nodes), func() {
