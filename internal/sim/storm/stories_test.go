@@ -272,7 +272,8 @@ func TestAGetEndsWhenItsLastTransferFails(t *testing.T) {
 	s.Machines[0].Put(b, func(whole.Answer) {})
 	s.Run(time.Minute)
 	holder := s.Pick(func(m *whole.Machine) bool { return m.Stores(b) })
-	readers := s.Select(func(m *whole.Machine) bool { return !m.Has(b) })[:2]
+	// A source on their own campus would be given up before the time is.
+	readers := s.Select(func(m *whole.Machine) bool { return !m.Has(b) && m.Campus != holder.Campus })[:2]
 	began := s.Now()
 	s.Sever(func(from, to *whole.Machine) bool {
 		age := s.Now() - began
