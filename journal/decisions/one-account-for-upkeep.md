@@ -44,6 +44,7 @@ so only the callers can keep a node under its limit. Small requests are never re
 | **Overdue 404s wait while the minute is quite full** | The heal in `consortium` at 300 nodes, 6,374 to 4,951 (puts waited too in that run). Puts do not, since a boot is always full. |
 | Puts and rebooted members wait for a full minute too, with 40 KB to spare | The best for upkeep: `shocks` at 400 nodes, 5,426 at worst after the cold start. But `roll-out` refused puts after 10 s. With lists that are outrun excepted the gain was gone (6,467), and three stories of reboots failed. Not taken. |
 | Callers hold changes back from any peer that lacks room for them | Worse: the heal 6,526 against 5,232, the restart 6,894 against 6,327. The work goes anyway when its patience ends, and then falls into the next event. So only a full minute keeps it away. |
+| Relays three times as far apart while short | A rehearsed split of 300 nodes, the busiest thirty: 5,105 to 4,747. Not taken: gets would follow old locations for 24 s, and dropping duplicate relays gained more. |
 | **Keepers that restart together wait 4.5 s** | Keepers' gossip in that minute, 1,495 to 726 B/s. A link challenges every hello in its first seconds. Where others have run on it is worse, so there it is off. |
 
 A wrong guess cost a quarter of an hour. After a mass resignation, views were late on 60 seeds of 200 in place of 4. We blamed the lower room and the holds.

@@ -203,7 +203,6 @@ func TestGetsStayInTimeOnBusyHostsAsAFifthIsLost(t *testing.T) {
 // The trial floods raises its gets by steps, so its doors are half shut already. Here the flood comes out of a calm.
 func TestAFleetDoesFourFifthsOfItsBestInASuddenFlood(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `a sudden flood leaves \d+% of the best`)
 	search(t, func(f *fleet) error {
 		const step, rest, flood = 15 * time.Second, 20 * time.Second, 25 * time.Second
 		f.Nodes = 70
