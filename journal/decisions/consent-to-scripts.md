@@ -11,7 +11,7 @@ Hiding the timing would mean giving up the cache, so the scripts must wait for c
 | **A cookie, which decides between two passes** | A direct link shows the page without scripts, and no sign of why. |
 
 **Choice.** The node's page writes the cookie. A navigation is led to the pass that fits it, and frames inherit that by their relative links. A published page has no origin, so it can
-neither set the cookie nor frame the node's page, and one course's pass opens no other. An origin for each course can later take the place of the second pass.
+neither set the cookie nor frame the node's page, and one course's pass opens no other. The second pass now leads on to [an origin for each course](an-origin-for-each-course.md), where it can.
 
 The first cookie had the courses' plain names. Then a test gave its consent from another port of the same host, which showed the flaw: cookies ignore ports, so a course that is fetched and opened through
 any local web server could allow itself. The cookie now holds stamps, which only the node's own page can ask for. They also tell other ports no names.
