@@ -27,6 +27,9 @@ const (
 	drainRounds = 2
 	// peakFade is what a full buffer leaves of the peak, for the link may have become slower.
 	peakFade = 0.9
+	// A trunk with Seniority has a window for its whole peak at seniorAfter, and later up to twice that.
+	// After seniorUntil nobody waits for it as for a get.
+	seniorAfter, seniorUntil = 700 * time.Millisecond, 3 * time.Second
 )
 
 // Trunk is the one window that all of a node's transfers from some direction share: from its campus, or from beyond.
@@ -35,6 +38,11 @@ const (
 // Its sources are at different distances, so its size is a rate. Each datagram in flight is a Load on that, by its round trip.
 type Trunk struct {
 	Pacer
+	// Seniority has it give way less the longer it has been busy, until it meets a full buffer. Laptops that share
+	// an access point are then served more nearly in turn, and a large get is not halved by each small one that comes.
+	Seniority               bool
+	busySince, overflowedAt peer.Time
+
 	rate, load float64
 	fair       float64 // CUBIC's rate. What is above that was idle, and is given back when a queue forms
 	cubic      cubic
@@ -97,7 +105,7 @@ func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 	if t.load > 0 || now-t.heardAt < forgetTime {
 		return
 	}
-	t.rate = t.peak
+	t.rate, t.busySince = t.peak, now
 	if crowded {
 		t.rate *= crowdedStart
 	} else if blind {
@@ -205,6 +213,7 @@ func (t *Trunk) beginRound(now peer.Time) {
 func (t *Trunk) endRound(now peer.Time) {
 	overflowed := t.overflowed()
 	if overflowed { // so the floors are right
+		t.overflowedAt = now
 		t.queue, t.span, t.trough = t.queue+t.trough, max(t.span-t.trough, allowedQueue), 0
 	}
 	carried, span := t.round.rate(now), t.span.Seconds()
@@ -222,7 +231,15 @@ func (t *Trunk) endRound(now peer.Time) {
 	if stands && t.Congested() || t.cutAt == now {
 		t.rate = min(t.rate, carried)
 	}
-	t.rate = max(t.rate, t.fair)
+	t.rate = max(t.rate, t.fair, t.seniorRate(now))
+}
+
+func (t *Trunk) seniorRate(now peer.Time) float64 {
+	age := now - t.busySince
+	if !t.Seniority || age > seniorUntil || t.overflowedAt >= t.busySince {
+		return 0
+	}
+	return t.peak * min(float64(age)/float64(seniorAfter), 2)
 }
 
 // overflowed reports heavy loss in this round. With no sign of a queue it must be a third, or one bad link would hold all transfers to a crawl.

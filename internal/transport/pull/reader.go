@@ -69,6 +69,7 @@ func (r *Reader) Locate(wired bool) {
 	near, far := firstRates(wired)
 	r.downlink.Guess(near, far)
 	r.near, r.far = congestion.NewTrunk(near), congestion.NewTrunk(far)
+	r.near.Seniority = !wired
 }
 
 // firstRates are the usual links on a campus, where a wrong guess is found out at once, and what a few new nodes can take from beyond it together.
