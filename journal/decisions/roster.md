@@ -53,6 +53,9 @@ When a campus of 500 came back within two seconds, all who heard of its first la
 Leaving the joining of trees to the labs alone gave 73 KB, but a campus of 1,000 that started at once then had 720 members wrong after a minute, and not 85. That was not kept.
 Among 6,000 real nodes a lab's roster took 75 B/s in the calm, and 1,341 in the 30 s after every lab had restarted (measured at 5e61a2c7, before these changes).
 
+**A refusal was dearer than an answer.** Among 60,000 real nodes the roster still took 385 B/s a minute after the fill (796c6b40). Storage had left the labs no room, so they refused polls, and each follower went to shake hands with another.
+A simulated campus of 800 under that pressure stayed at 340 to 430 B/s. Now a short answer is never refused, and it falls to 80 within two minutes of the start. That has not been run on many machines.
+
 Versions on entries were planned, and are not needed: the root puts changes in order, a member corrects what is said of it, and its watcher strikes it again if it is dead.
 
 ## What it does now

@@ -59,7 +59,7 @@ func (r *Roster) serveExcerpt(now peer.Time, m *gossip.Message) {
 		return
 	}
 	d := r.differences(x, m.Stamp)
-	if !r.takeTurnFor(now, m.From.Stable, len(d.words)+len(x.prints)/8) {
+	if !r.mayAnswer(now, m, len(d.words)) {
 		d = difference{busy: true}
 	}
 	var w wire.Writer

@@ -123,6 +123,20 @@ func TestALaptopThatKeepsPollingAnotherStillGoesBackToALab(t *testing.T) {
 	}
 }
 
+func TestAParentWithoutRoomKeepsItsFollowersAndRefusesOnlyLongAnswers(t *testing.T) {
+	for lacking, served := range map[uint32]bool{1: true, pageSize: false} {
+		r := withLabs(t, 2*pageSize, rand.New(rand.NewPCG(1, 2)))
+		r.port.Ceiling.Charge(0, 60*upkeep.Limit)
+		r.calmShare.Spend(0, 2*int(r.calmShare.Burst))
+		var w wire.Writer
+		poll{bookmark: bookmark{r.epoch, r.list.serial - lacking}}.write(&w)
+		r.Receive(0, message(gossip.Roster, w))
+		if follows := len(r.followers) == 1; follows != served {
+			t.Errorf("one that lacks %d changes is served: %v", lacking, follows)
+		}
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	var pageBody, hail wire.Writer
 	page{bookmark: bookmark{1, 1}, words: []word{strike(1)}}.write(&pageBody)

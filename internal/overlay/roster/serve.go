@@ -35,13 +35,19 @@ func (r *Roster) servePoll(now peer.Time, m *gossip.Message) {
 		p.serial = r.list.serial
 	}
 	answer := page{busy: true}
-	if r.takeTurnFor(now, m.From.Stable, r.lacks(p.serial)) {
+	if r.mayAnswer(now, m, r.lacks(p.serial)) {
 		r.takeReports(now, m, p)
 		answer = r.pageFor(now, m, p)
 	}
 	var w wire.Writer
 	answer.write(&w)
 	r.port.Reply(now, m, w)
+}
+
+// mayAnswer refuses no short answer. That would save next to nothing, and send the follower to shake hands with another parent.
+func (r *Roster) mayAnswer(now peer.Time, m *gossip.Message, words int) bool {
+	const short = pageSize / 2
+	return words <= short || r.takeTurnFor(now, m.From.Stable, words)
 }
 
 // lacks is the most words that a follower's next page can have.
