@@ -33,6 +33,8 @@ const (
 	// Errands is the bytes that a home gets for a member, and Holdings the bodies that it notes the member to have.
 	Errands
 	Holdings
+	// Meetings is the keepers that this node itself meets ahead of need: a home's at its start, and again as their sessions lapse.
+	Meetings
 	// Claims is the labels that are listed for a publisher, to see whether they are free.
 	Claims
 	// Scans is the copies that are gone through for a member that asks how they are doing.
@@ -62,6 +64,7 @@ var quotaRules = [quotas]struct {
 	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},
 	Errands:       {peer.Allowance{Rate: 32 << 20, Burst: 1 << 30}, ""},
 	Holdings:      {peer.Allowance{Rate: 64, Burst: 8192}, ""},
+	Meetings:      {peer.Allowance{Rate: 0.2, Burst: 256}, ""},
 	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
 	Scans:         {peer.Allowance{Rate: 100_000, Burst: 4_000_000}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},

@@ -15,7 +15,6 @@ import (
 type Directory struct {
 	*env.Env
 	atlas       atlas
-	meetings    peer.Allowance
 	surveyAt    peer.Time   // before which it begins no survey
 	view        []peer.Info // as of the last Follow
 	lost        []lost      // the latest last
@@ -34,7 +33,7 @@ const (
 
 // New returns a directory that has learnt nothing, and begins to serve.
 func New(e *env.Env) *Directory {
-	d := &Directory{Env: e, meetings: meetings, whereabouts: map[ring.ID]*whereabouts{}}
+	d := &Directory{Env: e, whereabouts: map[ring.ID]*whereabouts{}}
 	rpc.Handle(e.Calls, rpc.Locate, d.serveLocate)
 	rpc.Handle(e.Calls, rpc.Post, d.servePost)
 	rpc.Handle(e.Calls, rpc.Poster, d.servePoster)

@@ -27,6 +27,8 @@ type overlay struct {
 	hearsay bool
 }
 
+func (overlay) Self() peer.Info { return peer.Info{} }
+
 func (overlay) Keepers() peer.Keepers {
 	return peer.Keepers{Arc: ring.Arc{Last: peer.WindowSize * gap}, List: keepersFrom(0)}
 }

@@ -40,19 +40,16 @@ func (d *Directory) Guess(now peer.Time, p partition.ID) []peer.Info {
 	return list
 }
 
-// meetings are enough for a home's keepers at its start, and again as their sessions lapse.
-var meetings = peer.Allowance{Burst: 256, Rate: 0.2}
-
 // meetOne has a lab machine open a session with one more keeper of a list that it has use for. Otherwise the slowest gets,
 // whose nearest holder is far and so is seldom asked, would also be the ones that wait for a handshake.
 func (d *Directory) meetOne(now peer.Time, list []peer.Info) {
-	if !d.meetings.Allows(now) || !d.Overlay.Self().Stable || d.Peers.Congested(now) {
+	if !d.Overlay.Self().Stable || d.Peers.Congested(now) || d.Budget.Left(now, d.Self.ID, budget.Meetings) <= 0 {
 		return
 	}
 	for first, i := d.Rand.IntN(len(list)), 0; i < len(list); i++ {
 		keeper := list[(first+i)%len(list)]
 		if keeper.ID != d.Self.ID && d.Peers.Misses(keeper.ID) == 0 && !d.Peers.Met(now, keeper.Contact) {
-			d.meetings.Spend(now, 1)
+			d.Budget.Charge(now, d.Self.ID, budget.Meetings, 1)
 			d.hail(now, keeper)
 			return
 		}

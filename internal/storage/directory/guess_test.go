@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/upkeep"
@@ -103,7 +104,7 @@ func (s sessions) Send(_ peer.Time, to peer.Contact, _ []byte) int {
 func TestALabMeetsOneMoreKeeperWithEachGetUntilItKnowsThemAll(t *testing.T) {
 	const read partition.ID = 0x8000
 	h, met := newHome(4000), sessions{}
-	h.Overlay, h.Rand, h.meetings = labsOverlay{h.Overlay}, h.dice, meetings
+	h.Overlay, h.Rand, h.Budget = labsOverlay{h.Overlay}, h.dice, budget.New()
 	h.Peers.Sessions = func(_ peer.Time, with peer.Contact) bool { return met[with.ID] > 0 }
 	h.Calls = rpc.NewEndpoint(rpc.Config{Sender: met, Alarms: new(rpc.Alarms), Peers: h.Peers, Ceiling: new(upkeep.Ceiling)})
 	h.Locate(0, read, func(peer.Time, Located) {})
