@@ -54,7 +54,7 @@ With 1,500 nodes, on seeds 1 to 3:
 | A founding leader keeps what is now a newcomer's, who leads nothing for up to 5 s. With it, fewer rounds | 6,010 to 7,311 | **0; 0; 108** | **0** |
 
 The 108 had a first and a second keeper that did not yet know that they lead. Of the puts from 10 s on, 99.6 to 99.8% were taken, and after 60 s all 404s were given. **So that goal is still narrowly missed.**
-`rush` with 6,000 keepers passed on seed 1 before the last step: every partition took puts after 5 s, and none was in doubt from 20 s on. The founder's worst minute was 96 KB/s.
+`rush` with 6,000 keepers passed on seed 1 before the last step, and on seed 2 after it, when none was in doubt from 5 s on. The founder's worst minute was 96 and 100 KB/s.
 
 Members used to post a notice whenever they guessed that they were left behind. While changes waited, that put 11 KB/s of lookups on whoever owned a board's place. A member now looks at the true list first, in a fleet of any size.
 

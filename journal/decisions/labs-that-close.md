@@ -20,6 +20,11 @@ Simulated, `driftwood-sim trial days`, 1% loss. The power of half the labs is cu
 |---|---|---|---|---|---|
 | 90; 23 of 54 | 20,000 | are spared | | 100% | 2,525 |
 | 90; 10 of 24 | 100,000 | keep by day, some of them | 32 s | 99% or more | 3,346 |
+| 60; 10 of 26 | 800,000 | keep by day | 75 s | 100% | 5,763 |
+| 130; 53 of 104, with sparing switched off | 200,000 | keep by day | 111 s | 99% or more | 6,017 |
+
+So where labs keep by day, the busiest can pass the limit on upkeep in the evening. Half of that was their reminders to the leaders. With one each minute at most it was 4,898, though only 41 labs closed in that run,
+but they then took over two minutes to learn that they were free. That was not kept. They now only skip a leader that has no room, whose gain was not measured.
 
 On real processes, six labs of nine were told their hours, handed over, lost their power and came back, with puts and 404s at each step and no vouch (`TestLabsThatAreToldTheirHoursCloseAndOpenWithNoOperator`).
 

@@ -34,6 +34,17 @@ A relay's envelope, and whatever it brings in vain, now counts as upkeep. It was
 
 The thresholds for laptops and for newcomers became one rule: *n* differences wait a *n*th of three minutes.
 
+## After 6,000 real nodes
+
+There storage took a keeper 2,766 B/s while the blobs were put, and 3,415 in a split, in which two labs spent 480 and 710 KB within ten seconds (measured). Simulated with 80 labs of 600 copies each, or 350 labs split 30 to 70:
+
+| Fault, now mended | Before | After |
+|---|---|---|
+| A holder that had not seen a record published its own of the same version, which went to the whole list again | Relays after the puts: 1,033 | 96 |
+| Two holders mended the same record, and both relayed it. With the mend above | Relays in a split: 5,671. Its worst minute: 8,738 | 3,928 and 5,789 |
+| A change asked for room again after its round of fresh reports, found none, and began anew | 26 such calls a minute for each keeper | 11 |
+| A member whose lookup went astray sent one keeper all its histories, again for each partition. That may be what the two labs did; it was not proved | 99 KB | Under 10 KB at the two busiest |
+
 ## What is left
 
 - In a boot each early member is called three times by every new leader, and those calls do not wait.

@@ -56,6 +56,8 @@ func (f flag) Equal(other flag) bool { return f == other }
 
 const (
 	maxReporting = 8
+	// maxReported is the runs of one report. Just after a cut, a lookup can name a keeper as the leader of half the ring.
+	maxReported = 4
 	// forgetAfter outlasts a night, in which preference lists reach twice as far.
 	forgetAfter = 24 * time.Hour
 )
@@ -148,6 +150,8 @@ func (m *member) report(now peer.Time) {
 			return
 		}
 		leader, span := leaderOf(found.Keepers), partition.LedFrom(first, found.Keepers[0].ID)
+		runs := m.Index.In(span)
+		span.Last = runs[min(len(runs), maxReported)-1].Last
 		mine, last := m.compose(span, nil), m.spoken.At(first)
 		if last.gap == 0 || last.called { // if the guess is wrong, the next report makes up for it
 			mine = m.compose(span, m.knownTo(leader.ID, span))

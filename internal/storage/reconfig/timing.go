@@ -158,7 +158,8 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	if harmless && (restless || keepsCampus && l.priority != upkeep.Vital) || l.waitsForList(now) {
 		return false
 	}
-	return l.patience.ask(now, l.Ceiling, 0, l.priority, len(l.followers)) // the changes that wait become one
+	begun := l.dueAt != 0 && now < l.busyUntil // or its fresh reports would be wasted
+	return begun || l.patience.ask(now, l.Ceiling, 0, l.priority, len(l.followers)) // the changes that wait become one
 }
 
 // isRestless reports whether the last proposals were all for one member. A change for each reboot in a crash loop
