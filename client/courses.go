@@ -129,4 +129,9 @@ func (c *Client) Search(ctx context.Context, text string, limit int) (Courses, e
 	return call[Courses](ctx, c, http.MethodGet, fmt.Sprintf("/v1/catalogue?q=%s&limit=%d", url.QueryEscape(text), limit), nil)
 }
 
+// Catalogue lists up to limit of all courses, the newest first, after passing over some.
+func (c *Client) Catalogue(ctx context.Context, skip, limit int) (Courses, error) {
+	return call[Courses](ctx, c, http.MethodGet, fmt.Sprintf("/v1/catalogue?skip=%d&limit=%d", skip, limit), nil)
+}
+
 func coursePath(name string) string { return "/v1/courses/" + url.PathEscape(name) }

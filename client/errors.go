@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 )
@@ -19,6 +20,8 @@ var (
 	ErrGapAfterWriteOff error = &gapError{"the key lies in a gap that a write-off has left", ErrGap}
 	// ErrGapAfterReboots lasts until the operator vouches that no disk was restored.
 	ErrGapAfterReboots error = &gapError{"the key lies in a gap that lasts until `driftwood authority vouch`", ErrGap}
+	// ErrLost is an ErrRetryLater for a blob whose known holders all say that they no longer have it. Putting it again mends it.
+	ErrLost = fmt.Errorf("%w: the blob is lost", ErrRetryLater)
 	// ErrTooLarge means that a blob is over 64 MiB, or a note over its limit.
 	ErrTooLarge = errors.New("too large")
 	// ErrInvalid means that the request is malformed.
@@ -119,6 +122,7 @@ func StatusOf(err error) int {
 type Error struct {
 	Message    string        `json:"error"` // what happened and what to do
 	Gap        Gap           `json:"gap,omitempty"`
+	Lost       bool          `json:"lost,omitempty"`
 	Status     int           `json:"-"`
 	RetryAfter time.Duration `json:"-"`
 }
@@ -129,6 +133,9 @@ func (e *Error) Error() string { return e.Message }
 func (e *Error) Unwrap() error {
 	if gap := e.Gap.Err(); gap != nil && e.Status == http.StatusServiceUnavailable {
 		return gap
+	}
+	if e.Lost && e.Status == http.StatusServiceUnavailable {
+		return ErrLost
 	}
 	for _, row := range statuses {
 		if row.status == e.Status {

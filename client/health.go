@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"net/http"
 )
 
@@ -74,4 +76,29 @@ type CampusHealth struct {
 // Health sums up the fleet.
 func (c *Client) Health(ctx context.Context) (Health, error) {
 	return call[Health](ctx, c, http.MethodGet, "/v1/health", nil)
+}
+
+// LossQuery asks for the lost blobs between two positions of the ring, which are written as ids.
+type LossQuery struct {
+	Warrant []byte `json:"warrant"` // the authority's, for the node that is asked
+	First   string `json:"first"`
+	Last    string `json:"last"`
+}
+
+// A Loss is a blob with no copy on a running machine.
+type Loss struct {
+	Key     string `json:"key"`
+	Awaited bool   `json:"awaited"` // one that is down may still have it
+}
+
+// Losses is a page of them.
+type Losses struct {
+	Losses []Loss `json:"losses"`
+	Next   string `json:"next,omitempty"` // the First of the next page, if there is one
+}
+
+// Lost names lost blobs, for the network's operator.
+func (c *Client) Lost(ctx context.Context, query LossQuery) (Losses, error) {
+	request, _ := json.Marshal(query) // it always encodes
+	return call[Losses](ctx, c, http.MethodPost, "/v1/lost", bytes.NewReader(request))
 }

@@ -23,6 +23,7 @@ type commands struct {
 	Publish publishCommand `cmd:"" group:"courses" help:"Store a file of any size or a folder, and print its key."`
 	Fetch   fetchCommand   `cmd:"" group:"courses" help:"Copy a file, a folder or a course to disk, verified."`
 	Ls      lsCommand      `cmd:"" group:"courses" help:"List a published folder or a course."`
+	Check   checkCommand   `cmd:"" group:"courses" help:"Say whether every part of a course has its copies."`
 	Course  courseCommand  `cmd:"" group:"courses" aliases:"courses" help:"List your own courses, and describe, share, revert or withdraw them."`
 
 	Follow    followCommand    `cmd:"" group:"courses" help:"Keep a course whole on this machine, to open with no network."`

@@ -107,6 +107,9 @@ func (n *Node) addStorage(self peer.Identity, c storage.Config) {
 	c.InformedOf = func(now peer.Time, key blob.Key) bool { return n.Orders.InformedOf(now, key) }
 	c.Briefed = func(now peer.Time) bool { return n.Orders != nil && n.Orders.Briefed(now) }
 	n.Storage, n.searches = storage.New(c), map[blob.Key]*search{}
+	n.Storage.Health.Warranted = func(now peer.Time, id ring.ID, warrant []byte) bool {
+		return n.config.Authority.Warranted(warrant, id, n.Link.Wall(now))
+	}
 	n.find, n.Storage.Campus.Get = n.Storage.Blobs.Get, n.getForCampus
 }
 

@@ -167,6 +167,8 @@ func explain(err error) error {
 		return api.Errorf(client.ErrGapAfterWriteOff, "%w", err)
 	case errors.Is(err, env.ErrGapAfterReboots):
 		return api.Errorf(client.ErrGapAfterReboots, "%w", err)
+	case errors.Is(err, env.ErrLost):
+		return api.Errorf(client.ErrLost, "%w", err)
 	case errors.Is(err, env.ErrGone):
 		return api.Errorf(client.ErrGone, "%w", err)
 	case errors.Is(err, core.ErrOverloaded):

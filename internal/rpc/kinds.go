@@ -48,6 +48,7 @@ const (
 	Settled               // has the network got over its founding?
 	Health                // sum up the fleet, a branch of its tree, or yourself
 	Tally                 // sum up your copies on this arc
+	Losses                // name the lost blobs on this arc, for the operator
 
 	kinds
 )
@@ -131,6 +132,7 @@ var rules = [kinds]rule{
 	Roll:    {mayAsk: anybody, mayAnswer: keeper},
 	Health:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
 	Tally:   {mayAsk: keeper, mayAnswer: keeper, work: brief},
+	Losses:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Confirm: {mayAsk: publisher, mayAnswer: keeper, work: brief},

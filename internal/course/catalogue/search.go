@@ -28,6 +28,7 @@ const (
 type Query struct {
 	Text  string // words, a course's name or a link to one; or nothing, for the newest courses
 	Limit int
+	Skip  int  // so many of the best matches
 	Hurry bool // answer at once, from what this node has
 }
 
@@ -115,7 +116,7 @@ func (c *Catalogue) search(ctx context.Context, q Query) Results {
 	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
 	defer cancel()
 	r.Total = len(hits)
-	for _, h := range hits {
+	for _, h := range hits[min(max(q.Skip, 0), len(hits)):] {
 		if len(r.Cards) == q.Limit {
 			break
 		}

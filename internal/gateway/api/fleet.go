@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 
@@ -14,6 +15,8 @@ type Fleet interface {
 	Health(ctx context.Context) (client.Health, error)
 	// WriteFleetMetrics writes that in Prometheus's text format.
 	WriteFleetMetrics(io.Writer, client.Health)
+	// Lost names lost blobs, if the query has the authority's warrant.
+	Lost(context.Context, client.LossQuery) (client.Losses, error)
 }
 
 // RegisterFleet adds those questions to s.
@@ -25,6 +28,7 @@ func RegisterFleet(s *Server, fleet Fleet) {
 		}
 		return WriteJSON(w, http.StatusOK, health)
 	})
+	s.Call("POST /v1/lost", withJSON(fleet.Lost))
 	s.Call("GET /metrics/fleet", func(w http.ResponseWriter, r *http.Request) error {
 		health, err := fleet.Health(r.Context())
 		if err == nil {
@@ -33,4 +37,20 @@ func RegisterFleet(s *Server, fleet Fleet) {
 		}
 		return err
 	})
+}
+
+// withJSON answers a request in JSON with another.
+func withJSON[Request, Answer any](answer func(context.Context, Request) (Answer, error)) Func {
+	const maxRequest = 64 << 10
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var request Request
+		if err := json.NewDecoder(io.LimitReader(r.Body, maxRequest)).Decode(&request); err != nil {
+			return Errorf(client.ErrInvalid, "send up to %d bytes of JSON, as docs/reference/api.md has it: %w", maxRequest, err)
+		}
+		value, err := answer(r.Context(), request)
+		if err != nil {
+			return err
+		}
+		return WriteJSON(w, http.StatusOK, value)
+	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -32,7 +33,7 @@ func (e *kindError) Unwrap() []error { return []error{e.kind, e.error} }
 
 // WriteError refuses a request with the status of err's kind, and its text as JSON.
 func WriteError(w http.ResponseWriter, err error) {
-	refuse(w, client.Error{Status: client.StatusOf(err), Message: err.Error(), Gap: client.GapOf(err)})
+	refuse(w, client.Error{Status: client.StatusOf(err), Message: err.Error(), Gap: client.GapOf(err), Lost: errors.Is(err, client.ErrLost)})
 }
 
 // A wording is how the clients of one gateway read a refusal.

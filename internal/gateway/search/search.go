@@ -37,7 +37,8 @@ func Describe(cards []catalogue.Card) []client.Edition {
 func (g gateway) search(w http.ResponseWriter, r *http.Request) error {
 	asked := r.URL.Query()
 	limit, _ := strconv.Atoi(cmp.Or(asked.Get("limit"), defaultLimit)) // Search refuses a zero
-	found, err := g.Catalogue.Search(r.Context(), catalogue.Query{Text: asked.Get("q"), Limit: limit, Hurry: asked.Has("hurry")})
+	skip, _ := strconv.Atoi(asked.Get("skip"))
+	found, err := g.Catalogue.Search(r.Context(), catalogue.Query{Text: asked.Get("q"), Limit: limit, Skip: skip, Hurry: asked.Has("hurry")})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/partition"
@@ -40,8 +41,34 @@ func (f *fleet) health() {
 		m.Wipe()
 		m.Start()
 	}
-	sum := f.judgeHealth("with them wiped")
-	f.judge(sum.Blobs.None > 0, "%d blobs are lost", sum.Blobs.None)
+	f.judgeHealth("with them wiped")
+	f.judgeNames()
+}
+
+// judgeNames lists the lost blobs as the operator would, and as any other member might try to.
+func (f *fleet) judgeNames() {
+	m := f.Pick((*whole.Machine).Serving)
+	page := func(first ring.ID, warrant []byte) health.Losses {
+		return ask(f, m, func(now peer.Time, done func(peer.Time, health.Losses)) {
+			m.Process.Storage.Health.Lost(now, ring.Arc{First: first, Last: ring.Whole.Last}, warrant, done)
+		})
+	}
+	var named, lost []health.Loss
+	for _, b := range f.stored {
+		if len(b.Holders()) == 0 {
+			lost = append(lost, health.Loss{Key: b.Key})
+		}
+	}
+	slices.SortFunc(lost, func(a, b health.Loss) int { return a.Key.Compare(b.Key) })
+	var found health.Losses
+	for next, calls := ring.ID(0), 0; !(found.OK && found.Last == ring.Whole.Last) && calls < 2*f.Nodes; calls++ {
+		if found = page(next, m.Warrant()); found.OK {
+			named, next = append(named, found.Losses...), found.Last+1
+		}
+	}
+	f.judge(len(lost) > 0 && slices.Equal(named, lost), "the operator is told %d keys, and %d are lost", len(named), len(lost))
+	anothers := f.Pick(func(other *whole.Machine) bool { return other != m }).Warrant()
+	f.require(len(page(f.stored[0].Key.Position(), anothers).Losses) == 0, "nobody else is told any")
 }
 
 // assembleStocked puts a few of the blobs, and lays the rest on the disks.
@@ -69,15 +96,15 @@ func ask[T any](f *fleet, m *whole.Machine, call func(peer.Time, func(peer.Time,
 }
 
 // judgeHealth asks one node after another, until the answer is true of the disks.
-func (f *fleet) judgeHealth(when string) (sum health.Sum) {
+func (f *fleet) judgeHealth(when string) {
 	began := f.Now()
 	for {
 		m, asked := f.Pick((*whole.Machine).Serving), f.Now()
-		sum = ask(f, m, m.Process.Storage.Health.Fleet)
+		sum := ask(f, m, m.Process.Storage.Health.Fleet)
 		said, truth := pictureOf(sum), f.picture()
 		if took := f.Now() - began; said == truth || took > time.Minute || f.Broken != nil {
 			f.judge(said == truth && took <= time.Minute, "%s, health says after %.0f s, in a call of %.1f s: %v; the truth is %v", when, took.Seconds(), (f.Now() - asked).Seconds(), said, truth)
-			return sum
+			return
 		}
 		f.Run(2 * time.Second)
 	}

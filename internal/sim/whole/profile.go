@@ -72,7 +72,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Records
 	case rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet:
 		return Histories
-	case rpc.Health, rpc.Tally:
+	case rpc.Health, rpc.Tally, rpc.Losses:
 		return Questions
 	}
 	return Holders

@@ -7,3 +7,6 @@ func (m *Machine) Ask(call func(now peer.Time)) {
 	m.w.clientsUntil = m.w.now + clientsLinger
 	m.Process.Do(call)
 }
+
+// Warrant lets the machine ask for the names of lost blobs.
+func (m *Machine) Warrant() []byte { return authority.Warrant(m.ID, m.w.Calendar().AddDate(0, 0, 1)) }

@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
@@ -106,13 +107,18 @@ type Holder struct {
 // It calls done once.
 func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Holder, error)) {
 	var holders []Holder
+	var named, lacking []ring.ID
 	over := false
 	look := &search{Service: s, question: fetch.Question{Key: key}}
 	look.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		if b.answer.Durable && !slices.ContainsFunc(holders, func(h Holder) bool { return h.ID == reply.From.ID }) {
 			holders, look.recorded = append(holders, Holder{reply.From, b.answer.Offer.Size}), true
 		}
+		if reply.OK && !b.answer.Withheld {
+			lacking = append(lacking, reply.From.ID)
+		}
 		for _, record := range b.records {
+			named = append(named, record.Holders()...)
 			for _, id := range record.Holders() {
 				look.poll.searchFor(now, id)
 			}
@@ -124,6 +130,8 @@ func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Hold
 			done(now, nil, env.ErrGone)
 		case len(holders) > 0:
 			done(now, holders, nil)
+		case len(named) > 0 && !slices.ContainsFunc(named, func(id ring.ID) bool { return !slices.Contains(lacking, id) }):
+			done(now, nil, env.ErrLost)
 		default:
 			done(now, nil, verdict)
 		}

@@ -136,6 +136,9 @@ func (g *get) finish(now peer.Time, err error) {
 	if errors.Is(err, env.ErrNotFound) {
 		env.Assert(g.proof != nil && g.proof.verdict == err, "only a quorum read leads to a 404")
 	}
+	if err == errNoHolder && g.fetch.Disowned() {
+		err = env.ErrLost
+	}
 	g.searching = finished
 	g.gets--
 	if g.isLarge {

@@ -99,6 +99,9 @@ var (
 	ErrGone     = errors.New("the blob was taken down by the network's authority")
 )
 
+// ErrLost is the "retry later" for a blob whose recorded holders have all answered, and without it. It proves nothing: a cache may yet have one.
+var ErrLost = errors.New("every machine that was known to hold this blob has lost it: ask its publisher to publish or put it again, which mends it")
+
 // The two kinds of "retry later" that take the place of ErrNotFound in a gap: see quorum.Gap.
 var (
 	ErrGapAfterWriteOff = errors.New("no machine in reach knows this key, and it lies in a gap: machines that were written off may have known it, " +

@@ -25,6 +25,7 @@ type asking struct {
 	unplaced  []ring.ID // holders that were named without an address
 	placed    bool      // one was named with an address
 	searching bool
+	exists    bool // somebody has the body
 	late      bool // it has had its usualTime
 	deserted  bool // and has had no answer in as long again
 	passes    map[ring.ID]Pass
@@ -70,6 +71,11 @@ func (f *Fetch) width() int {
 // any of the key's keepers, or not exist. If not, its holders are known, and are only out of reach.
 func (f *Fetch) Denied() bool {
 	return len(f.answered) > 0 && len(f.named) == 0 || slices.ContainsFunc(f.named, func(id ring.ID) bool { return slices.Contains(f.answered, id) })
+}
+
+// Disowned reports whether all the holders that the key's record names have answered, and nobody has the body.
+func (f *Fetch) Disowned() bool {
+	return f.Recorded() && !f.exists && !slices.ContainsFunc(f.named, func(id ring.ID) bool { return !slices.Contains(f.answered, id) })
 }
 
 // Missing reports whether nobody knows an address of any holder that the record names. It may be old, or forged.
@@ -124,6 +130,7 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 	if f.purpose == env.ForClient && reply.From.MayStore {
 		f.Follow(a.Others)
 	}
+	f.exists = f.exists || a.Has || a.Withheld
 	if a.Has {
 		f.take(now, env.Source{Contact: reply.From.Contact, Offer: a.Offer, RTT: reply.RTT, Campus: reply.From.Campus, Near: reply.From.Campus == f.n.Self.Campus})
 	}

@@ -116,7 +116,8 @@ func (n *Fetcher) complete(now peer.Time, key blob.Key, a Answer) Answer {
 	if n.Inventory.Banned(key) {
 		return Answer{}
 	}
-	a.Durable = a.Has && n.Inventory.Has(key)
+	stored := n.Inventory.Has(key)
+	a.Durable, a.Withheld = stored && a.Has, stored && !a.Has
 	if a.Durable {
 		return a
 	}
@@ -154,12 +155,13 @@ func (m *Question) Read(r *wire.Reader) {
 // Answer is the reply to a Question.
 type Answer struct {
 	Has, Durable bool
+	Withheld     bool // it has a copy, and cannot offer that just now
 	Offer        env.Offer
 	Others       Referrals // who holds it, if this node does not
 }
 
 func (m Answer) Write(w *wire.Writer) {
-	w.Flags(m.Has, m.Durable)
+	w.Flags(m.Has, m.Durable, m.Withheld)
 	if m.Has {
 		m.Offer.Write(w)
 	}
@@ -167,7 +169,7 @@ func (m Answer) Write(w *wire.Writer) {
 }
 
 func (m *Answer) Read(r *wire.Reader) {
-	r.Flags(&m.Has, &m.Durable)
+	r.Flags(&m.Has, &m.Durable, &m.Withheld)
 	if m.Has {
 		m.Offer.Read(r)
 	}

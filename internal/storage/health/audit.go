@@ -40,6 +40,8 @@ type audit struct {
 	named  map[ring.ID]bool // by a record
 
 	blobs   Blobs
+	naming  *Losses // if set, it names those that it finds, and ends where it would have to estimate
+	halted  bool
 	missed  []partners.Missed
 	refused bool // by a holder, so the counts mean nothing
 }
@@ -86,7 +88,22 @@ func (a *audit) holding() []peer.Contact {
 	return slices.DeleteFunc(slices.Clone(a.asked), func(c peer.Contact) bool { return !a.holds[c.ID] })
 }
 
-func (a *audit) mayGoOn(now peer.Time) bool { return a.rounds > 0 && now < a.until && !a.refused }
+func (a *audit) mayGoOn(now peer.Time) bool {
+	switch {
+	case a.rounds <= 0 || a.refused:
+		return false
+	case a.naming == nil:
+		return now < a.until
+	}
+	return !a.naming.OK || now < a.until && len(a.naming.Losses) < maxLosses/2
+}
+
+// reach notes that all losses up to the end of an arc are named.
+func (a *audit) reach(arc ring.Arc) {
+	if a.naming != nil {
+		a.naming.OK, a.naming.Last = true, arc.Last
+	}
+}
 
 // run audits the arcs in turn, and then calls the machines that are missed, for they may only be resting.
 func (a *audit) run(now peer.Time, arcs []ring.Arc, done func(peer.Time, *audit)) {
@@ -236,14 +253,19 @@ func (a *audit) seekNamed(now peer.Time, done func(now peer.Time, found bool)) {
 
 // settle counts the blobs of some arcs in turn, and first narrows down those that are not even.
 func (a *audit) settle(now peer.Time, parts []balance, done func(peer.Time)) {
-	if len(parts) == 0 {
+	if len(parts) == 0 || a.halted {
 		done(now)
 		return
 	}
 	b, next := parts[0], func(now peer.Time) { a.settle(now, parts[1:], done) }
 	switch {
-	case b.even() || !a.mayGoOn(now):
+	case b.even():
 		a.believe(b)
+		a.reach(b.arc)
+		next(now)
+	case !a.mayGoOn(now):
+		a.believe(b)
+		a.halted = a.naming != nil
 		next(now)
 	case max(b.records, b.Held()) <= fewRecords || b.arc.First == b.arc.Last:
 		a.compare(now, b.arc, next)
@@ -287,14 +309,19 @@ func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
 				a.noteLoss(r)
 			}
 		}
+		a.reach(arc)
 		done(now)
 	}
 	env.Scan(a.Env, now, a.records, arc, note, func(now peer.Time) { a.ask(now, a.asked, inquiry{detail: byKey, arc: arc}, heard, count) })
 }
 
 func (a *audit) noteLoss(r keyindex.Record) {
+	loss := Loss{r.Key, slices.ContainsFunc(r.Holders(), a.mayReturn)}
 	a.blobs.None++
-	if slices.ContainsFunc(r.Holders(), a.mayReturn) {
+	if loss.Awaited {
 		a.blobs.Awaited++
+	}
+	if a.naming != nil && len(a.naming.Losses) < maxLosses {
+		a.naming.Losses = append(a.naming.Losses, loss)
 	}
 }

@@ -41,8 +41,9 @@ type Machine struct {
 // Service is one node's part.
 type Service struct {
 	Parts
-	// Machine is for the host to replace.
-	Machine func(peer.Time) Machine
+	// Machine and Warranted are for the host to replace. The latter reports whether a member asks for the operator.
+	Machine   func(peer.Time) Machine
+	Warranted func(now peer.Time, member ring.ID, warrant []byte) bool
 
 	sums    map[question]*kept
 	holders []peer.Contact // of this node's partitions, at the last audit
@@ -52,6 +53,8 @@ type Service struct {
 // New begins to serve.
 func New(parts Parts) *Service {
 	s := &Service{Parts: parts, Machine: func(peer.Time) Machine { return Machine{} }, sums: map[question]*kept{}}
+	s.Warranted = func(peer.Time, ring.ID, []byte) bool { return false }
+	rpc.Handle(s.Calls, rpc.Losses, s.serveLosses)
 	rpc.Handle(s.Calls, rpc.Health, s.serveSum)
 	rpc.Handle(s.Calls, rpc.Tally, s.serveTally)
 	return s

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/localnet/localtest"
+)
+
+// await repeats a command until it ends with a code, and has said all of some things.
+func (l labs) await(code int, said []string, args ...string) {
+	l.t.Helper()
+	localtest.Eventually(l.t, func() error {
+		result := l.run(args...)
+		for _, text := range said {
+			if result.Code != code || !strings.Contains(result.Stdout+result.Stderr, text) {
+				return fmt.Errorf("%v gives %+v", args, result)
+			}
+		}
+		return nil
+	})
+}
+
+func TestALostBlobIsNamedWithItsCourseAndMendedByPublishing(t *testing.T) {
+	t.Parallel()
+	l, folder := startLabs(t, 8, 4), t.TempDir()
+	for _, name := range []string{"ebb.txt", "flood.txt"} {
+		os.WriteFile(filepath.Join(folder, name), []byte(name), 0o666)
+	}
+	key := client.KeyOf([]byte("ebb.txt"))
+	l.await(0, []string{""}, "publish", folder, "--name", "tides")
+	l.await(0, []string{"each of its 3 blobs"}, "check", "tides")
+	l.await(0, []string{"No blob is lost"}, "authority", "lost", l.AuthorityDir())
+
+	holders := l.awaitHolders(key)
+	for _, n := range holders {
+		l.Kill(n)
+	}
+	for _, n := range holders {
+		filepath.WalkDir(n.DataDir(), func(path string, _ os.DirEntry, _ error) error {
+			if strings.Contains(path, key[8:]) {
+				os.Remove(path)
+			}
+			return nil
+		})
+		l.add(n.Spec)
+	}
+	l.await(0, []string{key + "  lost\n    tides@" + l.reader.ID, `"ebb.txt"`}, "authority", "lost", l.AuthorityDir())
+	l.await(exitFailed, []string{"lost                ebb.txt\ndriftwood:"}, "check", "tides")
+	l.await(exitRetryLater, []string{"has lost it", "publish"}, "get", key, "--retry", "0")
+	if _, err := l.reader.Client.Lost(t.Context(), client.LossQuery{First: key[:16], Last: key[:16]}); !errors.Is(err, client.ErrForbidden) {
+		t.Errorf("with no warrant: %v", err)
+	}
+
+	l.await(0, []string{""}, "publish", folder, "--name", "tides")
+	l.await(0, []string{"sound"}, "check", "tides")
+	l.awaitHealth(func(h client.Health) bool { return h.Verdict == client.Well })
+}

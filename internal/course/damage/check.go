@@ -1,0 +1,124 @@
+// Package damage tells which files of a course lack copies, and which courses some lost blobs belong to.
+package damage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+)
+
+const (
+	// safeCopies are those of an acknowledged put.
+	safeCopies = 3
+	// atOnce is how many calls are under way.
+	atOnce = 16
+	// patience gives a blob that cannot be found a second try or two.
+	patience = 3 * time.Second
+)
+
+// State is how a file is damaged.
+type State string
+
+const (
+	FewCopies  State = "under three copies"
+	OutOfReach State = "out of reach"
+	Malformed  State = "malformed"
+	Lost       State = "lost"
+)
+
+var leastFirst = []State{"", FewCopies, OutOfReach, Malformed, Lost}
+
+// Report is what a check has found.
+type Report struct {
+	Blobs int `json:"blobs"`
+	// Hashed are those of which three holders have just hashed their copies. For the rest, their word is taken.
+	Hashed int `json:"hashed"`
+	// Damaged has the worst state of each path. What is in a folder that cannot be read is not checked.
+	Damaged map[string]State `json:"damaged"`
+}
+
+// Check asks after the copies of every blob at a path under root. It moves nothing but manifests.
+func Check(ctx context.Context, node *client.Client, root blob.Key, path string) (Report, error) {
+	store := course.Patient(course.Remote(node), patience)
+	library := course.NewLibrary(store)
+	top, err := library.Open(ctx, root)
+	if err == nil {
+		top, err = library.Descend(ctx, top, path)
+	}
+	if errors.Is(err, client.ErrLost) {
+		return Report{Blobs: 1, Damaged: map[string]State{".": Lost}}, nil
+	} else if err != nil {
+		return Report{}, err
+	}
+	report, paths := Report{Damaged: map[string]State{}}, map[blob.Key][]string{}
+	err = library.EachBlob(ctx, top, func(path string, key blob.Key, unread error) {
+		paths[key] = append(paths[key], path)
+		report.note(path, stateOf(safeCopies, unread))
+	})
+	if err != nil {
+		return report, err
+	}
+	report.Blobs = len(paths)
+	for batch := range slices.Chunk(slices.SortedFunc(maps.Keys(paths), blob.Key.Compare), client.MaxVerified) {
+		safe, err := store.Verify(ctx, batch)
+		if err != nil && !errors.Is(err, client.ErrRetryLater) { // only a publisher may have copies hashed
+			break
+		}
+		for _, key := range safe {
+			delete(paths, key)
+		}
+	}
+	report.Hashed = report.Blobs - len(paths)
+	return report, report.countCopies(ctx, store, paths)
+}
+
+func (r Report) countCopies(ctx context.Context, store course.Store, paths map[blob.Key][]string) error {
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(atOnce)
+	for key, users := range paths {
+		calls.Go(func() error {
+			copies, err := client.Retry(ctx, patience, func() (int, error) { return store.Copies(ctx, key) })
+			if errors.Is(err, client.ErrUnreachable) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, path := range users {
+				r.note(path, stateOf(copies, err))
+			}
+			return nil
+		})
+	}
+	return cmp.Or(calls.Wait(), ctx.Err())
+}
+
+func (r Report) note(path string, state State) {
+	if slices.Index(leastFirst, state) > slices.Index(leastFirst, r.Damaged[path]) {
+		r.Damaged[path] = state
+	}
+}
+
+func stateOf(copies int, err error) State {
+	switch {
+	case errors.Is(err, client.ErrGone), err == nil && copies >= safeCopies:
+		return ""
+	case errors.Is(err, client.ErrLost), errors.Is(err, client.ErrNotFound):
+		return Lost
+	case errors.Is(err, client.ErrMalformed):
+		return Malformed
+	case err != nil:
+		return OutOfReach
+	}
+	return FewCopies
+}

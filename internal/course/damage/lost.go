@@ -1,0 +1,143 @@
+package damage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/catalogue"
+	"driftwood/internal/ring"
+)
+
+// A Loss is a blob with no copy in reach, and the files that need it.
+type Loss struct {
+	client.Loss
+	Uses []Use `json:"uses"`
+}
+
+// A Use is a file or a folder of one edition.
+type Use struct {
+	Course  string `json:"course"`
+	Edition uint32 `json:"edition"`
+	Path    string `json:"path"`
+}
+
+// List has every keeper name the losses among its keys, several stretches of the ring at a time.
+func List(ctx context.Context, node *client.Client, warrant []byte, patience time.Duration) ([]Loss, error) {
+	const width = ^ring.ID(0)/atOnce + 1
+	var stretches [atOnce][]Loss
+	walks, ctx := errgroup.WithContext(ctx)
+	for i := range stretches {
+		first := ring.ID(i) * width
+		query := client.LossQuery{Warrant: warrant, First: first.String(), Last: (first + width - 1).String()}
+		walks.Go(func() error {
+			for query.First != "" {
+				page, err := client.Retry(ctx, patience, func() (client.Losses, error) { return node.Lost(ctx, query) })
+				if err != nil {
+					return err
+				}
+				for _, loss := range page.Losses {
+					stretches[i] = append(stretches[i], Loss{loss, []Use{}})
+				}
+				query.First = page.Next
+			}
+			return nil
+		})
+	}
+	err := walks.Wait()
+	return slices.Concat(stretches[:]...), err
+}
+
+// Attribute fills in the uses, by reading the manifests of every edition of every listed course. The error tells what it could not read.
+func Attribute(ctx context.Context, node *client.Client, losses []Loss) error {
+	a := attribution{node: node, library: course.NewLibrary(course.Patient(course.Remote(node), patience)), losses: map[string]*Loss{}}
+	for i := range losses {
+		a.losses[losses[i].Key] = &losses[i]
+	}
+	courses, err := listed(ctx, node)
+	var walks errgroup.Group
+	walks.SetLimit(atOnce / 4) // each reads several manifests at once
+	for _, newest := range courses {
+		walks.Go(func() error { return a.course(ctx, newest) })
+	}
+	err = errors.Join(err, walks.Wait())
+	for i := range losses {
+		slices.SortFunc(losses[i].Uses, func(a, b Use) int { return strings.Compare(a.String(), b.String()) })
+		losses[i].Uses = slices.Compact(losses[i].Uses)
+	}
+	return err
+}
+
+func (u Use) String() string { return fmt.Sprintf("%s, edition %d: %q", u.Course, u.Edition, u.Path) }
+
+func listed(ctx context.Context, node *client.Client) (courses []client.Edition, _ error) {
+	for skip := 0; ; skip += catalogue.MaxResults {
+		page, err := client.Retry(ctx, time.Minute, func() (client.Courses, error) {
+			page, err := node.Catalogue(ctx, skip, catalogue.MaxResults)
+			if err == nil && page.Updating {
+				err = fmt.Errorf("%w: the node is still fetching the catalogue", client.ErrRetryLater)
+			}
+			return page, err
+		})
+		courses = append(courses, page.Courses...)
+		switch {
+		case len(page.Courses) == catalogue.MaxResults:
+		case err == nil && !page.Complete:
+			return courses, errors.New("part of the catalogue is out of reach")
+		default:
+			return courses, err
+		}
+	}
+}
+
+type attribution struct {
+	node    *client.Client
+	library *course.Library
+	mu      sync.Mutex
+	losses  map[string]*Loss
+}
+
+// note reports whether a blob is one of the lost.
+func (a *attribution) note(key string, use Use) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	loss := a.losses[key]
+	if loss != nil {
+		loss.Uses = append(loss.Uses, use)
+	}
+	return loss != nil
+}
+
+func (a *attribution) course(ctx context.Context, newest client.Edition) error {
+	all, unread := a.node.Editions(ctx, newest.FullName())
+	if unread != nil {
+		all.Editions = []client.Edition{newest}
+	}
+	for _, edition := range all.Editions {
+		visit := func(path string, key blob.Key, err error) {
+			isLost := a.note(key.String(), Use{edition.FullName(), edition.Number, path})
+			if err != nil && !isLost {
+				unread = err
+			}
+		}
+		key, _ := blob.ParseKey(edition.Key) // or else it is not found
+		root, err := a.library.Root(ctx, key)
+		if err == nil {
+			err = a.library.EachBlob(ctx, root, visit)
+		}
+		visit(".", key, err)
+	}
+	if unread != nil && !errors.Is(unread, client.ErrGone) {
+		return fmt.Errorf("%s cannot be read whole: %w", newest.FullName(), unread)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package health
+
+import (
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/wire"
+)
+
+// maxLosses fit one reply. An audit that names them ends once it has half as many.
+const maxLosses = 2 * fewRecords
+
+// A Loss is a blob that has a record, and no copy on a machine that answers.
+type Loss struct {
+	Key     blob.Key
+	Awaited bool // a silent machine may have one
+}
+
+// Losses are all those on the first part of an arc.
+type Losses struct {
+	OK     bool    // or else it says nothing: ask again
+	Last   ring.ID // where that part ends
+	Losses []Loss
+}
+
+type lossQuery struct {
+	arc     ring.Arc
+	warrant []byte
+}
+
+// Lost has the leader of an arc's first partition name the losses that it can find in one call. It calls done once.
+func (s *Service) Lost(now peer.Time, arc ring.Arc, warrant []byte, done func(peer.Time, Losses)) {
+	s.Directory.Locate(now, partition.At(arc.First), func(now peer.Time, found directory.Located) {
+		if len(found.Keepers) == 0 {
+			done(now, Losses{})
+			return
+		}
+		rpc.Call(s.Calls, now, found.Keepers[0].Contact, rpc.Losses, lossQuery{arc, warrant}, func(now peer.Time, m Losses, reply rpc.Reply) {
+			m.OK = m.OK && reply.OK && arc.Contains(m.Last)
+			done(now, m)
+		})
+	})
+}
+
+func (s *Service) serveLosses(now peer.Time, from peer.Identity, q lossQuery, respond rpc.Respond) {
+	first := partition.At(q.arc.First)
+	keepers, _ := placement.PreferenceList(s.Overlay.Keepers(), first)
+	leads := len(keepers) > 0 && keepers[0].ID == s.Self.ID
+	if !leads || !s.Budget.Grant(now, from.ID, budget.Scans, callCost) || !s.Warranted(now, from.ID, q.warrant) {
+		respond(now, Losses{})
+		return
+	}
+	q.arc.Last = min(q.arc.Last, partition.LedFrom(first, s.Self.ID).Arc().Last)
+	a := s.newAudit(now, ring.Arc{})
+	a.naming = &Losses{}
+	a.examine(now, q.arc, inAll, func(now peer.Time) {
+		a.naming.OK = a.naming.OK && !a.refused
+		respond(now, *a.naming)
+	})
+}
+
+func (q lossQuery) Write(w *wire.Writer) { keyset.Arc(q.arc).Write(w); w.Bytes(q.warrant) }
+func (q *lossQuery) Read(r *wire.Reader) { (*keyset.Arc)(&q.arc).Read(r); q.warrant = r.Bytes() }
+
+func (m Losses) Write(w *wire.Writer) {
+	w.Flags(m.OK)
+	w.U64(uint64(m.Last))
+	w.Uvarint(uint64(len(m.Losses)))
+	for _, loss := range m.Losses {
+		w.Raw(loss.Key[:])
+		w.Flags(loss.Awaited)
+	}
+}
+
+func (m *Losses) Read(r *wire.Reader) {
+	r.Flags(&m.OK)
+	m.Last = ring.ID(r.U64())
+	m.Losses = make([]Loss, r.Count(maxLosses))
+	for i := range m.Losses {
+		r.Fill(m.Losses[i].Key[:])
+		r.Flags(&m.Losses[i].Awaited)
+	}
+}
