@@ -5,20 +5,20 @@ Headers take 5% of each link. The floor is the audit's: the same percentile of t
 
 ## `trial first-reads --nodes 6000 --always-on 10`
 
-There are 40 campuses and 4% churn. Half of the first reads are new to their campus, and every lab has restarted three minutes before. A run takes 18 core-minutes and over 4 GB.
+There are 40 campuses and 4% churn. Half of the first reads are new to their campus, and every lab has restarted three minutes before. A run takes 15 to 18 core-minutes and over 4 GB.
 
-| | Target | 1% loss, near d198d82a |
-|---|---|---|
-| 2 MB, p50 | 1.25 times 194 ms | 176 ms: 0.91 |
-| 2 MB, p99 | 1.25 times 220 ms | **292 ms: 1.33** |
-| The same, of those that were new to their campus | | 205 / 313 ms |
-| 1 kB, p50 / p99 | | 6 / 92 ms |
-| Its datagrams; its handshakes | 8; 1 | 3.5; 0.06 |
-| A class's crossings | 1.15 | 1.05 |
-| The busiest lab over its campus's mean | 3 | 2.21 |
-| A newcomer's first get, and its next: p50 / p99 | within 100 ms | 22 / 236, and 22 / 108 ms |
+| 1% loss | Target | Near d198d82a | Near 3cdd5463, and labs meet their keepers ahead |
+|---|---|---|---|
+| 2 MB, p50 | 1.25 times 194 ms | 176 ms: 0.91 | 176 ms: 0.91 |
+| 2 MB, p99 | 1.25 times 220 ms | **292 ms: 1.33** | 267 ms: 1.21 |
+| The same, of those that were new to their campus | | 205 / 313 ms | 205 / 279 ms |
+| 1 kB, p50 / p99 | | 6 / 92 ms | 6 / 65 ms |
+| Its datagrams; its handshakes, on average | 8; 1 | 3.5; 0.06 | 3.5; 0.04 |
+| A class's crossings | 1.15 | 1.05 | 1.05 |
+| The busiest lab over its campus's mean | 3 | 2.21 | 2.09 |
+| A newcomer's first get, and its next: p50 / p99 | within 100 ms | 22 / 236, and 22 / 108 ms | 24 / 139, and 23 / 79 ms |
 
-[The cause of the miss](../decisions/remembered-keepers.md) is a lost datagram on top of two round trips.
+The first run's miss was [a handshake with a far holder](../decisions/remembered-keepers.md).
 
 ## `trial hall --nodes 1000`
 
@@ -66,6 +66,6 @@ Real processes, once each, **with 48 nodes and at 0.4 of their length,** on five
 | `behind-nat` | 100% | 120 / 694 | 1.11 / 1.10 |
 | `no-labs` | 100% | 175 / 767 | 1.10 / 1.15 |
 | `lossy` | 100% | 149 / 729 | 1.26 / 1.17 |
-| `term-start` | 96.9% while a campus is cut off, counting that campus's own | | |
+| `term-start` | 100%, but 96.9% while a campus is cut off | 114 / 694 in the flash crowd | 1.00 / 1.13 |
 
 With all 120 nodes on five cores, `behind-nat` and `no-labs` collapsed within ten seconds, and were stopped (29a9bab2). The cores were 100% busy, and most first reads failed, many with no answer in ten seconds.
