@@ -50,6 +50,25 @@ so only the callers can keep a node under its limit. Small requests are never re
 A wrong guess cost a quarter of an hour. After a mass resignation, views were late on 60 seeds of 200 in place of 4. We blamed the lower room and the holds.
 In fact each change woke the view at once, past its rate limit, so it met keepers that were just about to resign.
 
+## What is still missed
+
+The worst minute of any node, in B/s. The limit is 5,000.
+
+| Event | `shocks`, 2,400 nodes, 99c8fb03 | `consortium`, the same | 6,000 real nodes, 5e61a2c7 |
+|---|---|---|---|
+| A fast cold start | **15,569** | **14,201** | **22,599** |
+| Churn | | 2,127 | 4,529 |
+| A crowd | 3,902 | 4,356 | 3,311 |
+| A fifth lost | 4,937 | **5,559** | **5,734** |
+| It returns, or is written off | **7,447** | **17,022** | **16,651** |
+| A split | **7,465** (the return's minute) | **7,560** | **22,357** |
+| Its heal | **6,094** | **5,098** | **15,985** |
+| Every lab restarts | **6,612** | | **13,052** |
+
+In the simulated events at most 2.2% of the nodes' minutes are over, and 9% in a cold start. The worst have one of two causes: reports that do not wait, or a returning campus that all hails one lab for its roster.
+On real processes small fleets hold: the audit's `shocks` peaks at 3,263 among 106, and forty labs at 4,389 through a cold start, tenfold growth, a split and a restart.
+An event's bytes come in its first 20 s, and are nearly all needed, so pacing them within the minute gains nothing. What would is a cheaper handshake after a restart, and fewer exchanges to a change.
+
 ## Lists of takedowns
 
 Their sheets were put down to clients. They are upkeep now. A newcomer used to draw up to 2 MB from one partner at once. It now fetches as there is room, and asks about each key meanwhile.

@@ -28,10 +28,11 @@ func (d drained) ids() (ids []ring.ID) {
 	return ids
 }
 
-// among gives their places among the fingerprints of a poll.
+// among gives their places among the fingerprints of a poll. Where two are the same it gives both: the asker sees which is still listed.
 func (d drained) among(theirs []uint16, salt uint16) (places []byte) {
-	for _, print := range fingerprints(d, salt) {
-		if at := slices.Index(theirs, print); at >= 0 {
+	prints := fingerprints(d, salt)
+	for at, print := range theirs {
+		if slices.Contains(prints, print) {
 			places = append(places, byte(at))
 		}
 	}
