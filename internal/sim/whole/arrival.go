@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ type arrival struct {
 	has     []bool // each piece
 	proven  int    // counts those
 	gapless int    // counts the first ones, which can be passed on
+	wrong   []byte // what has passed for the body, if the check has let another through
 	waiting []*stream
 
 	fetches, readers int
@@ -31,6 +33,26 @@ func newArrival(size, piece int64) *arrival {
 func (a *arrival) pieceSize() int64 { return a.size / int64(len(a.has)) }
 
 func (a *arrival) whole() bool { return a.proven == len(a.has) }
+
+// proves has the real hasher check what a source has sent. The world knows the truth, but the node may not use it.
+func (a *arrival) proves(b *Blob, content []byte) bool {
+	if bytes.Equal(content, b.body) {
+		return true
+	}
+	if !matches(b.Key, content) {
+		return false
+	}
+	a.wrong = content
+	return true
+}
+
+// content is what the node has taken for the body.
+func (a *arrival) content(b *Blob) []byte {
+	if a.wrong != nil {
+		return a.wrong
+	}
+	return b.body
+}
 
 func (a *arrival) take(piece int) {
 	if !a.has[piece] {

@@ -192,7 +192,7 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.
 		t.end(env.ErrNoRoom)
 	case t.body == nil:
 		t.end(errOtherSize)
-	case own != nil && matches(key, own):
+	case own != nil && t.body.proves(b, own):
 		t.takeAll(m.ID)
 	default:
 		t.Add(first)
@@ -208,7 +208,7 @@ func (s *bodies) deliverToClient(t *transfer, a *arrival) {
 	t.body, a.fetches, a.discarded = a, a.fetches+1, false
 	t.done = func(now peer.Time, result env.Fetched) {
 		if result.Err == nil {
-			result.Body = handle(b.body)
+			result.Body = handle(a.content(b))
 			s.keepInCache(b.Key)
 		} else if !a.discarded {
 			s.keep(b.Key, a)
@@ -224,7 +224,7 @@ func (s *bodies) deliverToStore(t *transfer, a *arrival, purpose env.Purpose) {
 	t.body = a
 	t.done = func(now peer.Time, result env.Fetched) {
 		if result.Err == nil {
-			s.commit(t.blob, purpose, result, done)
+			s.commit(t.blob, a.content(t.blob), purpose, result, done)
 		} else {
 			done(now, result)
 		}
@@ -240,7 +240,7 @@ func (s *bodies) accepts(b *Blob) bool {
 }
 
 // commit syncs a body. A crash before then leaves nothing of it.
-func (s *bodies) commit(b *Blob, purpose env.Purpose, result env.Fetched, done func(peer.Time, env.Fetched)) {
+func (s *bodies) commit(b *Blob, content []byte, purpose env.Purpose, result env.Fetched, done func(peer.Time, env.Fetched)) {
 	m := s.p.m
 	m.chargeFor(label{Cause: Syncs, repairs: purpose.IsRepair()}, syncCost)
 	s.p.later(m.w.syncTime(), func(now peer.Time) {
@@ -255,7 +255,7 @@ func (s *bodies) commit(b *Blob, purpose env.Purpose, result env.Fetched, done f
 			if purpose.IsRepair() && !slices.Contains(senders, m) { // or nothing crossed the wire
 				m.noteRepair(b, senders)
 			}
-			m.write(b, b.body)
+			m.write(b, content)
 			b.noteSynced(m)
 		} else {
 			result.Err = env.ErrNoRoom

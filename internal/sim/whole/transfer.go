@@ -79,7 +79,7 @@ func (t *transfer) Add(source env.Source) {
 	from := w.byAddr[source.Addr]
 	switch {
 	case t.over:
-	case len(source.Body) > 0 && bytes.Equal(source.Body, enclosed(t.blob, t.blob.body)):
+	case len(source.Body) > 0 && t.provesEnclosed(source.Body):
 		t.takeAll(source.ID)
 	case len(source.Body) > 0:
 		t.giveUp(source.ID, env.Lied)
@@ -90,6 +90,11 @@ func (t *transfer) Add(source env.Source) {
 		m.chargeFor(t.cause, bodyCost)
 		w.After(2*delay(from, m), func() { from.Process.inTurn(t.cause, s.open) })
 	}
+}
+
+func (t *transfer) provesEnclosed(padded []byte) bool {
+	content := padded[:min(len(padded), len(t.blob.body))]
+	return bytes.Equal(padded, enclosed(t.blob, content)) && t.body.proves(t.blob, content)
 }
 
 func (t *transfer) takeAll(from ring.ID) {
@@ -207,11 +212,11 @@ func (s *stream) pull() {
 	content, arriving := source.serve(s.blob), source.inHand(s.blob.Key)
 	switch {
 	case content != nil:
-		s.send(piece, bytes.Equal(content, s.blob.body))
+		s.send(piece, content)
 	case arriving == nil || arriving.size != s.body.size || s.from.Conduct == Denies:
 		s.fail(0, env.Refused)
 	case piece < arriving.gapless:
-		s.send(piece, true)
+		s.send(piece, arriving.content(s.blob))
 	case s.from.w.now-s.movedAt > stallTime && slices.Max(s.asked) == 0:
 		s.close()
 		s.end(errStalled)
@@ -229,7 +234,7 @@ func (s *stream) waitFor(a *arrival) {
 	s.pullAfter(noteGap)
 }
 
-func (s *stream) send(piece int, sound bool) {
+func (s *stream) send(piece int, content []byte) {
 	from, to, w, size := s.from, s.p.m, s.from.w, s.body.pieceSize()
 	s.stopWaiting()
 	s.asked[piece]++
@@ -241,7 +246,7 @@ func (s *stream) send(piece int, sound bool) {
 		s.asked[piece]--
 		switch {
 		case s.over || !s.connected() || s.body.has[piece]:
-		case !sound || s.body.size != s.blob.Size || s.garbledOnTheWay():
+		case s.body.size != s.blob.Size || !s.body.proves(s.blob, s.asReceived(content)):
 			s.fail(0, env.Lied)
 			return
 		default:
@@ -251,6 +256,13 @@ func (s *stream) send(piece int, sound bool) {
 		}
 		s.pull()
 	})
+}
+
+func (s *stream) asReceived(content []byte) []byte {
+	if bytes.Equal(content, s.blob.body) && s.garbledOnTheWay() {
+		return garble(content)
+	}
+	return content
 }
 
 func (s *stream) garbledOnTheWay() bool {
