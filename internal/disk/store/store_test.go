@@ -52,6 +52,20 @@ func putAs(s *Store, key blob.Key, data []byte) error {
 
 func put(s *Store, data []byte) error { return putAs(s, blob.KeyOf(data), data) }
 
+func receive(s *Store, data []byte) error {
+	r, err := s.Receive(blob.KeyOf(data), int64(len(data)))
+	if err != nil {
+		return err
+	}
+	defer r.Abort()
+	for _, piece := range blob.Pieces(data) {
+		if _, err := r.Write(piece); err != nil {
+			return err
+		}
+	}
+	return r.Commit()
+}
+
 func get(s *Store, key blob.Key) ([]byte, error) {
 	found, err := s.Get(key)
 	if err != nil {
@@ -70,6 +84,11 @@ func files(fsys vfs.FS) (n int) {
 
 // The fault either lasts, as a crash does, or passes, as an I/O error or a failed sync does.
 func TestAcknowledgedCopiesSurviveAFaultAtEveryOperation(t *testing.T) {
+	t.Run("from this node", func(t *testing.T) { faultEveryOperation(t, put) })
+	t.Run("from another", func(t *testing.T) { faultEveryOperation(t, receive) })
+}
+
+func faultEveryOperation(t *testing.T, put func(*Store, []byte) error) {
 	first, doomed := body(1, 5000), body(2, 100)
 	for _, lasting := range []bool{true, false} {
 		for at, reached := 0, true; reached; at++ {
@@ -78,7 +97,7 @@ func TestAcknowledgedCopiesSurviveAFaultAtEveryOperation(t *testing.T) {
 			reached = false
 			mem.Inject(vfs.FailAt(at, lasting, &reached))
 			acknowledged := map[blob.Key]bool{}
-			for _, data := range [][]byte{first, doomed, {}, first, body(3, 70_000)} {
+			for _, data := range [][]byte{first, doomed, {}, first, body(3, 70_000), body(4, disk.WriteSize+1)} {
 				if put(s, data) == nil {
 					acknowledged[blob.KeyOf(data)] = true
 				}
