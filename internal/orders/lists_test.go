@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/upkeep"
@@ -61,6 +62,18 @@ func TestThousandsOfTakedownsReachEveryNodeInSeconds(t *testing.T) {
 		if each > listed*3/2 {
 			t.Errorf("a list of %d bytes costs %d for each node", listed, each)
 		}
+	}
+}
+
+func TestUpkeepStaysUnderItsLimitThroughThousandsOfTakedowns(t *testing.T) {
+	known.Issue(t, `spends \d+ B/s`)
+	f := newFleet(300)
+	f.loss = 0.01
+	f.nodes[0].SubmitWrit(f.now, f.erasure(someKeys(3000)))
+	f.run(time.Minute)
+	busiest := slices.MaxFunc(f.nodes, func(a, b *node) int { return a.bytes - b.bytes })
+	if busiest.bytes > 60*upkeep.Limit {
+		t.Errorf("node %d spends %d B/s", busiest.id, busiest.bytes/60)
 	}
 }
 

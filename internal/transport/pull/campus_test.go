@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 )
 
 // A campus has one link from the rest of the world. Its nodes are 2 ms apart.
@@ -59,39 +60,61 @@ func (c *campus) bell(homes, holders []*node, bodies int) (mean, last, dropped, 
 	return mean, last, float64((c.trunk.drops-drops)*ChunkSize) / float64(total), float64(c.trunk.passed-passed) / float64(total)
 }
 
+// A rush is a bell on a campus with so many homes.
+type rush struct {
+	homes, bodies int
+	used          bool // each has had the trunk to itself before
+}
+
+func (c rush) check(t *testing.T, mostDropped float64) {
+	const seeds = 4
+	var mean, last, worst, dropped, crossed float64
+	for seed := range uint64(seeds) {
+		n := newNetwork(seed)
+		site, holders := n.campus(laptop), n.holders()
+		var homes []*node
+		for range c.homes {
+			homes = append(homes, site.add(lab))
+			if c.used {
+				homes[len(homes)-1].get(2*twoMB, n.twoOf(holders)...).wait()
+				for _, holder := range holders {
+					homes[len(homes)-1].get(1, holder).wait()
+				}
+				n.runFor(2 * time.Second)
+			}
+		}
+		m, l, d, x := site.bell(homes, holders, c.bodies)
+		mean, last, worst, dropped, crossed = mean+m/seeds, last+l/seeds, max(worst, l), dropped+d/seeds, crossed+x/seeds
+	}
+	t.Logf("mean %.2f, last %.2f (at worst %.2f) times the trunk's time; %.3f dropped; %.3f crossings", mean, last, worst, dropped, crossed)
+	if worst > 1.35 || crossed > 1.08 {
+		t.FailNow()
+	}
+	if dropped > mostDropped {
+		t.Errorf("the trunk dropped %.0f%%", 100*dropped)
+	}
+}
+
 func TestHomesBehindOneTrunkFillItAndLoseLittle(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		homes, bodies int
-		used          bool // each has had the trunk to itself before
-	}{{1, 8, false}, {1, 8, true}, {11, 8, false}, {11, 8, true}, {11, 40, true}} {
+	for c, mostDropped := range map[rush]float64{{1, 8, false}: 0.1, {1, 8, true}: 0.1, {11, 8, false}: 0.2, {11, 8, true}: 0.2, {11, 40, true}: 0.1} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			const seeds = 4
-			var mean, last, worst, dropped, crossed float64
-			for seed := range uint64(seeds) {
-				n := newNetwork(seed)
-				site, holders := n.campus(laptop), n.holders()
-				var homes []*node
-				for range c.homes {
-					homes = append(homes, site.add(lab))
-					if c.used {
-						homes[len(homes)-1].get(2*twoMB, n.twoOf(holders)...).wait()
-						for _, holder := range holders {
-							homes[len(homes)-1].get(1, holder).wait()
-						}
-						n.runFor(2 * time.Second)
-					}
-				}
-				m, l, d, x := site.bell(homes, holders, c.bodies)
-				mean, last, worst, dropped, crossed = mean+m/seeds, last+l/seeds, max(worst, l), dropped+d/seeds, crossed+x/seeds
-			}
-			t.Logf("mean %.2f, last %.2f (at worst %.2f) times the trunk's time; %.3f dropped; %.3f crossings", mean, last, worst, dropped, crossed)
-			if worst > 1.35 || dropped > 0.2 || crossed > 1.08 {
-				t.Fail()
-			}
+			c.check(t, mostDropped)
 		})
 	}
+}
+
+func TestElevenFreshHomesLoseUnderATenthAtTheirTrunk(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `the trunk dropped 1\d%`)
+	rush{11, 8, false}.check(t, 0.1)
+}
+
+func TestFortyHomesBehindOneTrunkLoseLittle(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `the trunk dropped [1-6]\d%`)
+	rush{40, 40, false}.check(t, 0.1)
 }
 
 func TestAColdReadIsFastAfterTroubleElsewhere(t *testing.T) {
@@ -137,6 +160,16 @@ func (t *transfer) relay() func(reader *node) *transfer {
 
 func TestAChainOfFreshLaptopsAddsLittleToAFetch(t *testing.T) {
 	t.Parallel()
+	checkChainOfLaptops(t, 25*ms)
+}
+
+func TestARelayAddsUnderFifteenMilliseconds(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `got 2000000 of 2000000 bytes in`)
+	checkChainOfLaptops(t, 15*ms)
+}
+
+func checkChainOfLaptops(t *testing.T, perHop time.Duration) {
 	const hops = 4
 	n := newNetwork(1)
 	site, holder := n.campus(lab), n.warm(lab, 30*ms)
@@ -147,7 +180,7 @@ func TestAChainOfFreshLaptopsAddsLittleToAFetch(t *testing.T) {
 	for range hops {
 		tr = tr.relay()(site.add(laptop))
 	}
-	endsWithin(t, tr, floor(twoMB, 30*ms)*11/10+hops*25*ms)
+	endsWithin(t, tr, floor(twoMB, 30*ms)*11/10+hops*perHop)
 }
 
 func TestAFreshLabServesAHallAtItsLinksRate(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 )
 
 // cubic is a model of one endless TCP download (RFC 9438). The experiments in package bulk have the real one.
@@ -85,5 +86,13 @@ func TestACubicDownloadKeepsAFairShare(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+func TestACubicDownloadKeepsAFairShareBehindAShallowBuffer(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `TCP had 0\.\d+ of the link`)
+	if share := shareBesideCubic(1, 40*ms, 5*ms, 3, blob.MaxSize, 1); share < 0.4 {
+		t.Errorf("TCP had %.2f of the link", share)
 	}
 }

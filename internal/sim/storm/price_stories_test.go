@@ -1,0 +1,38 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/known"
+	"driftwood/internal/sim/whole"
+)
+
+// Bounds on datagrams that calls met before there were homes and enclosed bodies.
+
+func TestATinyPutAmongBusyKeepersTakesTwentyDatagrams(t *testing.T) {
+	known.Issue(t, `a put took 2\d datagrams`)
+	putAllAtOnce(t, 1000, 20)
+}
+
+func TestNoGetTakesOverEightDatagramsOfOffers(t *testing.T) {
+	known.Issue(t, `a get took \d+ datagrams`)
+	s := story(t, shape{Size: 30, Campuses: 5, AlwaysOn: 1})
+	s.Run(time.Minute)
+	b := s.NewBlob(smallBlob)
+	if err := s.answerOf(s.Pick(member).Put, b); err != nil {
+		t.Fatal(err)
+	}
+	s.Run(10 * time.Second)
+	readers := s.Select(func(m *whole.Machine) bool { return !m.Has(b) })
+	for _, reader := range readers[:10] {
+		before := s.Profile[whole.Asks].Datagrams
+		if err := s.answerOf(reader.Get, b); err != nil {
+			t.Fatal(err)
+		}
+		s.Run(time.Second)
+		if took := s.Profile[whole.Asks].Datagrams - before; took > 8 {
+			t.Errorf("a get took %d datagrams", took)
+		}
+	}
+}
