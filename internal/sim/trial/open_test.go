@@ -158,29 +158,44 @@ func TestUpkeepStaysUnderItsLimitThroughPowerCuts(t *testing.T) {
 	known.Bounded(t, "known issue", false, misses)
 }
 
-// The processors are sized for small blobs, and are then asked for lectures.
 func TestAnOverloadedNodeAnswersWithinTenSeconds(t *testing.T) {
 	t.Parallel()
 	search(t, func(f *fleet) error {
-		const limit, onTheWire = 10 * time.Second, usualBlobSize * time.Second / (100e6 / 8)
-		s := f.strain()
-		lectures := s.Stock(40, usualBlobSize)
-		defer s.calm((*strained).processors, true)()
-		s.resizeHosts(coresPerNode * float64(s.Nodes))
-		var gets, late int
-		var longest time.Duration
-		s.repeat(phaseTime/2, 4*getsPerNode*float64(s.Nodes), func() {
-			s.Pick((*whole.Machine).Running).Get(lectures[s.Rand.IntN(len(lectures))], func(a whole.Answer) {
-				if gets, longest = gets+1, max(longest, a.Wait); a.Wait > limit+onTheWire {
-					late++
-				}
-			})
-		})
-		if s.Run(phaseTime); late > 0 {
-			return fmt.Errorf("%d of %d gets are answered late, and one after %v", late, gets, longest.Round(time.Second))
+		if longest := f.floodWithLectures(coresPerNode); longest > lectureLimit {
+			return fmt.Errorf("a get is answered after %v", longest)
 		}
 		return nil
 	})
+}
+
+// A get in some thousands is late, and so on some deals none is.
+func TestAnOverloadedNodeOnASmallerHostAnswersWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	const smaller, most = 0.00167, 12 // cores for each node, and seconds
+	var misses []known.Miss
+	search(t, func(f *fleet) error {
+		if longest := f.floodWithLectures(smaller); longest > lectureLimit {
+			misses = append(misses, known.Miss{What: fmt.Sprint("the last answer of seed ", f.Seed), Figure: longest.Seconds(), Bound: most})
+		}
+		return nil
+	})
+	known.Bounded(t, "known issue", false, misses)
+}
+
+// lectureLimit is ten seconds and the time on the wire.
+const lectureLimit = 10*time.Second + usualBlobSize*time.Second/(100e6/8)
+
+// floodWithLectures asks for lectures of processors that are sized for small blobs, and returns the longest wait.
+func (f *fleet) floodWithLectures(cores float64) (longest time.Duration) {
+	s := f.strain()
+	lectures := s.Stock(40, usualBlobSize)
+	defer s.calm((*strained).processors, true)()
+	s.resizeHosts(cores * float64(s.Nodes))
+	s.repeat(phaseTime/2, 4*getsPerNode*float64(s.Nodes), func() {
+		s.Pick((*whole.Machine).Running).Get(lectures[s.Rand.IntN(len(lectures))], func(a whole.Answer) { longest = max(longest, a.Wait) })
+	})
+	s.Run(phaseTime)
+	return longest
 }
 
 func TestGetsStayInTimeOnBusyHostsAsAFifthIsLost(t *testing.T) {
