@@ -105,6 +105,28 @@ func TestNoEarlierLookupConfirmsAnEdition(t *testing.T) {
 	})
 }
 
+func TestNoEarlierLookupSaysThatACourseIsWithdrawn(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, student := w.member(true), w.member(false)
+		w.publish(alice, algebra, 1)
+		w.expectAt(student, algebra, 1, true)
+		w.ok(alice.Withdraw(w.Context(), algebra))
+		w.Before(func(call coursetest.Call) error {
+			if call.Method == "ReadNote" {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		go student.Recent(w.Context(), algebra) // which is still reading the withdrawal when the next edition is acknowledged
+		time.Sleep(time.Millisecond)
+		w.Before(func(coursetest.Call) error { return nil })
+		w.ok(alice.Publish(w.Context(), algebra, blob.Key{2}))
+		if got, err := student.Recent(w.Context(), algebra); err != nil || got.Key != (blob.Key{2}) {
+			w.Errorf("edition %d, %v", got.Number, err)
+		}
+	})
+}
+
 func TestNoTitleIsClaimedBehindACut(t *testing.T) {
 	inWorld(t, func(w world) {
 		w.publish(w.member(true), algebra, 1)

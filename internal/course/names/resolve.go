@@ -153,7 +153,9 @@ func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
 			ctx := context.WithoutCancel(ctx)
 			return g.resolve(ctx, asked, g.patienceFor(ctx, asked))
 		})
-		if found := result.(Resolved); own || waited || !found.Confirmed && !errors.Is(err, client.ErrNotFound) {
+		found := result.(Resolved)
+		isSure := found.Confirmed || errors.Is(err, client.ErrNotFound) || errors.Is(err, ErrWithdrawn)
+		if own || waited || !isSure {
 			return found, err
 		}
 	}
