@@ -36,7 +36,7 @@ func exitCodeOf(err error) int {
 	case errors.Is(err, client.ErrRetryLater):
 		return exitRetryLater
 	case errors.As(err, new(authority.Refusal)), errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthorized),
-		errors.Is(err, client.ErrTooLarge), errors.Is(err, client.ErrGone), errors.Is(err, client.ErrConflict):
+		errors.Is(err, client.ErrTooLarge), errors.Is(err, client.ErrGone), errors.Is(err, client.ErrConflict), errors.Is(err, errUnsafe):
 		return exitRefused
 	case errors.Is(err, client.ErrUnreachable):
 		return exitUnreachable

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -50,12 +51,7 @@ func printHealth(h client.Health) error {
 	if h.Verdict == client.Well {
 		fmt.Println("All is well.")
 	}
-	for _, f := range h.Findings {
-		fmt.Printf("%s  %s\n         %s\n", strings.ToUpper(string(f.Verdict)), f.Text, f.Advice)
-		for ids := range slices.Chunk(f.Machines, idsPerLine) {
-			fmt.Println("        ", strings.Join(ids, " "))
-		}
-	}
+	printFindings(os.Stdout, h.Findings)
 	if len(h.Campuses) == 0 {
 		return nil
 	}
@@ -73,4 +69,13 @@ func printHealth(h client.Health) error {
 	}
 	fmt.Fprintf(table, "\nAbout %d machines run in all. The figures are up to %.0f s old, and cover %.4g%% of keys.\n", h.Population, h.AgeSeconds, 100*(1-h.Missed))
 	return table.Flush()
+}
+
+func printFindings(out io.Writer, findings []client.Finding) {
+	for _, f := range findings {
+		fmt.Fprintf(out, "%s  %s\n         %s\n", strings.ToUpper(string(f.Verdict)), f.Text, f.Advice)
+		for ids := range slices.Chunk(f.Machines, idsPerLine) {
+			fmt.Fprintln(out, "        ", strings.Join(ids, " "))
+		}
+	}
 }

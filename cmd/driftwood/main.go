@@ -38,6 +38,7 @@ type commands struct {
 	Node      nodeCommand      `cmd:"" group:"network" help:"Run a node."`
 	Status    statusCommand    `cmd:"" group:"network" help:"Show how a node is doing."`
 	Health    healthCommand    `cmd:"" group:"network" help:"Show how the whole network is doing, and say what to do."`
+	OkToStop  okToStopCommand  `cmd:"" group:"network" help:"Say whether some machines, or a campus, can be switched off."`
 	Doctor    doctorCommand    `cmd:"" group:"network" help:"Check this machine and its node, and say what to do."`
 	Service   serviceCommand   `cmd:"" group:"network" help:"Have the system run the node."`
 	Drain     drainCommand     `cmd:"" group:"network" help:"Hand a node's copies over, to retire its machine."`

@@ -49,6 +49,8 @@ const (
 	Health                // sum up the fleet, a branch of its tree, or yourself
 	Tally                 // sum up your copies on this arc
 	Losses                // name the lost blobs on this arc, for the operator
+	Stop                  // can you be stopped, together with these others?
+	Muster                // which run are you, and do you hold what we share, or these?
 
 	kinds
 )
@@ -133,6 +135,8 @@ var rules = [kinds]rule{
 	Health:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
 	Tally:   {mayAsk: keeper, mayAnswer: keeper, work: brief},
 	Losses:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
+	Stop:    {mayAsk: anybody, mayAnswer: anybody, work: sweeping},
+	Muster:  {mayAsk: keeper, mayAnswer: keeper},
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Confirm: {mayAsk: publisher, mayAnswer: keeper, work: brief},

@@ -11,6 +11,8 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/health"
+	"driftwood/internal/storage/outage"
 )
 
 // The rogue's frames are forged, and the victim's journal.
@@ -43,6 +45,9 @@ func (b *bench) exercise(t testing.TB) (failures []error) {
 		v.Blobs.Where(b.now, key, func(_ peer.Time, _ []blobs.Holder, err error) { ended(err) })
 		v.Blobs.Notes(b.now, key, func(_ peer.Time, _ []blob.Key, _ bool, err error) { ended(err) })
 	}
+	calls += 2
+	b.hosts[victim].Health.Fleet(b.now, func(peer.Time, health.Sum) { ended(nil) })
+	b.hosts[victim].Outage.Ask(b.now, outage.Plan{Campus: b.hosts[rogue].self.Campus}, func(peer.Time, outage.Ruling) { ended(nil) })
 	if b.run(10 * time.Second); calls != 0 {
 		t.Errorf("%d calls have not ended, or have twice", calls)
 	}

@@ -2,6 +2,7 @@
 // and when a node may say that it does not exist. This package only joins the parts, each of which owns its
 // state and imports only those on the lines below it (internal/rules holds them to this table):
 //
+//	outage                            tells whether machines can be stopped
 //	health                            sums up the fleet for its operator
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
 //	campus       intake               shares a get with this campus; takes a copy
@@ -33,6 +34,7 @@ import (
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/outage"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
@@ -66,8 +68,9 @@ type Config struct {
 type Node struct {
 	// Blobs takes clients' requests.
 	Blobs *blobs.Service
-	// Health takes the operator's questions.
+	// Health and Outage take the operator's questions.
 	Health *health.Service
+	Outage *outage.Service
 	// Campus is to be given the way to get a blob for others.
 	Campus *campus.Campus
 	// Role is told by the host what kind of machine this is.
@@ -119,6 +122,9 @@ func New(c Config) *Node {
 		Campus: n.Campus, Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
 	})
 	n.Health = health.New(health.Parts{Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig})
+	n.Outage = outage.New(outage.Parts{
+		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Role: n.Role, Health: n.Health, Reconfig: n.reconfig,
+	})
 	rpc.Handle(e.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	process := max(1, c.Rand.Uint32())
 	e.Calls.Process = func() uint32 {

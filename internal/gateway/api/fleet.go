@@ -17,6 +17,10 @@ type Fleet interface {
 	WriteFleetMetrics(io.Writer, client.Health)
 	// Lost names lost blobs, if the query has the authority's warrant.
 	Lost(context.Context, client.LossQuery) (client.Losses, error)
+	// OkToStop rules on an outage.
+	OkToStop(context.Context, client.Outage) (client.Ruling, error)
+	// Keepers lists them all.
+	Keepers(context.Context) ([]client.Peer, error)
 }
 
 // RegisterFleet adds those questions to s.
@@ -28,6 +32,17 @@ func RegisterFleet(s *Server, fleet Fleet) {
 		}
 		return WriteJSON(w, http.StatusOK, health)
 	})
+	s.Call("GET /v1/keepers", func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.AdmitChange(r); err != nil { // it costs hundreds of lookups
+			return err
+		}
+		keepers, err := fleet.Keepers(r.Context())
+		if err != nil {
+			return err
+		}
+		return WriteJSON(w, http.StatusOK, keepers)
+	})
+	s.Call("POST /v1/ok-to-stop", withJSON(fleet.OkToStop))
 	s.Call("POST /v1/lost", withJSON(fleet.Lost))
 	s.Call("GET /metrics/fleet", func(w http.ResponseWriter, r *http.Request) error {
 		health, err := fleet.Health(r.Context())

@@ -63,6 +63,7 @@ var All = []Trial{
 	{"shocks", "with no clients, so that all on the wire counts: a crowd, a lost fifth, a split, a reboot of every lab", (*fleet).shocks},
 	{"three-addresses", "a crowd that has all been given the same three addresses", (*fleet).threeAddresses},
 	{"health", "what the fleet says of itself, against its disks: in the calm, with a campus off, and with a blob's holders wiped", (*fleet).health},
+	{"outages", "whether a thousand sets of machines can be stopped, against the disks; then a reboot of each campus as soon as it is allowed", (*fleet).outages},
 	{"young", "a network of laptops only grows from its founder, and churns", (*fleet).young},
 }
 

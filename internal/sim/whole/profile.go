@@ -72,7 +72,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Records
 	case rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet:
 		return Histories
-	case rpc.Health, rpc.Tally, rpc.Losses:
+	case rpc.Health, rpc.Tally, rpc.Losses, rpc.Stop, rpc.Muster:
 		return Questions
 	}
 	return Holders

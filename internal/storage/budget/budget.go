@@ -6,6 +6,9 @@ package budget
 // LookupBytes is about what a lookup costs the node that starts it, with its first contacts.
 const LookupBytes = 1000
 
+// ScansPerCall is what a call takes of the quota Scans, besides the copies that it goes through.
+const ScansPerCall = 1024
+
 // Budget is one node's.
 type Budget struct{ Quotas }
 

@@ -20,8 +20,8 @@ const (
 	maxHolders = 256
 	// maxTags fit one reply.
 	maxTags = 8192
-	// callCost is what a call takes besides its scan, and tagCost a tag in its reply, in copies scanned.
-	callCost, tagCost = 1024, 16
+	// tagCost is what a tag in a reply takes, in copies scanned.
+	tagCost = 16
 )
 
 // detail is how much a holder is to say of its copies on an arc.
@@ -83,7 +83,7 @@ func tagOf(key blob.Key) (tag uint64) {
 
 func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
 	copies := s.Inventory.Count(q.arc)
-	cost := callCost + copies
+	cost := budget.ScansPerCall + copies
 	if q.detail == byKey {
 		cost += copies * tagCost
 	}

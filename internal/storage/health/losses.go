@@ -52,7 +52,7 @@ func (s *Service) serveLosses(now peer.Time, from peer.Identity, q lossQuery, re
 	first := partition.At(q.arc.First)
 	keepers, _ := placement.PreferenceList(s.Overlay.Keepers(), first)
 	leads := len(keepers) > 0 && keepers[0].ID == s.Self.ID
-	if !leads || !s.Budget.Grant(now, from.ID, budget.Scans, callCost) || !s.Warranted(now, from.ID, q.warrant) {
+	if !leads || !s.Budget.Grant(now, from.ID, budget.Scans, budget.ScansPerCall) || !s.Warranted(now, from.ID, q.warrant) {
 		respond(now, Losses{})
 		return
 	}

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"driftwood/client"
+	"driftwood/internal/verdict"
+)
+
+var (
+	errUnsafe     = errors.New("it is not safe now")
+	errCannotTell = fmt.Errorf("cannot tell whether it is safe: %w", client.ErrRetryLater)
+)
+
+type okToStopCommand struct {
+	Machines []string `arg:"" optional:"" name:"id" help:"The machines' ids, as \"driftwood status\" shows them."`
+	Campus   string   `placeholder:"NAME" help:"All the machines of this campus."`
+	// ForGood asks another question; there is no gain to measure. Turn it on before disks are wiped (journal/decisions/ok-to-stop.md).
+	ForGood bool `xor:"waves" help:"Their disks will be wiped too."`
+	// Waves asks another question too. Turn it on to plan a patch night (journal/decisions/ok-to-stop.md).
+	Waves bool `xor:"waves" help:"Divide all lab machines into waves that can reboot together, and print each on a line, as an argument for this command."`
+	apiFlags
+	retryFlag
+}
+
+func (okToStopCommand) Help() string {
+	return `Safe means that every blob keeps a copy on another running machine, and that no vouch will be needed. The machines are asked, so they must still run.
+The exit code is 0 if it is safe, 5 if not, and 4 if that cannot be told. The answer is for this moment, and reserves nothing.
+
+Examples:
+
+	driftwood ok-to-stop --campus north
+	driftwood ok-to-stop --for-good 5c1d09e2a7b4f630 e683b47628e9b446
+	driftwood ok-to-stop --waves`
+}
+
+func (c okToStopCommand) Run(ctx context.Context) error {
+	hasIDs, hasCampus := len(c.Machines) > 0, c.Campus != ""
+	if hasIDs && hasCampus || c.Waves == (hasIDs || hasCampus) {
+		return usageError{errors.New("give either some machines' ids, or --campus, or --waves")}
+	}
+	if c.Waves {
+		return c.planWaves(ctx)
+	}
+	ids := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(c.Machines, " "), ",", " ")))
+	ruling, err := c.ask(ctx, client.Outage{Machines: ids, Campus: c.Campus, ForGood: c.ForGood})
+	if err != nil {
+		return err
+	}
+	return c.report(ruling)
+}
+
+// ask waits out a passing doubt.
+func (c okToStopCommand) ask(ctx context.Context, outage client.Outage) (client.Ruling, error) {
+	ruling, err := client.Retry(ctx, c.Retry, func() (client.Ruling, error) {
+		ruling, err := c.client().OkToStop(ctx, outage)
+		if ruling.Safety == client.Unknown {
+			err = errCannotTell
+		}
+		return ruling, err
+	})
+	if err == errCannotTell {
+		err = nil
+	}
+	return ruling, err
+}
+
+func (c okToStopCommand) report(ruling client.Ruling) error {
+	if c.JSON {
+		return cmp.Or(printJSON(ruling), errorOf(ruling))
+	}
+	if ruling.Safety == client.Safe {
+		fmt.Println("It is safe now: every blob keeps a copy in reach, and no vouch will be needed.")
+	}
+	printFindings(os.Stdout, ruling.Findings)
+	return errorOf(ruling)
+}
+
+func errorOf(ruling client.Ruling) error {
+	switch ruling.Safety {
+	case client.Safe:
+		return nil
+	case client.Unsafe:
+		return errUnsafe
+	}
+	return errCannotTell
+}
+
+func (c okToStopCommand) planWaves(ctx context.Context) error {
+	keepers, err := client.Retry(ctx, c.Retry, func() ([]client.Peer, error) { return c.client().Keepers(ctx) })
+	if err != nil {
+		return err
+	}
+	waves, ruling, err := verdict.Waves(keepers, func(outage client.Outage) (client.Ruling, error) { return c.ask(ctx, outage) })
+	switch {
+	case err != nil:
+		return err
+	case ruling.Safety != client.Safe:
+		printFindings(os.Stderr, ruling.Findings) // a script reads the standard output as waves
+		return errorOf(ruling)
+	case c.JSON:
+		return printJSON(waves)
+	}
+	for _, wave := range waves {
+		if wave.Whole {
+			fmt.Println("--campus=" + wave.Campus)
+		} else {
+			fmt.Println(strings.Join(wave.Outage().Machines, ","))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/localnet"
+)
+
+func TestOkToStopRefusesABlobsLastHolders(t *testing.T) {
+	t.Parallel()
+	l := startLabs(t, 16, 4)
+	holders := l.awaitHolders(l.Put(l.reader, []byte("tides")).Key)
+	args := []string{"ok-to-stop", "--for-good", "--retry=0"}
+	for _, n := range holders[1:] {
+		args = append(args, n.ID)
+	}
+	l.await(exitRefused, []string{"no copy on any other"}, append(args, holders[0].ID)...)
+	l.await(0, []string{"It is safe", "down to one"}, args...)
+	l.await(exitRetryLater, []string{"can be found"}, "ok-to-stop", "--campus=nowhere", "--retry=0")
+	l.await(exitUsage, []string{"not a node id"}, "ok-to-stop", "lab-1")
+
+	l.Kill(holders[0])
+	l.await(exitRetryLater, []string{"do not answer"}, "ok-to-stop", "--retry=0", holders[0].ID)
+}
+
+func TestARebootInTheWavesNeedsNoVouch(t *testing.T) {
+	for name, campuses := range map[string]int{"one campus": 1, "three campuses": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startLabs(t, 6, campuses)
+			l.awaitHolders(l.Put(l.reader, []byte("tides")).Key)
+			for _, n := range l.Nodes() {
+				l.await(0, []string{"It is safe"}, "ok-to-stop", n.ID)
+			}
+			waves, rebooted := strings.Fields(l.run("ok-to-stop", "--waves", "--retry=1m").Stdout), 0
+			for _, wave := range waves {
+				l.await(0, []string{"It is safe"}, "ok-to-stop", wave)
+				machines := slices.DeleteFunc(l.Nodes(), func(n *localnet.Node) bool {
+					return !n.AlwaysOn || wave != "--campus="+n.Campus && !strings.Contains(wave, n.ID)
+				})
+				for _, n := range machines {
+					l.PowerOff(n)
+				}
+				for _, n := range machines {
+					l.add(n.Spec)
+					rebooted++
+				}
+			}
+			if rebooted != 6 {
+				t.Fatalf("the waves %q have %d machines", waves, rebooted)
+			}
+			t.Log(waves)
+			l.await(exitNotFound, []string{"no such blob"}, "get", client.KeyOf([]byte("absent")))
+			l.awaitHealth(func(h client.Health) bool { return h.Verdict == client.Well })
+		})
+	}
+}

@@ -1,0 +1,68 @@
+package outage
+
+import (
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/wire"
+)
+
+func (p Plan) Write(w *wire.Writer) {
+	w.Flags(p.ForGood)
+	w.U16(uint16(p.Campus))
+	w.Uvarint(uint64(len(p.Machines)))
+	for _, id := range p.Machines {
+		w.U64(uint64(id))
+	}
+}
+
+func (p *Plan) Read(r *wire.Reader) {
+	r.Flags(&p.ForGood)
+	p.Campus = peer.Campus(r.U16())
+	for range r.Count(MaxMachines) {
+		p.Machines = append(p.Machines, ring.ID(r.U64()))
+	}
+}
+
+// An opinion is one machine's on a plan.
+type opinion struct {
+	obstacle  Obstacle
+	leavesOne bool
+	mates     rpc.Contacts // stop too, and hold copies, but may be no keepers
+}
+
+func (m opinion) Write(w *wire.Writer) {
+	w.U8(uint8(m.obstacle))
+	w.Flags(m.leavesOne)
+	m.mates.Write(w)
+}
+
+func (m *opinion) Read(r *wire.Reader) {
+	m.obstacle = min(Obstacle(r.U8()), Strands)
+	r.Flags(&m.leavesOne)
+	m.mates.Read(r)
+}
+
+// A presence answers a muster.
+type presence struct {
+	disk, incarnation uint32
+	keeps             bool
+	shared            keyset.Digest
+	has               keyset.Bits // of the keys that were asked after
+}
+
+func (m presence) Write(w *wire.Writer) {
+	w.U32(m.disk)
+	w.U32(m.incarnation)
+	w.Flags(m.keeps)
+	m.shared.Write(w)
+	m.has.Write(w)
+}
+
+func (m *presence) Read(r *wire.Reader) {
+	m.disk, m.incarnation = r.U32(), r.U32()
+	r.Flags(&m.keeps)
+	m.shared.Read(r)
+	m.has.Read(r)
+}

@@ -1,0 +1,182 @@
+// Package outage tells whether some machines can be stopped. Each of them judges for its own copies and votes (judge.go),
+// on what those who would stay have said just now. Nothing is remembered between two questions, and whoever is silent counts as gone.
+package outage
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/health"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/reconfig"
+	"driftwood/internal/storage/role"
+)
+
+// Parts is what the judging works with.
+type Parts struct {
+	*env.Env
+	Index     *keyindex.Index
+	Inventory *inventory.Inventory
+	Partners  *partners.Table
+	Directory *directory.Directory
+	Role      *role.Role
+	Health    *health.Service
+	Reconfig  *reconfig.Reconfigurer
+}
+
+// Service is one node's part.
+type Service struct{ Parts }
+
+// New begins to serve.
+func New(parts Parts) *Service {
+	s := &Service{parts}
+	rpc.Handle(s.Calls, rpc.Stop, s.serveStop)
+	rpc.Handle(s.Calls, rpc.Muster, s.serveMuster)
+	return s
+}
+
+// MaxMachines fit one datagram.
+const MaxMachines = 128
+
+// A Plan is to stop some machines, or else all those of a campus.
+type Plan struct {
+	Machines []ring.ID
+	Campus   peer.Campus
+	ForGood  bool // their disks go too
+}
+
+func (p Plan) isCampus() bool { return len(p.Machines) == 0 }
+
+func (p Plan) stops(id ring.ID, campus peer.Campus) bool {
+	return p.isCampus() && campus == p.Campus || slices.Contains(p.Machines, id)
+}
+
+// An Obstacle is a reason not to go ahead. The later are the graver, and those before NeedsVouch are only doubts.
+type Obstacle uint8
+
+const (
+	NoObstacle Obstacle = iota
+	Unlisted            // the campus's machines could not all be found
+	Silent              // the machine does not answer
+	Busy                // it has been asked too often
+	Unsettled           // its copies or its votes are changing
+	NeedsVouch          // it would take a quorum with it
+	StopsPuts           // it would leave none
+	Strands             // some of its blobs would have no copy in reach
+)
+
+// IsDoubt reports whether the plan may be safe all the same.
+func (o Obstacle) IsDoubt() bool { return o < NeedsVouch }
+
+// An Objection is an obstacle at one machine, unless that is zero.
+type Objection struct {
+	Obstacle
+	Machine ring.ID
+}
+
+// A Ruling says that a plan is safe, unless it has objections.
+type Ruling struct {
+	Objections []Objection
+	Machines   int  // that were asked
+	LeavesOne  bool // some blob may be down to one copy
+}
+
+// inquiry puts a plan to its machines.
+type inquiry struct {
+	*Service
+	plan   Plan
+	asked  map[ring.ID]bool
+	open   int
+	ruling Ruling
+	done   func(peer.Time, Ruling)
+}
+
+// Ask rules on a plan. It calls done once.
+func (s *Service) Ask(now peer.Time, plan Plan, done func(peer.Time, Ruling)) {
+	q := &inquiry{Service: s, plan: plan, asked: map[ring.ID]bool{}, open: 1, done: done}
+	for _, id := range plan.Machines {
+		q.ask(now, peer.Contact{ID: id})
+	}
+	if plan.isCampus() {
+		q.askCampus(now)
+	}
+	q.hear(now, Objection{})
+}
+
+func (q *inquiry) askCampus(now peer.Time) {
+	q.open++
+	q.Directory.All(now, func(now peer.Time, keepers []peer.Info, complete bool) {
+		for _, k := range keepers {
+			if k.Campus == q.plan.Campus {
+				q.ask(now, k.Contact)
+			}
+		}
+		q.require(now, complete && len(q.asked) > 0)
+	})
+	if !q.plan.ForGood {
+		return
+	}
+	q.open++
+	q.Health.Fleet(now, func(now peer.Time, sum health.Sum) { // a machine that is off already would be wiped too
+		someOff := slices.ContainsFunc(sum.Campuses, func(c health.Campus) bool { return c.ID == q.plan.Campus && c.Down.Count+c.Closed > 0 })
+		q.require(now, !someOff && sum.Blobs.Awaited == 0 && sum.Partitions >= int64(partition.Everything.Len()))
+	})
+}
+
+func (q *inquiry) require(now peer.Time, allFound bool) {
+	if allFound {
+		q.hear(now, Objection{})
+	} else {
+		q.hear(now, Objection{Obstacle: Unlisted})
+	}
+}
+
+// ask has a machine judge, once. It is looked up if it comes without an address.
+func (q *inquiry) ask(now peer.Time, machine peer.Contact) {
+	if q.asked[machine.ID] {
+		return
+	}
+	q.asked[machine.ID] = true
+	q.open++
+	call := func(now peer.Time, at peer.Contact) {
+		if !at.Addr.IsValid() && at.ID != q.Self.ID {
+			q.hear(now, Objection{Silent, at.ID})
+			return
+		}
+		rpc.Call(q.Calls, now, at, rpc.Stop, q.plan, func(now peer.Time, m opinion, reply rpc.Reply) {
+			if !reply.OK {
+				m.obstacle = Silent
+			}
+			for _, mate := range m.mates {
+				if reply.From.MayStore && q.plan.isCampus() {
+					q.ask(now, mate)
+				}
+			}
+			q.ruling.LeavesOne = q.ruling.LeavesOne || m.leavesOne
+			q.hear(now, Objection{m.obstacle, at.ID})
+		})
+	}
+	if machine.Addr.IsValid() || machine.ID == q.Self.ID {
+		call(now, machine)
+	} else {
+		q.Directory.Seek(now, machine.ID, call)
+	}
+}
+
+func (q *inquiry) hear(now peer.Time, objection Objection) {
+	if objection.Obstacle != NoObstacle {
+		q.ruling.Objections = append(q.ruling.Objections, objection)
+	}
+	q.open--
+	if q.open == 0 {
+		q.ruling.Machines = len(q.asked)
+		q.done(now, q.ruling)
+	}
+}

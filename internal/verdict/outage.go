@@ -1,0 +1,52 @@
+package verdict
+
+import (
+	"driftwood/client"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/outage"
+)
+
+const fewer = "stop fewer at once, or wait until those that were stopped last are back"
+
+// obstacles has the gravest first.
+var obstacles = []struct {
+	outage.Obstacle
+	code, text, advice string
+}{
+	{outage.Strands, "last-copies", "Some blobs have no copy on any other running machine", "stop fewer at once, or `driftwood drain` these first"},
+	{outage.StopsPuts, "puts", "Too few keepers of some keys would be left to take puts", fewer},
+	{outage.NeedsVouch, "vouch", "So many keepers of some keys would be away that 404s would wait for a vouch or a write-off", fewer},
+	{outage.Silent, "silent", "Some of the machines do not answer, so nobody can tell what they hold", "check their ids, and that their nodes run"},
+	{outage.Unlisted, "unlisted", "Not all the machines can be found", "check the campus's name, and see `driftwood health` for machines that are down"},
+	{outage.Unsettled, "unsettled", "Copies or votes are still changing hands", "ask again in a minute"},
+	{outage.Busy, "busy", "Some of the machines have been asked too often", "ask again in a minute"},
+}
+
+// OnOutage puts a ruling into words.
+func OnOutage(ruling outage.Ruling) client.Ruling {
+	r, safety := report{Findings: []client.Finding{}}, client.Safe
+	for _, o := range obstacles {
+		var machines []ring.ID
+		raised := false
+		for _, objection := range ruling.Objections {
+			raised = raised || objection.Obstacle == o.Obstacle
+			if objection.Obstacle == o.Obstacle && o.Obstacle != outage.Unlisted {
+				machines = append(machines, objection.Machine)
+			}
+		}
+		switch {
+		case raised && o.IsDoubt():
+			r.find(client.Warning, o.code, o.text, o.advice, machines...)
+		case raised:
+			r.find(client.Failing, o.code, o.text, o.advice, machines...)
+			safety = client.Unsafe
+		}
+	}
+	if safety == client.Safe && len(ruling.Objections) > 0 {
+		safety = client.Unknown
+	}
+	if safety == client.Safe && ruling.LeavesOne {
+		r.find(client.Warning, "one-copy", "Some blobs will be down to one running copy until repair has run", "stop fewer at once, if you can")
+	}
+	return client.Ruling{Safety: safety, Findings: r.Findings, Asked: ruling.Machines}
+}
