@@ -124,6 +124,16 @@ func TestEveryLostBlobIsCountedAndNamed(t *testing.T) {
 	}
 }
 
+func TestAPutThatIsUnderWayRaisesNoAlarm(t *testing.T) {
+	b, key := benchOf(8, 4), blob.KeyOf([]byte("new"))
+	b.restartWith(10, 0)
+	b.hosts[1].Inventory.Add(key)
+	b.hosts[1].Inventory.SetPutting(key, true)
+	if sum := answerTo(b, b.hosts[0].Health.Fleet); sum.Blobs != (health.Blobs{More: 10}) {
+		t.Errorf("%+v", sum.Blobs)
+	}
+}
+
 // The others have not been told yet, so only the digests can show it.
 func TestNoMachineMayStopOnACopyThatHasJustBeenLost(t *testing.T) {
 	b := benchOf(16, 4)

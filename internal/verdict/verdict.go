@@ -20,8 +20,12 @@ import (
 	"driftwood/internal/storage/placement"
 )
 
-// maxNamed is how many machines a finding names.
-const maxNamed = 8
+const (
+	// maxNamed is how many machines a finding names.
+	maxNamed = 8
+	// A large fleet always has some machine down. One for every usuallyUp that run is no finding.
+	usuallyUp = 50
+)
 
 // ownTroubles are those of single keepers that no other finding covers.
 var ownTroubles = map[string]string{
@@ -103,11 +107,15 @@ func (r *report) judgeLosses() {
 	}
 }
 
-func (r *report) judgeWaits(unfounded bool) {
-	var keepers int64
+func (r *report) keepers() (count int64) {
 	for _, c := range r.Campuses {
-		keepers += c.Keepers
+		count += c.Keepers
 	}
+	return count
+}
+
+func (r *report) judgeWaits(unfounded bool) {
+	keepers := r.keepers()
 	advice := "wait a minute if machines have just come or gone, or else bring back those that are down; " + env.WriteOffAdvice
 	switch {
 	case unfounded:
@@ -138,7 +146,7 @@ func (r *report) judgeCampuses(someDown []ring.ID) {
 	if len(dark) > 0 {
 		r.find(client.Warning, "campus-down", "No keeper answers on "+english.WordSeries(dark, "and"), "check the power and the link there")
 	}
-	if down > 0 {
+	if down*usuallyUp > r.keepers() {
 		r.find(client.Warning, "down", count(down, "lab machine is", "lab machines are")+" down",
 			"bring them back, or write off those that are gone for good (`driftwood authority write-off --help`)", someDown...)
 	}

@@ -19,6 +19,7 @@ func (f *fleet) health() {
 	f.assembleStocked()
 	f.judgeHealth("in the calm")
 	f.priceHealth()
+	f.judgeHealthUnderPuts()
 
 	f.begin("a campus is off")
 	off := f.Select(func(m *whole.Machine) bool { return m.Campus == 1 })
@@ -108,6 +109,25 @@ func (f *fleet) judgeHealth(when string) {
 		}
 		f.Run(2 * time.Second)
 	}
+}
+
+// judgeHealthUnderPuts looks for false alarms. Every put under way is a blob with too few copies, or with no record.
+func (f *fleet) judgeHealthUnderPuts() {
+	f.begin("puts")
+	stop := f.Poisson(10, func() {
+		b := f.NewBlob(usualBlobSize)
+		f.stored = append(f.stored, b)
+		f.Pick((*whole.Machine).Serving).Put(b, func(whole.Answer) {})
+	})
+	var alarms int64
+	for end := f.Now() + 45*time.Second; f.Now() < end && f.Broken == nil; f.Run(5 * time.Second) {
+		m := f.Pick((*whole.Machine).Serving)
+		b := ask(f, m, m.Process.Storage.Health.Fleet).Blobs
+		alarms = max(alarms, b.None+b.One+b.Two+b.Unsure)
+	}
+	stop()
+	f.judge(alarms == 0, "under puts it finds fault with %d blobs", alarms)
+	f.Run(lastAnswer)
 }
 
 // A picture is the part of a sum that the world can check.

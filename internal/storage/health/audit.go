@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/placement"
 )
 
 const (
@@ -276,7 +277,8 @@ func (a *audit) settle(now peer.Time, parts []balance, done func(peer.Time)) {
 
 // believe takes the holders' counts as they are.
 func (a *audit) believe(b balance) {
-	lacking := max(0, b.records-b.Held())
+	lacking := max(0, b.records-b.Held()-b.Unsure)
+	b.Unsure = 0
 	switch {
 	case b.discord != 0:
 		b.Unsure = lacking
@@ -301,12 +303,17 @@ func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
 		}
 	}
 	count := func(now peer.Time) {
-		for _, n := range copies {
-			a.blobs.count(n)
-		}
 		for _, r := range records {
-			if copies[tagOf(r.Key)] == 0 {
+			if n := copies[tagOf(r.Key)]; n > 0 {
+				a.blobs.count(n)
+			} else {
 				a.noteLoss(r)
+			}
+			delete(copies, tagOf(r.Key))
+		}
+		for _, n := range copies {
+			if n >= placement.SafeCopies { // or else it cannot have been acknowledged
+				a.blobs.count(n)
 			}
 		}
 		a.reach(arc)

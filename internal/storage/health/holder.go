@@ -52,6 +52,7 @@ func (q inquiry) parts() []ring.Arc {
 // A tally stands for the copies on an arc, of one holder or of several.
 type tally struct {
 	// Each blob is counted by the holder with the least id, and keys is the sum of those blobs' tags.
+	// Unsure counts the copies of puts that are under way, which are otherwise left out.
 	Blobs
 	keys uint64
 	// Two holders of a blob add opposite numbers to discord. So over all holders it is zero, unless one is wrong about another.
@@ -121,6 +122,10 @@ func (s *Service) tallier(q inquiry, m *statement) func(blob.Key, []ring.ID) {
 			part++
 		}
 		t, tag := &m.tallies[part], tagOf(key)
+		if s.Inventory.Putting(key) { // it has yet to hear of the other holders, and may have no record
+			t.Unsure++
+			return
+		}
 		copies, least := 1, true
 		for _, id := range others {
 			if counts(id) {
@@ -153,7 +158,7 @@ func (m statement) Write(w *wire.Writer) {
 	w.Flags(m.refused, m.holds)
 	w.Uvarint(uint64(len(m.tallies)))
 	for _, t := range m.tallies {
-		writeNumbers(w, &t.One, &t.Two, &t.More)
+		writeNumbers(w, &t.One, &t.Two, &t.More, &t.Unsure)
 		w.Uvarint(t.keys)
 		w.Uvarint(t.discord)
 	}
@@ -178,7 +183,7 @@ func (m *statement) Read(r *wire.Reader) {
 	m.tallies = make([]tally, r.Count(maxParts))
 	for i := range m.tallies {
 		t := &m.tallies[i]
-		readNumbers(r, &t.One, &t.Two, &t.More)
+		readNumbers(r, &t.One, &t.Two, &t.More, &t.Unsure)
 		t.keys, t.discord = r.Uvarint(), r.Uvarint()
 	}
 	for range r.Count(maxTags) {

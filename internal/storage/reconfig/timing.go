@@ -158,7 +158,7 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	if harmless && (restless || keepsCampus && l.priority != upkeep.Vital) || l.waitsForList(now) {
 		return false
 	}
-	begun := l.dueAt != 0 && now < l.busyUntil // or its fresh reports would be wasted
+	begun := l.dueAt != 0 && now < l.busyUntil                                      // or its fresh reports would be wasted
 	return begun || l.patience.ask(now, l.Ceiling, 0, l.priority, len(l.followers)) // the changes that wait become one
 }
 
