@@ -53,7 +53,7 @@ func (n *Node) HasExited() bool {
 
 func (n *Node) args(join []string) []string {
 	args := []string{"node", "--json", "--exit-with-stdin", "--credential", n.CredentialFile(), "--data", n.DataDir(),
-		"--run-dir", n.RunDir(), "--listen", anyPort, "--api", cmp.Or(n.Spec.API, anyPort)}
+		"--listen", anyPort, "--api", cmp.Or(n.Spec.API, anyPort)}
 	if len(join) > 0 {
 		args = append(args, "--join", strings.Join(join, ","))
 	}
@@ -61,6 +61,11 @@ func (n *Node) args(join []string) []string {
 		args = append(args, "--always-on")
 	}
 	return append(args, n.Flags...)
+}
+
+// environment names the run folder, which a release that has none would refuse as a flag.
+func (n *Node) environment() []string {
+	return append(append(os.Environ(), "DRIFTWOOD_RUN_DIR="+n.RunDir()), n.Env...)
 }
 
 func (n *Node) start(ctx context.Context, program string, join []string) error {
@@ -71,7 +76,7 @@ func (n *Node) start(ctx context.Context, program string, join []string) error {
 	defer log.Close()
 
 	command := exec.Command(program, n.args(join)...)
-	command.Env, command.Stderr, command.SysProcAttr = append(os.Environ(), n.Env...), log, ownProcessGroup()
+	command.Env, command.Stderr, command.SysProcAttr = n.environment(), log, ownProcessGroup()
 	_, lifelineErr := command.StdinPipe() // command keeps it open until Wait
 	output, outputErr := command.StdoutPipe()
 	if err := cmp.Or(lifelineErr, outputErr); err != nil {
