@@ -43,6 +43,7 @@ There storage took a keeper 2,766 B/s while the blobs were put, and 3,415 in a s
 | A holder that had not seen a record published its own of the same version, which went to the whole list again | Relays after the puts: 1,033 | 96 |
 | Two holders mended the same record, and both relayed it. With the mend above | Relays in a split: 5,671. Its worst minute: 8,738 | 3,928 and 5,789 |
 | A change asked for room again after its round of fresh reports, found none, and began anew | 26 such calls a minute for each keeper | 11 |
+| After a write-off, early keepers brought their old histories of the whole ring with no regard for room: 17,022 among 2,400 nodes. Far ones that do not wait for them now wait for room | The worst minute among 160 labs: 5,813 | 3,771 |
 | A member whose lookup went astray sent one keeper all its histories, again for each partition. That may be what the two labs did; it was not proved | 99 KB | Under 10 KB at the two busiest |
 
 ## What is left

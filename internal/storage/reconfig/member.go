@@ -175,10 +175,13 @@ func (m *member) report(now peer.Time) {
 func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 	h, last := m.Index.Vote(p).History, m.spoken.At(p)
 	listed := m.Role.Ranges().At(p) != nil
+	ordered := !listed && last.at < m.orderedAt
 	switch {
 	case m.awaited(h) && last.gap == 0:
 		return upkeep.Vital
-	case m.awaited(h), !listed && last.at < m.orderedAt:
+	case ordered && !h.Awaits(m.Index.Member) && !m.Role.Draining && !m.Overlay.Keepers().Arc.Contains(p.Start()):
+		return upkeep.Routine // an early keeper has old histories of the whole ring
+	case m.awaited(h), ordered:
 		return upkeep.Puts
 	case listed && h.Empty() && m.movedAt < m.readyAt+budget.Refresh: // it may have lost its disk, and its leader not know
 		return upkeep.Puts
