@@ -175,11 +175,28 @@ func (f *Fetch) widen(now peer.Time) {
 	// Under congestion every body is slow, and more sources would only add to the work. A transfer that stalls still ends.
 	slow := f.late && (f.transfer == nil || !f.n.Peers.Congested(now))
 	if slow || !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
+		if !slow && f.askNearestLead(now) {
+			return
+		}
 		for _, to := range slices.Concat(f.leads, f.guesses) {
 			f.Ask(now, to)
 		}
 		f.leads, f.guesses = nil, nil
 	}
+}
+
+// askNearestLead is for when the one node that was asked has only named the holders. It reports whether it has asked one.
+func (f *Fetch) askNearestLead(now peer.Time) bool {
+	if f.asks.Count() != 1 || len(f.answered) != 1 || f.FirstOffer != 0 {
+		return false
+	}
+	for _, guess := range f.guesses { // the nearest come first
+		if slices.Contains(f.leads, guess) && !f.asks.Asked(guess.Contact) {
+			f.Ask(now, guess)
+			return true
+		}
+	}
+	return false
 }
 
 // search looks up one of the holders whose address nobody has given. It is the last resort, for it is dear.
