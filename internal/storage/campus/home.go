@@ -161,6 +161,9 @@ func (c *Campus) serveHave(now peer.Time, from peer.Identity, m have, _ rpc.Resp
 	if from.Campus != c.Self.Campus || !c.lends() {
 		return
 	}
+	if m.isUpkeep {
+		c.Calls.Wasted(now, from.Cost)
+	}
 	for _, body := range m.bodies {
 		h := c.halls.of(body.key)
 		if place := h.place(from.ID); m.reading && place >= 0 {

@@ -163,8 +163,9 @@ func (m *answer) Read(r *wire.Reader) {
 // have tells a home of bodies that the sender can lend, or has given up on.
 type have struct {
 	lender
-	reading bool // it is still getting them from the ring, and keeps its seats
-	bodies  []held
+	reading  bool // it is still getting them from the ring, and keeps its seats
+	isUpkeep bool // no client has caused it
+	bodies   []held
 }
 
 type held struct {
@@ -174,7 +175,7 @@ type held struct {
 
 func (m have) Write(w *wire.Writer) {
 	m.lender.Write(w)
-	w.Flags(m.reading)
+	w.Flags(m.reading, m.isUpkeep)
 	w.Uvarint(uint64(len(m.bodies)))
 	for _, body := range m.bodies {
 		w.Raw(body.key[:])
@@ -184,7 +185,7 @@ func (m have) Write(w *wire.Writer) {
 
 func (m *have) Read(r *wire.Reader) {
 	m.lender.Read(r)
-	r.Flags(&m.reading)
+	r.Flags(&m.reading, &m.isUpkeep)
 	m.bodies = make([]held, r.Count(maxHeld))
 	for i := range m.bodies {
 		r.Fill(m.bodies[i].key[:])

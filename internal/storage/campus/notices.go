@@ -14,6 +14,7 @@ import (
 // notices keep homes told of what this node can lend, when it is not reading. A home's halls die with it.
 type notices struct {
 	reads    []read     // the latest last
+	moveAt   peer.Time  // when new homes are told of them, or zero
 	followed []blob.Key // have yet to be told in this pass
 	passes   int
 	dueAt    peer.Time
@@ -23,31 +24,53 @@ type notices struct {
 type read struct {
 	key  blob.Key
 	home ring.ID
+	at   peer.Time
 }
 
 const (
 	// maxReads is a few lectures' worth.
 	maxReads = 32
+	// longestSpread is a second for each member of a usual campus.
+	longestSpread = 30 * time.Minute
 	// The first pass over the followed courses tells of firstPace keys in a noticeGap. Later ones only make up for homes that have changed.
 	firstPace, laterPace, noticeGap = 256, 8, time.Second
 )
 
 // Beat is the upkeep. It sends nothing unless a home has changed, or the node follows courses for its campus.
+//
+// A whole campus hears of a change at once. So each node waits for a time of its own, which brings a home a notice a second at most.
 func (c *Campus) Beat(now peer.Time) {
-	c.followHomes(now)
-	c.announce(now, c.nextFollowed(now))
+	n := &c.notices
+	switch {
+	case n.moveAt == 0 && slices.ContainsFunc(n.reads, func(r read) bool { return c.hasMoved(now, r) }):
+		spread := min(time.Duration(c.Overlay.Population()+1)*time.Second, longestSpread)
+		n.moveAt = now + time.Duration(c.Rand.Int64N(int64(spread)))
+	case n.moveAt != 0 && now >= n.moveAt:
+		n.moveAt = 0
+		c.announce(now, c.movedSince(now, 0), true)
+	}
+	c.announce(now, c.nextFollowed(now), false)
 }
 
-// followHomes tells of the last reads whose homes have changed.
+// followHomes is for a get that has lost its home. The class is still reading, so it tells of its latest reads at once.
 func (c *Campus) followHomes(now peer.Time) {
-	var keys []blob.Key
+	c.announce(now, c.movedSince(now, now-budget.Settle), false)
+}
+
+func (c *Campus) hasMoved(now peer.Time, r read) bool {
+	home, ok := c.homeOf(now, r.key)
+	return ok && home.ID != r.home
+}
+
+// movedSince lists the reads from some time on whose homes have changed, and takes the new ones to be told.
+func (c *Campus) movedSince(now, since peer.Time) (keys []blob.Key) {
 	for i, r := range c.notices.reads {
-		if home, ok := c.homeOf(now, r.key); ok && home.ID != r.home {
+		if home, ok := c.homeOf(now, r.key); ok && home.ID != r.home && r.at >= since {
 			c.notices.reads[i].home = home.ID
 			keys = append(keys, r.key)
 		}
 	}
-	c.announce(now, keys)
+	return keys
 }
 
 func (n *notices) noteRead(r read) {
@@ -88,7 +111,7 @@ func (c *Campus) homeOf(now peer.Time, key blob.Key) (peer.Contact, bool) {
 }
 
 // announce tells each key's home that this node has the body, if it still does.
-func (c *Campus) announce(now peer.Time, keys []blob.Key) {
+func (c *Campus) announce(now peer.Time, keys []blob.Key, isUpkeep bool) {
 	var homes []peer.Contact
 	bodies := map[peer.Contact][]held{}
 	for _, key := range keys {
@@ -103,7 +126,11 @@ func (c *Campus) announce(now peer.Time, keys []blob.Key) {
 	}
 	for _, home := range homes {
 		for some := range slices.Chunk(bodies[home], maxHeld) {
-			c.Calls.Tell(now, home, rpc.Have, have{lender: c.describe(), bodies: some})
+			notice := have{lender: c.describe(), isUpkeep: isUpkeep, bodies: some}
+			c.Calls.Tell(now, home, rpc.Have, notice)
+			if isUpkeep {
+				c.Calls.Wasted(now, rpc.Size(notice))
+			}
 		}
 	}
 }

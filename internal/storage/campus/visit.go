@@ -120,7 +120,7 @@ func (v *Visit) End(now peer.Time, whole bool, done func()) {
 		body := held{key: v.key}
 		if whole {
 			body.pass = v.passToShare(v.key)
-			v.notices.noteRead(read{v.key, v.home.ID})
+			v.notices.noteRead(read{v.key, v.home.ID, now})
 		}
 		v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), bodies: []held{body}})
 	}
