@@ -119,6 +119,22 @@ func TestHealthTellsOfACampusThatIsDownAndOfALostBlob(t *testing.T) {
 	l.awaitHealth(func(h client.Health) bool { return h.Blobs == client.BlobHealth{Total: 1, Lost: 1} && finds(h, "lost") })
 }
 
+func TestMachinesThatWereDrainedOrWrittenOffAreNotMissed(t *testing.T) {
+	t.Parallel()
+	l := startLabs(t, 9, 3)
+	holders := l.awaitHolders(l.Put(l.reader, []byte("tides")).Key)
+	succeed(t, l.Program, "", "drain", "--api", holders[0].API)
+	l.Kill(holders[0])
+	l.Destroy(holders[1])
+	l.awaitHealth(func(h client.Health) bool {
+		return keepersIn(h) == 7 && slices.ContainsFunc(h.Findings, func(f client.Finding) bool { return slices.Equal(f.Machines, []string{holders[1].ID}) })
+	})
+	if err := l.WriteOffDestroyed(localtest.Context(t), holders[2]); err != nil {
+		t.Fatal(err)
+	}
+	l.awaitHealth(func(h client.Health) bool { return h.Verdict == client.Well })
+}
+
 func TestTheMonitorsTokenReadsMetricsAndNothingElse(t *testing.T) {
 	t.Parallel()
 	node := localtest.Start(t, 1).Nodes()[0]

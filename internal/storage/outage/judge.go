@@ -47,16 +47,28 @@ func (s *Service) serveStop(now peer.Time, from peer.Identity, plan Plan, respon
 	h := &hearing{Service: s, plan: plan, respond: respond, stayers: map[ring.ID]stayer{}}
 	one := rpc.Countdown(now, len(witnesses), h.judge)
 	for _, witness := range witnesses {
-		rpc.Call(s.Calls, now, witness, rpc.Muster, keyset.Keys{}, func(now peer.Time, m presence, reply rpc.Reply) {
-			if reply.OK {
-				h.note(reply.From, m)
-			}
-			one(now)
-		})
+		if !witness.Addr.IsValid() && s.Budget.Grant(now, from.ID, budget.Scans, rpc.LookupCalls*budget.ScansPerCall) {
+			s.Directory.Seek(now, witness.ID, func(now peer.Time, at peer.Contact) { h.muster(now, at, one) })
+		} else {
+			h.muster(now, witness, one)
+		}
 	}
 }
 
-// witnesses are those who share a blob or a configuration with this node.
+func (h *hearing) muster(now peer.Time, witness peer.Contact, done func(peer.Time)) {
+	if !witness.Addr.IsValid() {
+		done(now)
+		return
+	}
+	rpc.Call(h.Calls, now, witness, rpc.Muster, keyset.Keys{}, func(now peer.Time, m presence, reply rpc.Reply) {
+		if reply.OK {
+			h.note(reply.From, m)
+		}
+		done(now)
+	})
+}
+
+// witnesses are those who share a blob or a configuration with this node. In a fleet that has grown, some are beyond its view, and have no address.
 func (s *Service) witnesses() (witnesses []peer.Contact) {
 	ids := s.Inventory.Partners()
 	for _, history := range s.Reconfig.Duties() {
@@ -66,8 +78,8 @@ func (s *Service) witnesses() (witnesses []peer.Contact) {
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		if at := s.Partners.Contact(id); at.Addr.IsValid() && id != s.Self.ID && s.Self.MayStore {
-			witnesses = append(witnesses, at)
+		if id != s.Self.ID && s.Self.MayStore {
+			witnesses = append(witnesses, s.Partners.Contact(id))
 		}
 	}
 	return witnesses

@@ -18,7 +18,8 @@ type Missed struct {
 // Missed lists such partners.
 func (t *Table) Missed(now peer.Time) (missed []Missed) {
 	for _, p := range t.list {
-		if p.silent && p.Stable && !p.heardAt.IsZero() && p.Addr.IsValid() && t.Inventory.Shared(p.ID).Count > 0 {
+		isKnownLab := p.Stable && !p.heardAt.IsZero() && p.Addr.IsValid()
+		if isKnownLab && p.silent && !p.writtenOff && t.Inventory.Shared(p.ID).Count > 0 {
 			since := t.Wall(now).Add(p.absentFrom - now)
 			missed = append(missed, Missed{p.Contact, p.Campus, p.off.Around(since), since})
 		}
