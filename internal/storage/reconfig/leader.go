@@ -201,7 +201,7 @@ func (l *leader) asMembers(c quorum.Config, voters []quorum.Member) []quorum.Mem
 func (l *leader) holdRound(now peer.Time) {
 	mine, keys := l.Index.In(l.span), l.Index.Count(l.span.Arc())
 	for _, f := range l.followers {
-		if f.report != nil && f.report.keys.Count != keys {
+		if f.report != nil && l.countsOtherKeys(f.report, keys) {
 			f.changedAt = cmp.Or(f.changedAt, now)
 		}
 		if f.silent && !f.listed && l.mayBeThronged(f) {
@@ -219,6 +219,12 @@ func (l *leader) holdRound(now peer.Time) {
 			l.contact(now, f)
 		}
 	}
+}
+
+// countsOtherKeys reports whether a report's count differs from the leader's. One from when the leader had another span
+// may match the present count by chance.
+func (l *leader) countsOtherKeys(theirs *report, keys uint32) bool {
+	return theirs.keys.Count != keys || theirs.span != l.span && theirs.keys.Count != l.Index.Count(theirs.span.Arc())
 }
 
 // isFreshNewcomer reports whether a follower cannot back a proposal, and has just said that it keeps, so that it need not see it.

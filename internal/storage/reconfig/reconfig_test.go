@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/upkeep"
@@ -203,5 +204,16 @@ func TestARetirementIsToldWhereTheOldListBoreLess(t *testing.T) {
 		if got := backer.lacks(quorum.Found(next), theirs, func(id ring.ID) bool { return id == c.dead }); got != c.want {
 			t.Errorf("%s: a backer is told: %t", name, got)
 		}
+	}
+}
+
+func TestAReportsCountIsJudgedOnItsOwnSpanToo(t *testing.T) {
+	l := &leader{Reconfigurer: &Reconfigurer{exchanger: exchanger{Parts: Parts{Index: new(keyindex.Index)}}}, span: partition.Span{First: 9, Last: 12}}
+	wider := partition.Span{First: 7, Last: 12}
+	if !l.countsOtherKeys(&report{span: wider, keys: keyset.Digest{Count: 2}}, 2) {
+		t.Error("a count of another span passes for that of the leader's")
+	}
+	if l.countsOtherKeys(&report{span: wider}, 0) {
+		t.Error("a report that agrees on both spans is taken to differ")
 	}
 }
