@@ -87,7 +87,7 @@ func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 	switch {
 	case outrun && len(c.Members) < quorum.BearsTwoCrashes && bearable: // one of the network's first
 		return upkeep.Vital
-	case outrun, l.writeOffs.gone.Among(c) != 0, bearable && l.isFrail(c, gone):
+	case outrun, l.writeOffs.gone.Among(c) != 0, l.hasHeirless(c), bearable && l.isFrail(c, gone):
 		return upkeep.Puts
 	case h.Unsettled() > 1:
 		return upkeep.Absence
@@ -99,6 +99,18 @@ func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 		return upkeep.Absence
 	}
 	return upkeep.Routine
+}
+
+// hasHeirless reports whether a member has drawn a new Disk, so that its next reboot would be a death. A write-off does that,
+// and does not show in a configuration whose leader had only a later order, as after a cut.
+func (l *leader) hasHeirless(c quorum.Config) bool {
+	return slices.ContainsFunc(c.Members, func(m quorum.Member) bool {
+		latest := l.met[m.ID]
+		if m.ID == l.Self.ID {
+			latest = l.Index.Member
+		}
+		return latest.Is(m) && latest.Disk != m.Disk
+	})
 }
 
 // isFrail reports whether a few more deaths would cost a write-off, and a change would prevent that.

@@ -1,0 +1,42 @@
+package storm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/upkeep"
+)
+
+// After a cut, keepers can obey a write-off that is older than the date of their list, which then takes no notice of it.
+func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewThoughThereIsNoRoom(t *testing.T) {
+	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
+	s.Run(time.Minute)
+	tellOfWriteOff := func(named *whole.Machine, issued time.Time) {
+		each(s.Machines, func(m *whole.Machine) {
+			m.Process.Do(func(now peer.Time) { m.Process.Storage.WriteOff(now, named.ID, issued) })
+		})
+	}
+	later := s.Calendar()
+	tellOfWriteOff(s.Machines[11], later)
+	s.Run(time.Minute)
+	each(s.Machines[:5], func(m *whole.Machine) { tellOfWriteOff(m, later.Add(-time.Second)) })
+	for range 20 {
+		each(s.Machines, func(m *whole.Machine) {
+			p := m.Process
+			p.Do(func(now peer.Time) { p.Ceiling.Charge(now, max(0, p.Ceiling.Room(now, upkeep.Puts))) })
+		})
+		s.Run(time.Second)
+	}
+	for _, m := range s.Machines[:5] {
+		index := m.Process.Storage.Index
+		for _, run := range index.In(partition.Everything) {
+			if !slices.Contains(run.Value.History.Current().Members, index.Member) {
+				t.Fatalf("%v would have no heir in the list of %v", m, run.Span)
+			}
+		}
+	}
+}
