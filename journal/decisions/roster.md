@@ -68,3 +68,14 @@ Simulated, on a campus of 200.
 | A reader finds a lab dead | Nine in ten have struck it after 2 to 3 s. Its own followers take up to 40 s, unless they call it. |
 | All labs go off, while readers call | Struck within 8 s. With no readers it takes 80 s. |
 | Newcomers that know no home when they are ready, on 20 campuses | 3 of 75. Before they asked other campuses the way it was 48 of 100, on 40. |
+
+**The largest campus is slow to start, and dear.** 12,000 members with 2,423 labs started within 25 s (simulated once, without storage).
+
+| After | Wrong about their labs | Labs known, on average | Bytes of roster for each, so far |
+|---|---|---|---|
+| 64 s | 12,000 | 829 | 80,000 |
+| 124 s | 12,000 | 1,929 | 238,000 |
+| 184 s | 699 | 2,421 | 371,000 |
+| 264 s | 5 | 2,422 | 402,000 |
+
+That is eleven times the list's size, and the mean node's whole upkeep was 3,700 B/s in the worst minute. Single nodes were not metered. The roster still took 490 B/s when the run was stopped, for a reason that was not traced.
