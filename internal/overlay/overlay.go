@@ -121,6 +121,7 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		o.settle(now)
 		return
 	}
+	wasLonely := o.routable && o.lonely()
 	if m.From.ID != o.port.Self.ID {
 		o.heard(now, &m)
 	}
@@ -146,6 +147,9 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		}
 	default:
 		o.table.Receive(now, &m)
+	}
+	if wasLonely {
+		o.findKeepers(now)
 	}
 	o.settle(now)
 }

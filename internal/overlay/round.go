@@ -68,12 +68,24 @@ func (o *Overlay) seek(now peer.Time) {
 		o.seekAt = now + o.port.Round
 		if granted := o.port.GrantHaste(now, true); granted {
 			o.seekAt = now + seekPause
+			o.retrySeed(now)
 		}
 		if to, ok := o.anybody(); ok {
 			o.introduce(now, to)
 		}
 	}
 	o.port.WakeAt(o.seekAt)
+}
+
+// retrySeed is for a guest that has lost all its fingers. No member will call it, and anybody picks mostly among those that it has just missed.
+func (o *Overlay) retrySeed(now peer.Time) {
+	if !o.Guest() || !o.routable {
+		return
+	}
+	seed, ok := o.nextSeed()
+	if ok {
+		o.introduce(now, seed)
+	}
 }
 
 func (o *Overlay) introduce(now peer.Time, to peer.Contact) {
@@ -104,7 +116,7 @@ func (o *Overlay) anybody() (peer.Contact, bool) {
 
 // findKeepers gives a guest a keeper to copy from.
 func (o *Overlay) findKeepers(now peer.Time) {
-	if !o.Guest() || o.lookingUp || !o.keepers.Lost() {
+	if !o.Guest() || o.lonely() || o.lookingUp || !o.keepers.Lost() {
 		return
 	}
 	o.lookingUp = true
