@@ -21,5 +21,6 @@ The truce failed since a rival's range and list seldom stay the same, and each d
 **Cost.** A member that dies behind such a cut is replaced up to a minute later, when the leader next asks. Two hostile keepers can keep dead members in a list, though never so many that it stops working,
 so it bears fewer further crashes. A report can carry the ids that are sought.
 
-**Still open.** Where the third campus has only one keeper in a list, the two leaders still take turns. In the fourth minute of the cut the busiest node takes 5,717 to 6,238 B/s among 11 keepers,
-and 9,206 to 11,134 among 21 (simulated, five seeds each). To go by one follower's word would let one hostile keeper hold dead members in a list. `TestUpkeepSettlesBehindACutThatOneKeeperBridges` is expected to fail.
+**One bridge.** Where the third campus has only one keeper in a list, the two leaders still took turns. In the fourth minute of the cut the busiest node took 5,717 to 6,238 B/s among 11 keepers,
+and 9,206 to 11,134 among 21 (simulated, five seeds each). To go by one follower's word would let one hostile keeper hold dead members in a list. The ceiling only slowed that, to 6,232.
+So one word now counts only where the leader has no quorum without that follower, which could as well hold the list by backing no proposal. `TestUpkeepSettlesBehindACutThatOneKeeperBridges` stays under 5,000 on its 16 seeds.

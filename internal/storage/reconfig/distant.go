@@ -51,17 +51,33 @@ func (l *leader) distant(c quorum.Config) (members []quorum.Member) {
 		if f := find(l.followers, m.ID); f == nil || !f.silent || !l.hasLeftView(m.ID) || l.writeOffs.gone[m.ID] > c.AsOf {
 			continue
 		}
-		seen := 0
-		for _, f := range l.followers {
-			if f.report != nil && f.report.sees(m.ID) {
-				seen++
-			}
-		}
-		if seen >= seenBy {
+		if l.isSeen(m.ID, c) {
 			members = append(members, m)
 		}
 	}
 	return members
+}
+
+// isSeen reports whether enough followers see a member of a configuration. One is enough if there is no quorum
+// without it: it could as well keep the list as it is by backing no proposal.
+func (l *leader) isSeen(id ring.ID, c quorum.Config) bool {
+	var seeing []quorum.Member
+	others := []quorum.Member{l.Index.Member}
+	for _, f := range l.followers {
+		switch {
+		case f.report == nil:
+		case f.report.sees(id):
+			seeing = append(seeing, f.report.member)
+		default:
+			others = append(others, f.report.member)
+		}
+	}
+	if len(seeing) != 1 {
+		return len(seeing) >= seenBy
+	}
+	_, without := c.Backers(l.asMembers(c, others))
+	_, with := c.Backers(l.asMembers(c, append(others, seeing...)))
+	return with && !without
 }
 
 func (l *leader) withoutDistant(c quorum.Config) quorum.Config {
