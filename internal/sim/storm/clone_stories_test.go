@@ -38,3 +38,40 @@ func TestAMemberIsAskedThoughItsCloneHasHandedOff(t *testing.T) {
 		return nil
 	}))
 }
+
+// Storm 132. A keeper that has found its clone will have no heir, so no vouch would make up for its reboot.
+// It says so until the lists have its new disk, and then a power cut costs only the vouch.
+func TestKeepersThatHaveFoundTheirClonesHoldUpRebootsUntilTheyAreListedAnew(t *testing.T) {
+	university(t, 6, 1, func(t *testing.T, s *storm) {
+		cloned := slices.Clone(s.Machines[2:])
+		for _, m := range cloned {
+			m.Twin(true).Destroy()
+			learnOfClone(m)
+			if m.Process.Storage.Voting() {
+				t.Errorf("%v says that it may reboot", m)
+			}
+		}
+		if s.Settled() {
+			t.Error("a drill could begin")
+		}
+		for _, m := range cloned {
+			s.awaitVotes(m, serviceTime)
+		}
+		s.rebootAllAndVouch(nil)
+		s.demand(NoOperator, s.Await(serviceTime, func() error { return s.checkUnaidedServiceAt((*whole.Machine).Running) }))
+	})
+}
+
+// learnOfClone shows a keeper a history that has another run of its disk, and then takes that history back.
+func learnOfClone(m *whole.Machine) {
+	m.Process.Do(func(peer.Time) {
+		index := m.Process.Storage.Index
+		clone := index.Member
+		clone.Incarnation++
+		span := partition.Span{}
+		had := index.Vote(span.First).History
+		proposal := quorum.Config{ConfigID: quorum.ConfigID{Epoch: had.Newest().Epoch + 1}, Members: []quorum.Member{clone}}
+		index.Amend(span, func(h quorum.History) quorum.History { return h.With(proposal) })
+		index.Amend(span, func(quorum.History) quorum.History { return had })
+	})
+}

@@ -153,12 +153,16 @@ func (w *World) MustBear(lists Lists, present func(*Machine) bool) bool {
 	return len(lists) > 0 && !slices.ContainsFunc(lists, fails)
 }
 
-// Settled reports whether every keeper of every list is running, and has not rebooted since it was listed.
+// Settled reports whether every keeper of every list is running, and has neither rebooted nor found its clone since it was listed.
 func (w *World) Settled() bool {
 	return !slices.ContainsFunc(w.Lists(), func(l list) bool {
 		return slices.ContainsFunc(l.members, func(member quorum.Member) bool {
 			m := w.byID[member.ID]
-			return m == nil || !m.Running() || !m.Process.Storage.Index.Member.Is(member)
+			if m == nil || !m.Running() {
+				return true
+			}
+			self := m.Process.Storage.Index.Member
+			return !self.Is(member) || m.cloned && self.Disk != member.Disk
 		})
 	})
 }

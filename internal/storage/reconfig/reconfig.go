@@ -212,7 +212,7 @@ func (r *Reconfigurer) Voting() bool {
 		for _, run := range r.Index.In(own.Span) {
 			members := run.Value.History.Current().Members
 			needed := len(members) < peer.WindowSize || hasID(members, self.ID)
-			if needed && !slices.ContainsFunc(members, self.Is) {
+			if needed && !slices.Contains(members, self) { // under a Disk that it has given up, it would have no heir
 				return false
 			}
 		}
