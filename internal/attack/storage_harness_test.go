@@ -2,12 +2,9 @@ package attack
 
 import (
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,7 +13,6 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/host"
 	"driftwood/internal/localnet"
-	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/member"
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay/gossip"
@@ -167,23 +163,6 @@ func forged(size int, members ...quorum.Member) quorum.History {
 	return quorum.Found(quorum.Config{ConfigID: quorum.ConfigID{Epoch: forgedEpoch, Nonce: rand.Uint32()}, Members: members})
 }
 
-// feed has the caller answer every listing with a full page of keys that next makes up, after the one given.
-func (c *caller) feed(next func(after blob.Key) blob.Key) {
-	c.do(func() {
-		rpc.Handle(c.calls, rpc.List, func(now peer.Time, _ peer.Identity, listing rpc.Raw, respond rpc.Respond) {
-			var page keyindex.Records
-			for key := blob.Key(listing); len(page) < keyset.MaxKeys; page = append(page, keyindex.Record{Key: key}) {
-				key = next(key)
-			}
-			w := make(wire.Writer, 4) // serial
-			page.Write(&w)
-			w.Bytes(nil)
-			keyset.Digest{}.Write(&w)
-			respond(now, rpc.Raw(w))
-		})
-	})
-}
-
 // ledBy returns the partitions that a keeper leads, up to its own id.
 func (n *network) ledBy(id ring.ID) partition.Span {
 	span := partition.Span{Last: partition.At(id)}
@@ -225,13 +204,6 @@ func (n *network) settle(c *caller) {
 		}
 		return true
 	})
-}
-
-func (n *network) metric(node *localnet.Node, name string) int {
-	response := must(node.Client.Do(localtest.Context(n.t), "GET", "/metrics", nil))
-	defer response.Body.Close()
-	found := regexp.MustCompile(`(?m)^driftwood_` + name + ` (\S+)`).FindSubmatch(must(io.ReadAll(response.Body)))
-	return int(must(strconv.ParseFloat(string(found[1]), 64)))
 }
 
 // accuses reports whether a node's log names a member for an offence.

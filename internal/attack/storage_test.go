@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -118,32 +117,6 @@ func TestAKeeperIsNotHeardOnTheWholeRing(t *testing.T) {
 	victim, span := n.widest()
 	attacker.insist(victim, rpc.Report, histories(partition.Everything, 0, forged(0, members...)))
 	n.expectUnharmed(attacker, span)
-}
-
-func TestAKeeperCannotFillTheKeyIndex(t *testing.T) {
-	const quota, most = 400_000, 450_000
-	n := start(t, 3)
-	attacker := n.addCaller(storer)
-	victim, span := n.widest()
-	attacker.feed(func(after blob.Key) blob.Key { return keyset.FirstAt(after.Position() + 1) })
-	rest := span
-	hasHadEnough := func() bool {
-		return accuses(victim, attacker.ID, "too many key records") || n.metric(victim, "key_records") > most
-	}
-	for !hasHadEnough() { // a step at a time, since a slow machine takes minutes for all
-		had := n.metric(victim, "key_records")
-		eventually(t, "the victim takes more, or has had enough", func() bool {
-			rest.First++ // one late reply ends a pull, and this attacker can go on only where it has fed nothing yet
-			attacker.call(victim, rpc.Report, histories(rest, 1<<30, quorum.History{}))
-			time.Sleep(time.Second) // a flood of reports would leave the victim no room to pull
-			return hasHadEnough() || n.metric(victim, "key_records") > had+quota/20
-		})
-	}
-	if records := n.metric(victim, "key_records"); records < quota || records > most {
-		t.Fatalf("the victim has %d records", records)
-	}
-	body, _ := bodyIn(span)
-	n.Put(n.keepers[0], body)
 }
 
 // The attacker first slips the keepers a page of made-up notes, all newer than the true one. Then it becomes
@@ -291,4 +264,16 @@ func TestAPrivateNodeAsksNoOtherReader(t *testing.T) {
 	if cached(neighbour)+cached(later) > 2*int64(round) {
 		t.Error("another reader has fetched it for the private laptop")
 	}
+}
+
+func TestTheLogNamesAMemberThatUsesUpAQuota(t *testing.T) {
+	const beyondQuota = 32
+	n := start(t, 3)
+	victim, attacker := n.keepers[0], n.addCaller(storer)
+	eventually(t, "the attacker is named", func() bool {
+		for range beyondQuota {
+			attacker.call(victim, rpc.Suspect, rpc.Key{})
+		}
+		return accuses(victim, attacker.ID, "sound copies are bad")
+	})
 }

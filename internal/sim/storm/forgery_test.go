@@ -266,3 +266,46 @@ func TestARevocationLetsNoSideGoOnWithoutAQuorum(t *testing.T) {
 		}
 	})
 }
+
+// The attacker may store, and only says that it keeps.
+func TestAKeeperCannotFillTheKeyIndex(t *testing.T) {
+	const quota, most = 400_000, 450_000
+	university(t, 3, 1, func(t *testing.T, s *storm) {
+		keepers := slices.Clone(s.Machines)
+		attacker := s.enrol(1, whole.Spec{})[0]
+		attacker.Process.Storage.Role.Draining = true // or so small a fleet would draft it
+		s.Run(15 * time.Second)
+		victim, span := widestLead(keepers)
+		records := victim.Process.Storage.Index.Len
+		accusation := fmt.Sprintf("%v says of %.4s: it passes on too many key records", victim, attacker.ID)
+		for began, rest := s.Now(), span; !slices.Contains(s.Accusations, accusation) && records() <= most; s.Run(time.Second) {
+			if s.Now()-began > 10*time.Minute || s.Broken != nil {
+				t.Fatalf("the victim has %d records, and names nobody", records())
+			}
+			rest.First++ // a new pull can go on only where nothing has been fed yet
+			attacker.Process.Feed(victim, rest)
+		}
+		if records() < quota || records() > most {
+			t.Fatalf("the victim has %d records", records())
+		}
+		b := s.NewBlob(1 << 10)
+		for !span.Contains(partition.Of(b.Key)) {
+			b = s.NewBlob(1 << 10)
+		}
+		outcome := errors.New("the put has not ended")
+		keepers[0].Put(b, func(a whole.Answer) { outcome = a.Err })
+		s.demand(PutsWork, s.Await(serviceTime, func() error { return outcome }))
+	})
+}
+
+// widestLead returns the most partitions in a row that one of the keepers leads, and that keeper.
+func widestLead(keepers []*whole.Machine) (leader *whole.Machine, span partition.Span) {
+	for _, m := range keepers {
+		for _, own := range m.Process.Storage.Role.Ranges() {
+			if own.Keepers[0].ID == m.ID && own.Len() > span.Len() {
+				leader, span = m, own.Span
+			}
+		}
+	}
+	return leader, span
+}

@@ -24,6 +24,7 @@ type saboteur struct {
 	*Process
 	calls  *rpc.Endpoint
 	alarms rpc.Alarms
+	feeds  bool // see Process.Feed
 }
 
 // forgedEpoch is above any that a run reaches.
@@ -50,12 +51,17 @@ func (p *Process) saboteur() *saboteur {
 
 // takes reports whether a frame is a request that the saboteur answers.
 func (*saboteur) takes(frame []byte) bool {
+	kind := requestKind(frame)
+	return kind == rpc.Read || kind == rpc.Write || kind == rpc.Store || kind == rpc.Copy || kind == rpc.Split
+}
+
+func requestKind(frame []byte) rpc.Kind {
 	const waiting = 3 << 6 // a repeat
 	kind := rpc.Kind(frame[0])
 	if frame[0]&waiting == waiting {
 		kind &^= waiting
 	}
-	return kind == rpc.Read || kind == rpc.Write || kind == rpc.Store || kind == rpc.Copy || kind == rpc.Split
+	return kind
 }
 
 // Ghosts is a history that overrules all lower epochs, with members that do not exist.
@@ -108,7 +114,7 @@ func (s *saboteur) beat(now peer.Time) {
 		}
 	}
 	for _, span := range spans {
-		s.calls.Tell(now, victim.Contact, rpc.Report, s.report(span, w.Ghosts(forgedEpoch)))
+		s.calls.Tell(now, victim.Contact, rpc.Report, s.report(span, 0, w.Ghosts(forgedEpoch)))
 	}
 	key := keyset.FirstAt(ring.ID(w.Rand.Uint64()))
 	for record := range s.Storage.Index.From(keyset.FirstAt(victim.ID-ring.ID(w.Rand.Uint64N(1<<58))), ring.Whole.Last) {
@@ -131,14 +137,14 @@ func (s *saboteur) lieAbout(now peer.Time, to peer.Contact, key blob.Key) {
 	s.calls.Tell(now, to, rpc.Locate, rpc.Raw(key[:2]))
 }
 
-func (s *saboteur) report(span partition.Span, h quorum.History) rpc.Raw {
+func (s *saboteur) report(span partition.Span, keys uint32, h quorum.History) rpc.Raw {
 	var w wire.Writer
 	w.U32(s.Storage.Index.Member.Disk)
 	w.U32(s.Storage.Index.Member.Incarnation)
 	w.U32(s.Storage.Index.Serial)
 	w.Uvarint(uint64(s.Storage.Index.Obeyed()))
 	w.Flags(false, true, false) // a keeper, and not as a leader
-	keyset.Digest{}.Write(&w)
+	keyset.Digest{Count: keys}.Write(&w)
 	keyset.Digest{}.Write(&w)
 	w.Uvarint(1)
 	span.Write(&w)
@@ -150,6 +156,36 @@ func (s *saboteur) report(span partition.Span, h quorum.History) rpc.Raw {
 func (p *Process) ForgeReport(victim *Machine, span partition.Span, forged quorum.History) {
 	p.Do(func(now peer.Time) {
 		s := p.saboteur()
-		s.calls.Tell(now, peer.Contact{ID: victim.ID, Addr: victim.addr}, rpc.Report, s.report(span, forged))
+		s.calls.Tell(now, peer.Contact{ID: victim.ID, Addr: victim.addr}, rpc.Report, s.report(span, 0, forged))
 	})
+}
+
+// Feed tells a victim that this node has a billion keys in a span. From then on it answers every listing with a full page of made-up ones.
+func (p *Process) Feed(victim *Machine, span partition.Span) {
+	p.Do(func(now peer.Time) {
+		s := p.saboteur()
+		if !s.feeds {
+			s.feeds = true
+			rpc.Handle(s.calls, rpc.List, s.list)
+		}
+		s.calls.Tell(now, peer.Contact{ID: victim.ID, Addr: victim.addr}, rpc.Report, s.report(span, 1<<30, quorum.History{}))
+	})
+}
+
+func (s *saboteur) list(now peer.Time, _ peer.Identity, listing rpc.Raw, respond rpc.Respond) {
+	var page keyindex.Records
+	for key := blob.Key(listing); len(page) < keyset.MaxKeys; page = append(page, keyindex.Record{Key: key}) {
+		key = keyset.FirstAt(key.Position() + 1)
+	}
+	var w wire.Writer
+	w.U32(s.Storage.Index.Serial)
+	page.Write(&w)
+	w.Bytes(nil)
+	keyset.Digest{}.Write(&w)
+	respond(now, rpc.Raw(w))
+}
+
+// feedsOn reports whether a frame is a listing that Feed has taken over.
+func (p *Process) feedsOn(frame []byte) bool {
+	return p.sabotage != nil && p.sabotage.feeds && requestKind(frame) == rpc.List
 }

@@ -90,7 +90,7 @@ func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 		keyIn(message)[len(blob.Key{})-1]++ // it answers about another key of the same partition
 	case conduct == Sabotages && t.id == mux.Overlay:
 		t.m.Process.saboteur() // gossip always comes, and starts it
-	case conduct == Sabotages && t.m.Process.saboteur().takes(message):
+	case conduct == Sabotages && t.m.Process.saboteur().takes(message), t.id == mux.Storage && t.m.Process.feedsOn(message):
 		t.m.Process.saboteur().calls.Receive(now, from, message)
 		return
 	case conduct == Usurps && (t.is(message, rpc.Query) || t.is(message, rpc.LookUp)):
