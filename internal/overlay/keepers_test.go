@@ -1,6 +1,7 @@
 package overlay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -92,4 +93,35 @@ func TestTheVersionChangesWithThePictureAlone(t *testing.T) {
 	w.throughout(20*time.Second, "no version changes", w.all(func(n *fleet.Node) bool { return n.Overlay.KeepersVersion() == versions[n] }))
 	w.Kill(w.Pick(func(n *fleet.Node) bool { return n.Role.Keeper }))
 	w.within(15*time.Second, "every version changes", w.all(func(n *fleet.Node) bool { return n.Overlay.KeepersVersion() != versions[n] }))
+}
+
+// A guest that has just come knows hardly anybody but keepers. Two fleets in five used to have one that went on calling the dead.
+// In one of ten, some guest's seeds die too.
+func TestGuestsWhoseFingersHaveAllDiedGoBackToTheirSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates many fleets")
+	}
+	t.Parallel()
+	const seeds, mostLate = 50, 12
+	late := make([]bool, seeds)
+	t.Run("seeds", func(t *testing.T) {
+		onEverySeed(t, seeds, func(t *testing.T, seed uint64) {
+			w := worldOf(t, seed, 0.2, 0.3).grow(120)
+			for _, n := range w.Running() {
+				if n.Role.Keeper {
+					w.Kill(n)
+				}
+			}
+			w.Run(7 * time.Second)
+			for _, n := range w.Members() {
+				w.SetRole(n, peer.Role{Keeper: true})
+			}
+			late[seed] = !w.reaches(10*time.Second, w.keepersRight)
+		})
+	})
+	count := len(slices.DeleteFunc(late, func(was bool) bool { return !was }))
+	t.Logf("%d of %d fleets are late", count, seeds)
+	if count > mostLate {
+		t.Errorf("at most %d may be", mostLate)
+	}
 }
