@@ -1,4 +1,4 @@
-# A small get, from 3,000 a second to over 20,000
+# A small get, from 3,000 a second to 20,000
 
 Thirty-two clients that read blobs of 1 KiB from other nodes got 3,000 a second on eight cores, with a p99 of 203 ms. SeaweedFS gave 21,400 there, and Garage 16,000.
 To match that, a get may cost 0.37 CPU-ms in all, of which the client takes about 0.05. A get from the node's own store, which is little but `net/http`, cost 0.11 to 0.15.
