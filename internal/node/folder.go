@@ -72,7 +72,8 @@ func (f *folder) openParts(config Config) (err error) {
 	}
 	f.store.Lodger = f.cache
 	_, cached := f.cache.Usage()
-	return f.cache.Resize(min(limits.Size, max(config.CacheSize, usualCache, cached)))
+	_ = f.cache.Resize(min(limits.Size, max(config.CacheSize, usualCache, cached))) // what it cannot drop goes later
+	return nil
 }
 
 func (f *folder) close() error { return f.claim.Close() }

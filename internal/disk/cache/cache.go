@@ -161,9 +161,14 @@ func (c *Cache) Limit() int64 { return c.limit.Load() }
 // Free is what is left of the cache's disk.
 func (c *Cache) Free() (int64, error) { return c.fs.Free(dir) }
 
-// Resize changes the limit. A cache that is far over it needs several calls to shrink.
+// Resize changes the limit, and gives the disk its floor back. A cache that is far too large needs several calls to shrink.
 func (c *Cache) Resize(limit int64) error {
 	c.limit.Store(limit)
+	_, used := c.Usage()
+	free, err := c.Free()
+	if err == nil {
+		limit = min(limit, used+free-c.floor)
+	}
 	return c.trim(limit, maxTrimmed)
 }
 

@@ -83,6 +83,19 @@ func TestItShrinksToALowerLimitAndToTheFloor(t *testing.T) {
 	}
 }
 
+func TestAnIdleCacheGivesACrowdedDiskItsFloorBack(t *testing.T) {
+	mem := vfs.NewMem(10 * size)
+	c := open(t, mem, disk.Limits{Size: 6 * size, Floor: 4 * size})
+	add(c, "abcdef")
+	vfs.WriteFile(mem, "the owner's", make([]byte, 3*size))
+	if err := c.Resize(c.Limit()); err != nil {
+		t.Fatal(err)
+	}
+	if found := read(t, c, "abcdef"); found != "def" {
+		t.Errorf("kept %q", found)
+	}
+}
+
 func TestAFaultAtEveryOperationCostsOnlyCopies(t *testing.T) {
 	for at, reached := 0, true; reached; at++ {
 		mem := vfs.NewMem(1 << 20)
