@@ -200,12 +200,18 @@ func TestATunnelWhosePathHasDiedIsDialledAnew(t *testing.T) {
 // tunnelsWithin reports whether anything that a socket sends gets past a firewall in a while. It calls meanwhile between tries.
 func tunnelsWithin(t *testing.T, while time.Duration, s *Socket, meanwhile func()) bool {
 	member, log := withTunnels(t)
-	front := firewall(t, member, new(atomic.Bool))
-	for began := time.Now(); time.Since(began) < while && len(log) == 0; time.Sleep(pingGap) {
+	front, greeting := firewall(t, member, new(atomic.Bool)), "hello from "+t.Name()
+	for began := time.Now(); time.Since(began) < while; {
 		meanwhile()
-		s.Send(front, []byte("hello"))
+		s.Send(front, []byte(greeting))
+		time.Sleep(pingGap)
+		for len(log) > 0 {
+			if h := <-log; h.body == greeting { // other tests' nodes may still be calling the port's last owner
+				return true
+			}
+		}
 	}
-	return len(log) > 0
+	return false
 }
 
 func TestALabThatHasBeenOnTheRingTriesNoTunnel(t *testing.T) {
