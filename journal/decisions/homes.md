@@ -30,3 +30,22 @@ Holders named recent readers, but only after 400 ms, when the crowd had already 
 | A follower tells the homes what it has. | Homes asking followers at each miss | That would add a call to every cold read. |
 
 **The cache.** Reserving all of `--store-size` would leave no cache on a disk under 100 GiB. So the cache takes what is free but for a fifth, the store counts the cache's bytes as its own room, and evicts them when it meets its floor.
+
+## What went wrong on the way (simulated, unless it says otherwise)
+
+| First design | What showed it | Now |
+|---|---|---|
+| A home enlisted a helper for any asker. | For an absent key, two deputies had the home enlist each other for ever: 92 datagrams a node a second in a calm, against 2. | Nobody is enlisted for a node that reads for others. |
+| A newcomer took the last seat. | A laptop that had dropped its copy asked again just as the home turned to it. Each waited 2 s for the other: 2 of 7,350 gets. | It is seated before those who were sent to it. |
+| A slow source got a second beside it. | Nobody left an overloaded home. With a lab on 100 Mbit/s, 70% were in time (measured). | The new source replaces the old, and the limit follows the measured link: 100%. The two changes were not measured apart. |
+| A reader that was behind moved to whoever was known to be ahead. | After a home's death, 23 readers moved to one laptop in the same instant, and 1 of 30 was in time. | Only to one with room. |
+| A reader repeated all of a search that its home had failed. | A get whose holders are cut off cost 43 to 56 datagrams, where it had cost 13. | It asks the likely holders twice, and no more: 32 to 38. It still takes 2.2 s to its 503, against 1.1. To believe the home outright would make its broken path an answer. |
+| Any offer earned its size's time on the wire. | A home that dripped a body of a false size made 5 of 24 storms answer late. | Time is earned by proven bytes. |
+| Every reader told a new home of its reads at once. | An independent check: 250 idle students put 5,584 B/s on the lab that was left, uncounted. | Spread over a second a member, and counted: under 3,000. Those who are reading still tell at once. |
+| Homes stop relaying when processors are short. | On shared hosts in a flood it served 4% more, within the noise. With a deadline shortened by the lag as well, one seed of 16 still answered late on the smallest hosts. | Neither was kept. |
+
+**What relaying costs.** A cold blob is moved twice, so a campus's labs send about all that its laptops read. On one access point, fetching dropped blobs from laptops took about 4% of the air (reckoned from `eduroam`'s counts). To cross again would spare that, but a home cannot tell whether its uplink has room.
+
+**Not cured.** A home that tells every reader to cross brings the old collapse back for its keys. A liar finishes its own fetch, so its blob crosses twice.
+
+[The runs](../runs/halls.md) have the figures.
