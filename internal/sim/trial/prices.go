@@ -20,15 +20,15 @@ func (f *fleet) prices() {
 	s := f.strain()
 	s.Run(phaseTime)
 	s.begin("prices")
-	// In a small fleet both sides of the usual split would have every blob, so there campus 0 is cut off and asks.
-	small := len(s.Uplinks) == sites
+	// In a small fleet both sides of the usual split would have every blob, so there one campus is cut off and asks.
+	small, island := len(s.Uplinks) == sites, s.firstCampusThatLacksABlob()
 	client := func(m *whole.Machine) bool { return m.Serving() && !m.Process.Overlay.Self().Keeper }
 	get := func(inReach bool) func(*tally) func() {
 		return func(t *tally) func() {
 			return func() {
 				m, from := cmp.Or(s.Pick(client), s.Pick((*whole.Machine).Serving)), s.Rand.IntN(len(s.stored))
 				if !inReach && small {
-					cutOff := func(m *whole.Machine) bool { return m.Serving() && m.Campus == 0 } // its laptops may all have been drafted
+					cutOff := func(m *whole.Machine) bool { return m.Serving() && m.Campus == island } // its laptops may all have been drafted
 					m = cmp.Or(s.Pick(func(m *whole.Machine) bool { return client(m) && cutOff(m) }), s.Pick(cutOff), m)
 				}
 				if i := slices.IndexFunc(s.stored[from:], func(b *whole.Blob) bool { return m.InReach(b) == inReach && !m.Has(b) }); i >= 0 {
@@ -50,7 +50,7 @@ func (f *fleet) prices() {
 	s.judge(calls > 0 && denied == calls && work <= mostWork, "a 404 takes at most %v of processor time: %.1f ms, and %d of %d were given", mostWork, 1000*work.Seconds(), denied, calls)
 
 	if small {
-		s.Sever(func(from, to *whole.Machine) bool { return (from.Campus == 0) != (to.Campus == 0) })
+		s.Sever(func(from, to *whole.Machine) bool { return (from.Campus == island) != (to.Campus == island) })
 	} else {
 		s.Sever(acrossTheSplit)
 	}
@@ -59,6 +59,15 @@ func (f *fleet) prices() {
 	datagrams, _, calls := s.price("a get whose holders are cut off", get(false))
 	s.require(calls > 0, "some gets were of blobs out of reach")
 	s.judge(datagrams <= mostDatagrams, "a get whose holders are cut off costs at most %d datagrams: %.1f, of %d gets", mostDatagrams, datagrams, calls)
+}
+
+func (s *strained) firstCampusThatLacksABlob() int {
+	for campus := range s.Uplinks {
+		if slices.ContainsFunc(s.stored, func(b *whole.Blob) bool { return isOffCampus(b, campus) }) {
+			return campus
+		}
+	}
+	return 0
 }
 
 // price takes what the kinds of work that serve clients cost with such calls, less what they cost without: the
