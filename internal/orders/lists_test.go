@@ -139,7 +139,7 @@ func TestAListOutlastsARestartAndComesBackFromAnyOneNode(t *testing.T) {
 	expectErased(t, f.nodes[4], writ.List)
 	last := writ.List[len(writ.List)-1]
 	f.await(t, 30*time.Second, func(n *node) bool { return n.InformedOf(f.now, last) && slices.Contains(n.erased(), last) })
-	f.await(t, 5*time.Minute, hasList(writ)) // under the ceiling
+	f.await(t, 2*time.Minute, hasList(writ)) // under the ceiling
 }
 
 func TestAListThatNobodyHasStopsNothingAndIsTakenLater(t *testing.T) {
