@@ -26,6 +26,7 @@ The aim for the first bell is a p99 of 1,100 ms and 1.15 crossings. Its 11.9 MB 
 | Eleven labs, with one window | 132 / 1,092, 1.10 | 152 / 1,244, 1.03 |
 | The same at 30eac339 | p99 **1,200**, 1.11 | |
 | The same at 5f0c4c6e | 118 / **1,101**, 1.11 | **916 of 917,** 158 / 1,585, 0.94 |
+| 70% of the laptops behind NAT | 134 / 930, 1.07 | 148 / 737, 0.78 |
 | The lab has 100 Mbit/s, and takes itself for 1 Gbit/s | **265 of 380** | **680 of 839** |
 | It measures its link, and moves readers | 209 / 1,643, 1.08 | 186 / 1,232, 0.89 |
 | The only lab dies 0.5 s in (an early version) | 259 / 1,831, 1.75 | 187 / 1,455, 0.83 |
