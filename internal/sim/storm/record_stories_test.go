@@ -27,13 +27,22 @@ func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
 	overtaken := 0 // by the relay, as happens when a voter is far from the publisher
 	for range puts {
 		b := s.NewBlob(smallBlob)
-		knowing := func() int { return len(s.Select(func(m *whole.Machine) bool { return knows(m, b) })) }
-		atAck, list := 0, len(s.listOf(b))
+		listed := s.listOf(b)
+		knowing := func() int {
+			return len(s.Select(func(m *whole.Machine) bool { return slices.Contains(listed, m) && knows(m, b) }))
+		}
+		atAck, list := 0, len(listed)
 		s.Pick(member).Put(b, func(whole.Answer) { atAck = knowing() })
 		if s.Run(2 * time.Second); atAck == 0 || knowing() != list {
 			t.Errorf("of %d keepers, %d knew the key when it was acknowledged, and %d do now", list, atAck, knowing())
 		} else if atAck == list {
 			overtaken++
+		}
+		for _, m := range s.Select(func(m *whole.Machine) bool { return !slices.Contains(listed, m) && knows(m, b) }) {
+			// One that a newcomer has pushed off the list is a member until the next change, and still compares records.
+			if index := m.Process.Storage.Index; !index.Vote(partition.Of(b.Key)).History.Current().Includes(index.Member) {
+				t.Errorf("%v knows a key that it does not keep", m)
+			}
 		}
 	}
 	if t.Logf("%d were overtaken", overtaken); overtaken > puts/2 {
