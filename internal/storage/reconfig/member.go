@@ -247,6 +247,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return min(last.at+last.quiet*5/2, max(last.at+budget.Refresh, m.learntAt)+3*budget.Settle)
 	case listed:
 		return last.at + last.quiet*5/2
+	case m.Role.HandedOver() && !m.Role.Draining && last.gap != 0 && h.Current().Includes(self):
+		return last.at + budget.Refresh // each report pulls the latest puts, and takes the room that the leader needs for the change
 	case m.Role.HandedOver() && last.called && (h.Includes(self) || bool(m.untold.At(p))): // it has minutes
 		return last.at + 2*budget.Settle
 	case m.isAboutToGo() && (h.Includes(self) || bool(m.untold.At(p))):
