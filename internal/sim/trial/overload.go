@@ -61,17 +61,21 @@ func siteOf(campus int) int { return min(campus, 1+campus%(sites-1)) }
 func (f *fleet) overload(bottlenecks func(*strained) []bottleneck, limited bool) {
 	const mostWork = 1.4
 	s := f.strain()
-	stopLoad := s.calm(bottlenecks, limited)
-	s.crowd(s.anyThree)
-	s.loseAFifth()
-	s.split()
-	stopLoad()
-	s.judgeGets()
+	s.endure(s.calm(bottlenecks, limited))
 	for _, p := range s.weighed {
 		if !limited {
 			s.measure(p.work <= mostWork, figure{timesTheWork, p.name, p.work}, "the busiest 15 s take at most %g times the calm's work, without repair: %s, %.2f", mostWork, p.name, p.work)
 		}
 	}
+}
+
+// endure plays the failures under a load that has begun, and judges its gets.
+func (s *strained) endure(stopLoad func()) {
+	s.crowd(s.anyThree)
+	s.loseAFifth()
+	s.split()
+	stopLoad()
+	s.judgeGets()
 }
 
 // labRestart is patch night at its worst.
