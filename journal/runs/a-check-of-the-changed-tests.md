@@ -18,7 +18,7 @@ Each has a row in the known issues, and a marked test.
 
 | What | Bound | At 5b38f93a | Now |
 |---|---|---|---|
-| The last answer in a flood, on hosts of 0.00167 cores a node | 10 s | met on 16 seeds | 10.4 s on one |
+| The last answer in a flood, on hosts of 0.00167 cores a node | 10 s | met on the test's 16 seeds; 2 of 64 are late, up to 10.7 s | 3 of 64, up to 15.0 s |
 | Upkeep as seventy guests come by TCP, on 16 seeds | 5,000 B/s | 6,286 to 7,194 | 7,385 to 8,724 |
 | Upkeep in a takedown of 3,000 keys | 5,000 B/s | put down to clients | 12,331 |
 | Datagrams of offers for the dearest of ten gets | 8, raised to 11 | met | 9 |
@@ -30,20 +30,33 @@ Each has a row in the known issues, and a marked test.
 
 The deleted cases were never committed, so they were written anew. The bound of 10% is back for the three cases that meet it.
 
+**The late answers fail their marked test.** Its guard of 12 s was set from 16 seeds whose worst was 10.4, and the next deal brought 14.9. The guard was left as it is.
+The latest answers are refusals at the door, so they seem to have waited for the processor. Nothing that was tried mended it, on 64 seeds:
+
+| Tried | Late seeds | Worst |
+|---|---|---|
+| A home that lags by 500 ms lends no large body | 1 | 12.9 s, and the median rises from 7.0 to 7.4 |
+| A home that lags takes only one errand | 3 | 15.0 |
+| A node that lags begins no third large body | 3 | 15.0 |
+| The first and the third | 1 | 12.9 |
+
 ## Looser on purpose
 
 - **Old takedown lists** reach a node that lacks them in 70 s, where the bound was 30, and a node that was away has ten minutes for 20,000 keys, where it had ten seconds. They now wait for room, as the contract demands.
-  The old bounds still hold for any key that a client asks for. The first test allowed five minutes, and now two.
+  The old bounds still hold for the keys that the tests' clients ask for. The first test allowed five minutes, and now two.
 - **Work for which 404s wait** may wait for as long as the minute is full. `TestOnlyRoutineWorkWaitsForRoomWithoutEnd` no longer tries it against an endless debt.
 - **`TestNoMinutePassesTheLimit…` leaves out vital work,** which never waits. Only the trials bound that.
 - **New trials share the cold start's bound of 6,600 B/s,** and `outages` has 6,500 for its patch night. No old trial's bound has risen.
 - **`TestAGetEndsWhenItsLastTransferFails`** keeps its source off the readers' campus, and **`TestAWriteOffNamesTheMissingOrACampus`** loses labs where it lost laptops. Their assertions are the same.
+- **`TestAPutTellsAFewKeepers…`** now demands the very keepers of the list, and not their number. It lets a member that has just left the list know the key too.
 - **`TestAPrivateNodeAsksNoOtherReader`** now looks at what others have cached, where it counted the questions that they got. A question that led to no fetch would pass.
 
 ## As strict as before
 
 - **Hosts of a fixed size.** Four tests sized their hosts by their own calm, which has become cheaper. The constants are what 5b38f93a measures: 0.36 against 0.364 cores, and 0.00218 against 0.00211 to 0.00220.
   Sized the old way all four fail, on hosts that are 23% and 70% smaller. On hosts 23% smaller the old code fails the repair too, with the same shares (11% and 18%, against 11% and 17%).
+- **`busy-hosts`** has that size too, which is less than the 0.00267 that it had at 5b38f93a: see [its entry](../bugs/busy-hosts-shrank-with-the-calm.md).
+- **`prices`** now picks a campus that lacks a blob, and the test of tunnels counts only its own datagrams. Their bounds are the same.
 - **Stories that use up the ceiling** leave the room that the deleted calls left.
 - **The judge.** `startedAfresh` passes over only lists with a member that never ran. `Settled` waits longer only for a machine that has found its clone, and so does `/readyz?voting`.
 - **Replaced tests.** The storm that was bound to a seed is two stories, of which the one that still fails is marked. The gets' tests have moved to core, the rationing of names to campus, and the filled index to storm.
