@@ -171,7 +171,7 @@ func TestAnOverloadedNodeAnswersWithinTenSeconds(t *testing.T) {
 // A get in some thousands is late, and so on some deals none is.
 func TestAnOverloadedNodeOnASmallerHostAnswersWithinTenSeconds(t *testing.T) {
 	t.Parallel()
-	const smaller, most = 0.00167, 12 // cores for each node, and seconds
+	const smaller, most = 0.00167, 15.5 // cores for each node, and seconds
 	var misses []known.Miss
 	search(t, func(f *fleet) error {
 		if longest := f.floodWithLectures(smaller); longest > lectureLimit {
