@@ -7,3 +7,4 @@ So if a lecturer withdrew a course and published it again while one reader's loo
 Clients do not retry a 410. The window was one lookup, of up to ten seconds.
 
 Such a call now looks again. `TestNoEarlierLookupSaysThatACourseIsWithdrawn` fails without that.
+On real processes, `journal/runs/faults/courses.py` holds the first lookup up with a frozen disk. It got 410 before the fix, and 200 after.
