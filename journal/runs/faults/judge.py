@@ -127,7 +127,8 @@ def plant_lies(record):
     forgeries = [
         lambda e: dict(e, got="0", length=-1) if "got" in e else e,
         lambda e: dict(e, status=404) if e["op"] == "get" else e,
-        lambda e: dict(e, status=410, end=e["end"] + 11) if e["op"] in ("get", "file") else e,
+        lambda e: dict(e, status=410, end=e["end"] + 11) if e["op"] == "get" else e,
+        lambda e: dict(e, status=410) if e["op"] == "file" else e,
         lambda e: dict(reply(e, holders=e["reply"]["holders"][:2]), status=500) if e["op"] == "put" and e["reply"] else e,
         lambda e: dict(e, status=200, got="", due="", length=e["due_length"]) if e["op"] == "get" and e["status"] == 410 else e,
         lambda e: dict(e, status=200, reply=dict(first, confirmed=True)) if e["op"] == "name" and e["t"] > half else e,
