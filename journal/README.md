@@ -10,7 +10,7 @@ It tells of its own day, and is not kept up to date: [the manual](../docs/README
 | [The target](decisions/target.md) | The job, the number that matters, and what it assumes. |
 | [Gossip alone](decisions/gossip-alone.md) | One exchange on a Trickle timer, in place of repair, walks and death notices. |
 | [The transport](decisions/transport.md) | Why bodies move over our own UDP protocol, and not TCP. |
-| [The slowest lookups](decisions/lookup-tail.md) | What the slowest 1% wait for. |
+| [Homes](decisions/homes.md) | How the readers of a campus share one fetch. |
 | [Placement](decisions/placement.md) | Why copies do not go to three successors. |
 | [The second design of storage](decisions/second-design.md) | Repair by the holders, and records that say where a blob is. |
 | [Not found](decisions/not-found.md) | When a node may say that a blob does not exist. |
@@ -27,6 +27,6 @@ It tells of its own day, and is not kept up to date: [the manual](../docs/README
 ## Words in older entries
 
 - *The design's model* is a calculation or a rough simulation from before any code was written. *The audit* is the consortium's acceptance test. Neither is in this repository.
-- *Roster, ledger, clerk, slice* and *annex* belong to the first design of storage.
+- *Roster, ledger, clerk, slice* and *annex* belong to the first design of storage. [Today's roster](decisions/roster.md) is another thing.
 - Codes such as L1 or W3 number a review's finds: L for losses, W wrong answers, K leaks, H hangs and outages, S security, B other broken promises, T tests and D documents.
   The reviews of 7103b56 and of cf50dd8 each count from 1. P1 to P79 are the promises as an independent check listed them at 7103b56.

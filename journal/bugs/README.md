@@ -13,23 +13,28 @@
 - [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
+- [A fingerprint hid a drain](a-fingerprint-hid-a-drain.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
 - [A former keeper that knew the key was not asked (open)](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
+- [A guest went on calling the dead](a-guest-went-on-calling-the-dead.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
 - [A keeper fetched a lecture twice](a-lecture-was-fetched-twice.md)
 - [A life that was lost before the upgrade was missed at a second start](a-life-lost-before-the-upgrade.md)
+- [A list was dated after an order that its leader lacked](a-list-dated-after-an-order-that-it-lacked.md)
 - [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
 - [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
 - [A note that could not be erased passed a backup off as a restart](a-note-that-could-not-be-erased.md)
+- [Others' queues brought a keeper's pace down to nothing](a-pace-that-spiralled-down.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
 - [Root's `fetch` resumed a file that another login had planted](a-planted-partial-file.md)
+- [A keeper that had found its clone said that it could reboot](a-power-cut-just-after-clones.md)
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
 - [A publisher had honest keepers named for revocation, and took them past 300 MB](a-publisher-framed-honest-keepers.md)
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
@@ -51,11 +56,13 @@
 - [An upgrade of one machine after another leaves a gap (open)](a-slow-upgrade-leaves-a-gap.md)
 - [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
+- [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
 - [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
 - [A sudden flood of gets leaves under 80% of the best (open)](a-sudden-flood.md)
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
 - [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
+- [A transfer on a very fast link never ended](a-transfer-that-never-ended.md)
 - [A true write-off behind a cut can give a false 404 (open)](a-true-write-off-behind-a-cut.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
@@ -80,6 +87,9 @@
 - [B4: a put leaves five copies or more (open)](b4-five-copies.md)
 - [B5: a node without UDP never worked](b5-no-udp.md)
 - [Bugs, and what found them](bugs.md)
+- [The hosts of `busy-hosts` shrank with the calm](busy-hosts-shrank-with-the-calm.md)
+- [Labs that were closing took their leaders' room](closing-labs-crowded-their-leaders.md)
+- [A leader compared the counts of two spans](counts-of-two-spans.md)
 - [Two machines that called each other at once never met](crossing-calls.md)
 - [D1, D2: documents that were not true](d1-d2-documents.md)
 - [Nodes that were deaf behind thousands of takedowns](deaf-behind-takedowns.md)
@@ -139,6 +149,7 @@
 - [L9: three small ways to lose a copy](l9-store-mishaps.md)
 - [Labs were taken for laptops after a mass restart](labs-taken-for-laptops.md)
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
+- [Late 503s on a host that is many times overloaded (open)](late-503s-on-a-tiny-host.md)
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
 - [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
@@ -147,6 +158,7 @@
 - [Requests that waited for room filled the memory](listings-that-waited-for-room.md)
 - [Lists lagged behind reboots, and that cost a vouch](lists-lagged-behind-reboots.md)
 - [Many puts at once over a slow uplink were all refused](many-puts-on-a-slow-uplink.md)
+- [700,000 small blobs took a node past 300 MB](many-small-blobs.md)
 - [`fetch` of many small files never ended on a slow link](many-small-files-on-a-slow-link.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)

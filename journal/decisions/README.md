@@ -2,12 +2,16 @@
 
 `tools/index-journal` writes this list.
 
+- [What a get of 2 MiB costs](a-gets-processor-time.md)
+- [Gets on a crowded access point](access-points.md)
 - [Aiming, flooding and false reports](aiming.md)
 - [What multiplied the work after a failure or a flood](amplifiers.md)
+- [An allowed course runs at a name under localhost](an-origin-for-each-course.md)
 - [Puts after half the fleet vanishes](annex.md)
 - [Changing configurations under the ceiling: built, measured, removed](blocks.md)
 - [Bursts of gossip](bursts.md)
 - [Does 400 TB fit, and survive?](capacity.md)
+- [A catalogue made of blobs and notes](catalogue.md)
 - [A refusal is cheap](cheap-refusals.md)
 - [Classes of traffic: one rule for links and processors](classes-of-traffic.md)
 - [One credential on many machines](clones.md)
@@ -24,6 +28,7 @@
 - [A leader fetches the history that it lacks](fetching-a-history.md)
 - [A signed order is final, and one order names a list](final-orders-and-lists.md)
 - [Only the start of a change waits for the budget](finishing.md)
+- [A new node's first get and put](first-calls.md)
 - [Tests that failed by luck](flakes.md)
 - [Following a course](following-a-course.md)
 - [What a forged ledger may do](forged-ledgers.md)
@@ -34,49 +39,64 @@
 - [A get turns to an ordered list of sources](get-sources.md)
 - [The ring by gossip alone](gossip-alone.md)
 - [Who is on the ring: dial-back, and no incarnation numbers](guests.md)
+- [Health: ask down a tree, and audit by sums](health.md)
 - [An heir counts only once it is vouched for](heirs-need-a-vouch.md)
 - [A reader that ignores loss](hogs.md)
+- [A blob crosses into a campus once, through its home](homes.md)
 - [A disk that hangs](hung-disks.md)
 - [Knowing the keepers, when they are 2% of the nodes or all of them](keeper-view.md)
 - [An independent check: the lab](lab.md)
+- [Labs that close at night](labs-that-close.md)
 - [Half a million blobs, on real processes](large-catalogue.md)
+- [A large file is hashed as it arrives, and crosses the network once](large-downloads.md)
 - [Keeping a history small](lines.md)
 - [Authenticating every datagram inside 5 KB/s](link.md)
 - [The slowest 1% of lookups](lookup-tail.md)
+- [Unchanged files are checked in batches, and fetched ones are synced in groups](many-small-files.md)
 - [A margin for spread configurations](margin.md)
 - [What gossip spends in trouble, and on what](meetings.md)
 - [Moving a full index](moving-a-full-index.md)
 - [The shell around the pure layers](node-shell.md)
 - [When a node may say "not found"](not-found.md)
+- [ok-to-stop: the machines that are to stop judge for themselves](ok-to-stop.md)
+- [Quiet upkeep, under one account](one-account-for-upkeep.md)
 - [The protocols are assembled once](one-core.md)
 - [Old data formats in one place](one-migration.md)
+- [One window for all of a node's transfers](one-window.md)
 - [Expelling a member and taking a blob down, with no server](orders.md)
 - [A simulator that can show overload](overload-simulator.md)
 - [Overload that outlasts its cause](overload.md)
 - [Where bodies live](placement.md)
+- [Proving each block by the key alone, and passing it on](proving-each-block.md)
 - [The public port is a server of its own](public-port.md)
 - [What publish leaves out](publish-leaves-out.md)
 - [Publish reads everything twice](publish-reads-twice.md)
 - [An independent check of the quorum rule](quorum-check.md)
 - [What one reader can do to others](readers.md)
 - [Keeping a member from becoming another's address](relays.md)
+- [Homes remember the keepers, and a lost question is repeated at once](remembered-keepers.md)
 - [Making reports cheap, and having large fleets wait](reports.md)
 - [One way to ask, and one ceiling for upkeep](request-layer.md)
 - [A restarted node has no vote](restarts.md)
 - [One rogue keeper](rogues.md)
+- [Every member has its campus's whole roster](roster.md)
 - [Rounds of two seconds](round-length.md)
 - [An S3 listing seeks each key in the tree](s3-listings.md)
 - [An invitation is honoured only while its folder is sealed](sealed-invitations.md)
 - [Storage, second design: who repairs, and how a get finds what has moved](second-design.md)
 - [Keeping keys off the wire](secret-keys.md)
+- [A seek has the link to itself, and playing still reads ahead](seeks-and-read-ahead.md)
 - [Doubts that no lost disk explains](service.md)
 - [Reading it as a newcomer](shape.md)
 - [Which calls an overloaded node turns away](shedding.md)
 - [Simulating 600,000 real nodes](simulator.md)
+- [A small get, from 3,000 a second to 20,000](small-gets.md)
+- [Small puts](small-puts.md)
 - [Storms: simulating the whole node](storm.md)
 - [Storms for the second design](storms-second.md)
 - [The storms judge by the contract](storms-third.md)
 - [The job and the target](target.md)
+- [A course's terms are in its record](terms-in-the-record.md)
 - [The storms' judge under the rule for reboots](the-judge-of-reboots.md)
 - [A restarted process goes on as the same run](the-run-note.md)
 - [Titles and edition numbers without clocks](titles-and-numbers-without-clocks.md)
@@ -84,5 +104,8 @@
 - [Digests that a member cannot match](twins.md)
 - [A rolling upgrade](upgrade.md)
 - [The busiest node's maintenance](upkeep.md)
+- [One wake-up for each event](wake-ups.md)
+- [People get views, and programs get bytes](what-a-browser-is-shown.md)
+- [When lists change, under the one account](when-lists-change.md)
 - [systemd holds the API's port, and commands trust no other login's](who-holds-the-apis-port.md)
 - [Witnesses for notes](witnesses.md)

@@ -2,9 +2,12 @@
 
 `tools/index-journal` writes this list.
 
+- [An independent check of the changed tests, and of proving each block](a-check-of-the-changed-tests.md)
+- [An independent check of homes, relays, caches and courses](an-independent-check-of-homes-and-courses.md)
 - [An independent check of the rule for reboots](an-independent-check-of-reboots.md)
 - [An independent check of the last changes](an-independent-check-of-the-last-changes.md)
 - [Benchmarks](benchmarks.md)
+- [The boot of 60,000 real nodes](boot-of-60000.md)
 - [Days and nights of 60,000 nodes and 400 TB](capacity.md)
 - [Verdicts of the check of the promises, seed 101](check-seed-101.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
@@ -19,11 +22,18 @@
 - [The check of the fixes to cf50dd8's nineteen bugs](check-seed-5101.md)
 - [The fixes to publishing, fetching, orders, names and upgrades, checked independently](everyday-fixes-checked.md)
 - [The final check](final-check.md)
+- [First reads among 6,000 simulated nodes, and a hall of 500](first-reads-6000.md)
+- [Lecture halls on real processes](halls.md)
+- [Health, lost blobs and ok-to-stop, against the disks](health.md)
+- [Homes and the one account, on 6,000 real nodes](homes-on-6000.md)
 - [The public port and S3, measured](public-and-s3.md)
 - [Publish and fetch, before and after the second reading and the receipts](publish-and-fetch-before-and-after.md)
 - [The rule for reboots on real processes](reboots-on-real-processes.md)
+- [Repair's shares and TCP's, with the shared window](repair-and-tcp-beside-one-window.md)
 - [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)
 - [On real machines](scale.md)
 - [Storms under the rule for reboots](storms-under-the-rule-for-reboots.md)
 - [What became of each simulated test under the rule for reboots](tests-under-the-rule-for-reboots.md)
+- [The cost of each call](the-cost-of-each-call.md)
+- [The page on 10 files and on 100,000](the-page.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
