@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/verdict"
@@ -55,16 +57,20 @@ func (c okToStopCommand) Run(ctx context.Context) error {
 	return c.report(ruling)
 }
 
+// askingGap is longer than a full keeper's quota takes to allow one more question. With less, some machine of a campus would always refuse.
+const askingGap = 3 * time.Second
+
 // ask waits out a passing doubt.
 func (c okToStopCommand) ask(ctx context.Context, outage client.Outage) (client.Ruling, error) {
+	var doubt error = &client.Error{Status: http.StatusServiceUnavailable, Message: errCannotTell.Error(), RetryAfter: askingGap}
 	ruling, err := client.Retry(ctx, c.Retry, func() (client.Ruling, error) {
 		ruling, err := c.client().OkToStop(ctx, outage)
 		if ruling.Safety == client.Unknown {
-			err = errCannotTell
+			err = doubt
 		}
 		return ruling, err
 	})
-	if err == errCannotTell {
+	if err == doubt {
 		err = nil
 	}
 	return ruling, err
