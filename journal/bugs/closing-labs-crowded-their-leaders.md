@@ -5,7 +5,7 @@
 **Cause.** A lab that had resigned reported to its leaders every 10 to 20 s. It gets no relays, so each report pulled the latest puts.
 A leader with many such labs never had room for the change that they waited for, and after 30 s made it on credit.
 
-**Fix.** Until it has heard of the change, such a lab reports once a minute.
+**Fix.** Until it has heard of the change, such a lab reports once a minute, if the list has 16 members or more.
 
 | Seeds 1 to 4 | The second evening, B/s | Until all know that they are released |
 |---|---|---|

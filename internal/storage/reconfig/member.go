@@ -103,6 +103,11 @@ func (m *member) work(now peer.Time) {
 // isAboutToGo reports whether the machine will be switched off once nobody needs it, or sooner.
 func (m *member) isAboutToGo() bool { return m.Role.Draining || m.Role.HandedOver() }
 
+// closesInLargeList reports whether the node has resigned for the night from a configuration that many may be leaving with it.
+func (m *member) closesInLargeList(c quorum.Config) bool {
+	return m.Role.HandedOver() && !m.Role.Draining && len(c.Members) >= largeConfig && c.Includes(m.Index.Member)
+}
+
 // takeLeave has it ask the leader of all that it kept, who may have put it into a configuration without its knowing.
 func (m *member) takeLeave() {
 	for _, kept := range m.kept.In(partition.Everything) {
@@ -247,7 +252,7 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return min(last.at+last.quiet*5/2, max(last.at+budget.Refresh, m.learntAt)+3*budget.Settle)
 	case listed:
 		return last.at + last.quiet*5/2
-	case m.Role.HandedOver() && !m.Role.Draining && last.gap != 0 && h.Current().Includes(self):
+	case last.gap != 0 && m.closesInLargeList(h.Current()):
 		return last.at + budget.Refresh // each report pulls the latest puts, and takes the room that the leader needs for the change
 	case m.Role.HandedOver() && last.called && (h.Includes(self) || bool(m.untold.At(p))): // it has minutes
 		return last.at + 2*budget.Settle
