@@ -213,6 +213,7 @@
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [Two storms ended without their 404s](two-storms-without-404s.md)
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
+- [Two tests of key records that were themselves wrong](two-tests-that-were-wrong-about-records.md)
 - [Two ways round a reader's share](two-ways-round-a-readers-share.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
