@@ -12,6 +12,7 @@
 - [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
 - [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
+- [A fetch could run 32 MB ahead of its disk](a-fetch-ran-far-ahead-of-its-disk.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
 - [A fingerprint hid a drain](a-fingerprint-hid-a-drain.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)

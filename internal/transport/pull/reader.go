@@ -22,6 +22,8 @@ const (
 	// sharedLookahead is the 32 MB that all fetches together may run ahead of their callers, though each
 	// may have leastLookahead. Both count pieces.
 	sharedLookahead, leastLookahead = (32 << 20) / blob.PieceSize, 4
+	// mostLookahead is a little over the largest window. More would only fill the memory behind a slow disk.
+	mostLookahead = (12 << 20) / blob.PieceSize
 	// pausedAfter without a tick, this process was held up, which is not its sources' fault.
 	pausedAfter = 50 * time.Millisecond
 	// starvedAfter gives a fetch one tick ahead of the others of its class, so that none waits for ever.
@@ -261,7 +263,7 @@ func (r *Reader) lineUp(now peer.Time) (lines [traffic.Classes][]turn) {
 // A fetch that leaves room unused has its sources charged with the time since the last tick.
 func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 	lines := r.lineUp(now)
-	lookahead := max(sharedLookahead/max(len(r.fetches), 1), leastLookahead)
+	lookahead := min(max(sharedLookahead/max(len(r.fetches), 1), leastLookahead), mostLookahead)
 	for r.hasRoom(now) {
 		var waiting traffic.Set
 		for class, line := range lines {
