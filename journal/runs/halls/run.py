@@ -9,7 +9,7 @@ Any other name is one of the audit's workloads; +short keeps only a third of eac
 eduroam+tunnels is a few laptops on idle cells, most of them without UDP.
 HALL_PROGRAM, if set, is run by the hall's lab machines in place of PROGRAM.
 """
-import json, os, subprocess, sys
+import json, os, shutil, subprocess, sys
 
 audit, program, out, name = sys.argv[1:]
 base, *options = name.split('+')
@@ -68,9 +68,6 @@ exec {program} "$@"
     os.chmod(out + '/wrapper', 0o755)
 with open(out + '/output', 'w') as log:
     subprocess.run([audit + '/run', *target, '--temp', out + '/disks', '--out', out + '/results', out + '/workload.json'], stdout=log, stderr=log)
-print(name, open(out + '/output').read().splitlines()[-1][:100])
-for p in json.load(open(out + '/results/report.json'))['phases']:
-    good, first = p['gets']['within_2s'], p['first_reads']
-    if good['of']:
-        waits = ' / '.join('miss' if first[k] is None else f'{first[k]:.0f}' for k in ('p50_ms', 'p90_ms', 'p99_ms'))
-        print(f" {p['name']}: {good['good']}/{good['of']}, {waits} ms, {p['cost']['crossings']:.2f} x")
+shutil.rmtree(out + '/disks')
+print(os.path.basename(program), name, open(out + '/output').read().splitlines()[-1].split('|')[0][:40], flush=True)
+subprocess.run([os.path.dirname(os.path.abspath(__file__)) + '/summary.py', out + '/results'])
