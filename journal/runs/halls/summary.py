@@ -54,5 +54,5 @@ for p in report['phases']:
               f"cpu {sum(n['cpu_seconds'] for n in cost['nodes']) / p['seconds']:.1f} {p['harness']['cpu_busy_percent']:.0f}%", *['OVERLOADED'][:len(p['harness'].get('overload', []))])
         print_tail(p, history, int(sys.argv[2]) if sys.argv[2:] else 0)
     for c in p['checks'] or []:
-        if c['result'].lower() not in ('pass', 'n/a') or c['name'] == 'maintenance_bytes_s':
+        if c['result'] not in ('ok', 'n/a') or c['name'] == 'maintenance_bytes_s':
             print(f"  {p['name']} {c['name']} {c['result']}: {c.get('got', '')[:60]}", *(e[:150] for e in c.get('examples', [])[:1]))
