@@ -134,7 +134,7 @@ func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	var scratch *[blockSize]byte
 	if b.file != nil {
-		scratch = blockPool.Get().(*[blockSize]byte)
+		scratch = blockPool.Get()
 		defer blockPool.Put(scratch)
 	}
 	for n < len(p) {
@@ -153,7 +153,7 @@ func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
 
 // WriteTo writes the whole body, straight from its blocks.
 func (b *Body) WriteTo(w io.Writer) (total int64, err error) {
-	scratch := blockPool.Get().(*[blockSize]byte)
+	scratch := blockPool.Get()
 	defer blockPool.Put(scratch)
 	for total < b.size {
 		block, err := b.block(total/blockSize, scratch)

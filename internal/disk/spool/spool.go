@@ -11,13 +11,13 @@ import (
 	"io"
 	"path"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/pool"
 )
 
 const (
@@ -28,6 +28,8 @@ const (
 	// maxInMemory covers the chunks that large files are cut into, and keeps a few 64 MiB bodies
 	// from taking all the memory.
 	maxInMemory = 8 << 20
+	// maxUnsized is that for a body of UnknownSize: one that outgrows the usual blob will probably go on to a file anyway.
+	maxUnsized = 3 << 20
 	// maxFiles bounds descriptors, and the block of memory that each body in a file needs.
 	maxFiles = 256
 	// maxLent leaves some of those for serving other nodes, however slowly this one's clients read.
@@ -54,7 +56,7 @@ func Passes(err error) bool {
 		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
+var blockPool pool.Of[[blockSize]byte]
 
 // Spool hands out room for bodies. It is safe for concurrent use.
 type Spool struct {

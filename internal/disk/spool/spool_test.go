@@ -199,3 +199,17 @@ func TestOtherLoginsLeaveFilesAndDiskToTheOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeBodyOfUnknownSizeSoonLeavesMemory(t *testing.T) {
+	s, _ := open(t, blob.MaxSize, blob.MaxSize)
+	for size, want := range map[int]bool{2 << 20: true, 4 << 20: false} {
+		body, err := fill(s, UnknownSize, random(size))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if body.InMemory() != want {
+			t.Errorf("%d bytes are in memory: %v", size, body.InMemory())
+		}
+		body.Close()
+	}
+}

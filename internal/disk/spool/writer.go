@@ -132,7 +132,7 @@ func (w *Writer) seal() error {
 	if len(block) == 0 {
 		return nil
 	}
-	if b.file == nil && w.expected == UnknownSize && !b.claimMemory(blockSize, maxInMemory) {
+	if b.file == nil && w.expected == UnknownSize && !b.claimMemory(blockSize, maxUnsized) {
 		if err := w.spill(); err != nil {
 			return err
 		}
@@ -178,7 +178,7 @@ func newBlock(left int64) []byte {
 	if left < blockSize/4 {
 		return make([]byte, 0, left+1)
 	}
-	return blockPool.Get().(*[blockSize]byte)[:0]
+	return blockPool.Get()[:0]
 }
 
 func recycle(block []byte) {

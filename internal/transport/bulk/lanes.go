@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/pool"
 	"driftwood/internal/transport/pull"
 )
 
@@ -31,7 +32,7 @@ type run struct {
 	arrived   peer.Time
 }
 
-var runPool = sync.Pool{New: func() any { return new(run) }}
+var runPool pool.Of[run]
 
 func (d *downloads) receive(waited time.Duration, datagrams []byte, size int) {
 	if !d.handOver(waited, datagrams, size) {
@@ -49,7 +50,7 @@ func (d *downloads) handOver(waited time.Duration, datagrams []byte, size int) b
 		return false
 	}
 	if len(l.queue) < maxQueued {
-		r := runPool.Get().(*run)
+		r := runPool.Get()
 		*r = run{append(r.datagrams[:0], datagrams...), size, d.now() - waited}
 		l.queue = append(l.queue, r)
 	}

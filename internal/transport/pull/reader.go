@@ -22,8 +22,10 @@ const (
 	// sharedLookahead is the 32 MB that all fetches together may run ahead of their callers, though each
 	// may have leastLookahead. Both count pieces.
 	sharedLookahead, leastLookahead = (32 << 20) / blob.PieceSize, 4
-	// mostLookahead is a little over the largest window. More would only fill the memory behind a slow disk.
+	// mostLookahead is a little over the largest window.
 	mostLookahead = (12 << 20) / blob.PieceSize
+	// mostUntaken is the 4 MB that may wait for a slow disk before a fetch stops asking.
+	mostUntaken = (4 << 20) / blob.PieceSize
 	// pausedAfter without a tick, this process was held up, which is not its sources' fault.
 	pausedAfter = 50 * time.Millisecond
 	// starvedAfter gives a fetch one tick ahead of the others of its class, so that none waits for ever.
