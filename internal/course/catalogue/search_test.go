@@ -66,6 +66,8 @@ func TestWhatIsWithdrawnUnlistedOrTakenDownVanishes(t *testing.T) {
 			w.expect(at, "folder")
 			w.expect(at, "unlisted", "unlisted")
 		}
+		w.DelayTakedowns()
+		w.expect(student, "course", "stays")
 	})
 }
 

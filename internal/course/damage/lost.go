@@ -119,9 +119,6 @@ func (a *attribution) note(key string, use Use) bool {
 
 func (a *attribution) course(ctx context.Context, newest client.Edition) error {
 	all, unread := a.node.Editions(ctx, newest.FullName())
-	if unread != nil {
-		all.Editions = []client.Edition{newest}
-	}
 	for _, edition := range all.Editions {
 		visit := func(path string, key blob.Key, err error) {
 			isLost := a.note(key.String(), Use{edition.FullName(), edition.Number, path})

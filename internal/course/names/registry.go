@@ -24,6 +24,8 @@ import (
 type Node interface {
 	// RevokedAt is when the authority expelled a member, or the zero time.
 	RevokedAt(member ring.ID) time.Time
+	// HasTakedownOf takes the stub of a key. It is not sure while the node is still fetching takedowns.
+	HasTakedownOf(stub blob.Key) (has, isSure bool)
 	// NetworkTime is the time by most other members' clocks.
 	NetworkTime() time.Time
 }
