@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
 
@@ -108,6 +109,7 @@ func (h *hearing) object(obstacle Obstacle) { h.opinion.obstacle = max(h.opinion
 
 func (h *hearing) judge(now peer.Time) {
 	h.judgeVotes()
+	h.opinion.leavesFew = h.Role.Current().Keeper && len(h.stayers) < placement.SafeCopies
 	for _, lab := range h.Partners.Missed(now) {
 		if h.plan.ForGood && h.plan.stops(lab.ID, lab.Campus) && !h.isAccountedFor(lab.ID) {
 			h.object(Unlisted)
@@ -116,25 +118,44 @@ func (h *hearing) judge(now peer.Time) {
 	env.Scan(h.Env, now, h.Inventory.From, ring.Whole, h.judgeCopy, func(now peer.Time) { h.askAfterDoubtful(now, maxLooks) })
 }
 
-func (h *hearing) isAccountedFor(id ring.ID) bool {
-	return h.Index.Orders.Gone[id] != 0 || slices.ContainsFunc(h.running, func(m quorum.Member) bool { return m.ID == id })
+func (h *hearing) isAccountedFor(id ring.ID) bool { return h.Index.Orders.Gone[id] != 0 || h.runs(id) }
+
+func (h *hearing) runs(id ring.ID) bool {
+	return slices.ContainsFunc(h.running, func(m quorum.Member) bool { return m.ID == id })
 }
 
 func (h *hearing) judgeVotes() {
 	if h.Role.Current().Keeper && !h.Reconfig.Voting() {
 		h.object(Unsettled)
 	}
-	stops := func(m quorum.Member) bool { return h.plan.stops(m.ID, m.Campus) }
-	vouchedFor := h.Index.Orders.Standing && !h.plan.ForGood
 	for _, history := range h.Reconfig.Duties() {
-		records, retires := history.Without(h.Index.Member, stops, h.running, h.Index.Orders)
-		if !records {
-			h.object(StopsPuts)
+		obstacle := h.obstacleIn(history, h.running)
+		if obstacle != NoObstacle && h.obstacleIn(history, h.everyRunOfTheRunning(history)) == NoObstacle {
+			obstacle = Early
 		}
-		if !retires && !vouchedFor {
-			h.object(NeedsVouch)
-		}
+		h.object(obstacle)
 	}
+}
+
+// everyRunOfTheRunning is who would vote, had no machine that runs now been rebooted or emptied.
+func (h *hearing) everyRunOfTheRunning(history quorum.History) (runs []quorum.Member) {
+	for _, c := range history.Active {
+		runs = append(runs, c.Members...)
+	}
+	return slices.DeleteFunc(runs, func(m quorum.Member) bool { return !h.runs(m.ID) })
+}
+
+func (h *hearing) obstacleIn(history quorum.History, voters []quorum.Member) Obstacle {
+	stops := func(m quorum.Member) bool { return h.plan.stops(m.ID, m.Campus) }
+	records, retires := history.Without(h.Index.Member, stops, voters, h.Index.Orders)
+	vouchedFor := h.Index.Orders.Standing && !h.plan.ForGood
+	switch {
+	case !records:
+		return StopsPuts
+	case !retires && !vouchedFor:
+		return NeedsVouch
+	}
+	return NoObstacle
 }
 
 func (h *hearing) judgeCopy(key blob.Key, others []ring.ID) {

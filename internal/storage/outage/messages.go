@@ -29,18 +29,19 @@ func (p *Plan) Read(r *wire.Reader) {
 type opinion struct {
 	obstacle  Obstacle
 	leavesOne bool
+	leavesFew bool
 	mates     rpc.Contacts // stop too, and hold copies, but may be no keepers
 }
 
 func (m opinion) Write(w *wire.Writer) {
 	w.U8(uint8(m.obstacle))
-	w.Flags(m.leavesOne)
+	w.Flags(m.leavesOne, m.leavesFew)
 	m.mates.Write(w)
 }
 
 func (m *opinion) Read(r *wire.Reader) {
 	m.obstacle = min(Obstacle(r.U8()), Strands)
-	r.Flags(&m.leavesOne)
+	r.Flags(&m.leavesOne, &m.leavesFew)
 	m.mates.Read(r)
 }
 
