@@ -36,6 +36,7 @@ Examples:
 }
 
 func (c lsCommand) Run(ctx context.Context) error {
+	ctx = explainingWaits(ctx)
 	from, err := c.open(ctx, c.Source)
 	if err != nil {
 		return err
