@@ -136,7 +136,7 @@ func (c courseEditionsCommand) Run(ctx context.Context) error {
 		return printJSON(list)
 	}
 	for _, e := range list.Editions {
-		fmt.Printf("%-4d  %s  %s  %s\n", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
+		fmt.Printf("%-4d  %s  by %s  %s\n", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func (c *Catalogue) Search(ctx context.Context, q Query) (Results, error) {
 	q.Text = strings.TrimSpace(q.Text)
 	ref, isLink := names.InLink(q.Text)
 	ref, _, _ = strings.Cut(ref, "/")
-	name, err := names.Parse(strings.ToLower(ref))
+	name, err := names.Parse(ref)
 	switch {
 	case err == nil && (isLink || name.Qualified):
 		return c.lookUp(ctx, name), nil

@@ -193,6 +193,7 @@ func (f *Follower) all() []*followed {
 
 // meant finds a followed course by its key, its full name or its title.
 func (f *Follower) meant(ref string) (*followed, error) {
+	ref = strings.ToLower(ref)
 	matches := slices.DeleteFunc(f.all(), func(c *followed) bool {
 		return c.shelf.Name() != ref && !strings.HasPrefix(c.shelf.Name(), ref+"@")
 	})
