@@ -72,6 +72,7 @@ func (l labs) erase(key string, holders []*localnet.Node) {
 func TestALostClaimIsNamedWithItsCourseAndAWarning(t *testing.T) {
 	t.Parallel()
 	l, folder := startLabs(t, 4, 4), t.TempDir()
+	os.WriteFile(filepath.Join(folder, "ebb.txt"), nil, 0o666)
 	l.await(0, []string{""}, "publish", folder, "--name", "Tides")
 	author, _ := ring.ParseID(l.reader.ID)
 	claim := blob.NoteKey(blob.NewNote(blob.LabelFor("claim/course/tides"), author, 0, nil)).String()

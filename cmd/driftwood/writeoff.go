@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
-
 	"driftwood/client"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
@@ -205,8 +203,8 @@ func (c writeOffCommand) report(node string, gone []ring.ID) (err error) {
 	case len(ids) == 0:
 		_, err = fmt.Printf("Node %s misses no machine that is silent or has lost its disk, so nothing was written off. Ask another with --api, or name the machines.\n", node)
 	default:
-		_, err = fmt.Printf("%s\nNode %s has the order to write off %s, and is passing it on.\n"+
-			"Where they alone may have known a key, absent keys get 503 from now on: `driftwood doctor` tells.\n", strings.Join(ids, "\n"), node, english.Plural(len(ids), "machine", ""))
+		_, err = fmt.Printf("%s\nNode %s has the order to write off these %d, and is passing it on.\n"+
+			"Where they alone may have known a key, absent keys get 503 from now on: `driftwood doctor` tells.\n", strings.Join(ids, "\n"), node, len(ids))
 	}
 	return err
 }
