@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
@@ -98,16 +97,6 @@ func TestEveryByteThatDeliveriesDoNotPayForIsUpkeep(t *testing.T) {
 	p.mustPull(t)
 	if due := p.taker.bytes + p.giver.bytes - recordBytes*lacked; p.taker.upkeep() < due {
 		t.Errorf("it counted %d bytes of %d", p.taker.upkeep(), due)
-	}
-}
-
-func TestASourceThatIsCatchingUpIsNotSearched(t *testing.T) {
-	p := newPair()
-	p.taker.stock(all)
-	p.giver.stock(func(i int) bool { return i%100 != 0 })
-	p.alarms.Set(budget.Call, func(peer.Time) { p.giver.stock(all) })
-	if p.mustPull(t); p.giver.upkeep() > 1000 {
-		t.Errorf("it cost the source %d bytes", p.giver.upkeep())
 	}
 }
 

@@ -29,6 +29,7 @@ type Source struct {
 	Keys, Located keyset.Digest   // without and with the locations
 	Serial        uint32          // see keyindex.Index
 	Priority      upkeep.Priority // of the search for keys
+	Shared        bool            // a whole list may be about to pull from it
 	Refused       func()          // may be nil. It is called before a pull fails because the source takes this node for a stranger
 }
 
@@ -58,7 +59,7 @@ type pull struct {
 	freshAt peer.Time     // when the source last described the whole span
 	seconds int           // how many of the preference list have been asked to second the source
 
-	yieldsUntil peer.Time // see yield; zero once it searches
+	startAt peer.Time // of the search for locations
 }
 
 type difference struct {
@@ -98,13 +99,15 @@ func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
 // Pull reports success once this node has every key that the source had. An urgent one goes to the front of
 // the line. It may call done before it returns.
 func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now peer.Time, ok bool)) {
+	if from.Keys.Count < p.index.Count(from.Span.Arc()) {
+		from.Located = keyset.Digest{} // a search for locations would only find the keys that it lacks
+	}
 	next := newPull(from, keyset.KeysAlone, from.Keys, done)
 	if next.freshAt = now; from.Keys.Count == 0 || p.isAhead(next) {
 		p.pullLocations(now, from)
 		done(now, true)
 		return
 	}
-	p.spare(now, next)
 	queued := p.count(func(other *pull) bool { return other.ID == from.ID && other.depth == keyset.KeysAlone })
 	switch {
 	case queued >= maxCalling || len(p.pulls) >= maxPulls:
@@ -126,6 +129,9 @@ func newPull(from Source, depth keyset.Depth, theirs keyset.Digest, done func(pe
 func (p *Puller) pullLocations(now peer.Time, from Source) {
 	from.Refused, from.Priority = nil, upkeep.Routine
 	next := newPull(from, keyset.WithValues, from.Located, func(peer.Time, bool) {})
+	if from.Shared { // its locations may be the older ones, and it should first have the time to pull them itself
+		next.startAt = now + budget.Call + time.Duration(p.Rand.Int64N(int64(2*budget.Settle)))
+	}
 	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(next.overlaps) && !p.isAhead(next) {
 		p.pulls = append(p.pulls, next)
 		p.Alarms.Set(now, p.Advance)
@@ -173,9 +179,9 @@ func (p *Puller) Advance(now peer.Time) {
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.Priority, stepBytes)
 	if next.depth == keyset.KeysAlone {
-		return (room || next.wasted < freeWaste) && now >= next.yieldsUntil
+		return room || next.wasted < freeWaste
 	}
-	return room && now >= p.locateAt && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
+	return room && now >= max(p.locateAt, next.startAt) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }
 
 // complete drops the differences that are gone by now, and reports whether none is left.
@@ -204,7 +210,7 @@ func (p *Puller) isAhead(next *pull) bool {
 
 // step makes a pull's next call.
 func (p *Puller) step(now peer.Time, next *pull) {
-	calling := p.yield(now, next) || p.seekSecond(now, next) || p.lookAgain(now, next)
+	calling := p.seekSecond(now, next) || p.lookAgain(now, next)
 	if !calling {
 		p.ask(now, next)
 	}

@@ -154,8 +154,7 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 			done(now, nil)
 			return
 		}
-		// Comparing records in mid-pull would only find what it lacks, unless it has far more.
-		if theirs.catchingUp && !x.hasNews(theirs) && !x.Puller.IsFarBehind(theirs.source(to)) {
+		if theirs.catchingUp && !x.hasNews(theirs) { // comparing records in mid-pull would only find what it lacks
 			x.noteUntold(theirs.runs...)
 			done(now, theirs)
 			return
@@ -207,6 +206,11 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 				proceed(now, confirmed && serial == x.Index.Serial && x.adopt(now, theirs, r.run))
 			})
 		}
+	}
+	// A history that adds nothing needs no records. So whoever has fewer pulls first, and the other then seldom has to search.
+	if theirs.keys.Count < x.Index.Count(theirs.span.Arc()) && !x.hasNews(theirs) {
+		proceed(now, true)
+		return
 	}
 	source := theirs.source(from)
 	if own := x.Role.Ranges().At(theirs.span.Last); own == nil || !placement.Includes(own.Keepers, from.ID) {
