@@ -1,5 +1,5 @@
 // Driftwood-capacity simulates days of a fleet's storage, to see whether a catalogue fits and survives.
-// It exits with 1 if it does not. See docs/guide/capacity.md.
+// It exits with 1 if it does not. See docs/capacity.md.
 package main
 
 import (

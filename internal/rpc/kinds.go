@@ -6,7 +6,7 @@ import (
 	"driftwood/internal/peer"
 )
 
-// Kind is what a request asks for. docs/reference/protocol.md has the bytes of each.
+// Kind is what a request asks for. The package that sends it defines its bytes.
 type Kind uint8
 
 const (

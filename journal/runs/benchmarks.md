@@ -231,7 +231,7 @@ cost no extra round trip in v0.2.0 ([now one](../decisions/secret-keys.md)), and
 
 ## On many machines
 
-[`driftwood-lab`](../../docs/reference/lab.md) on VMs in five sites, 10 to 60 ms apart, with 0.1% loss, 1,500-byte packets and no cap on a node's link. 10% of the nodes are always on, and 4%
+[`driftwood-lab`](../../docs/testing.md#the-lab) on VMs in five sites, 10 to 60 ms apart, with 0.1% loss, 1,500-byte packets and no cap on a node's link. 10% of the nodes are always on, and 4%
 leave each minute for five minutes. Traffic between VMs crosses tunnels that use their cores, and their processors differ. Waits are rounded up, by 9% at most.
 **No run gave wrong bytes or a false 404.** [The journal](scale.md) tells what gave way.
 
@@ -349,7 +349,7 @@ but **if only the bodies are exempt, a node that is repairing is far over the bu
 A keeper's storage deals only with its 24 windows, whatever the fleet's size. But storage and overlay have **not been run together at 600,000 nodes**, nor with full stores above 400.
 
 **Days at 60,000 nodes** (simulated, with the shipped placement): nothing of 400 TB was lost through nights, a crowd, or a campus lost for an hour or for good.
-Repair moved 34 TB a day, and 126 with the campus destroyed; v0.2.0 moved 155 and 212. [capacity.md](../../docs/guide/capacity.md) has the tables.
+Repair moved 34 TB a day, and 126 with the campus destroyed; v0.2.0 moved 155 and 212. [capacity.md](../../docs/capacity.md) has the tables.
 
 ## One transfer, beside the kernel's TCP
 

@@ -2,7 +2,7 @@
 //
 // "title@publisher" leads to the highest-numbered edition that this member, or the second publisher that it names, has signed.
 // A bare "title" belongs to the one member that won the bidding for it. A node remembers what it has served,
-// and never goes back on that. docs/design/names.md has the argument.
+// and never goes back on that. docs/design/courses.md has the argument.
 package names
 
 import (

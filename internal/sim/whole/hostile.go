@@ -47,7 +47,7 @@ func (s *bodies) serve(b *Blob) []byte {
 	return s.read(b.Key)
 }
 
-// Where the fields lie that a hostile member tampers with (docs/reference/protocol.md).
+// Where the fields lie that a hostile member tampers with.
 const (
 	frameHeader = 7
 	queryTarget = frameHeader + 2
