@@ -141,9 +141,13 @@ func (b *bare) run(d time.Duration) {
 			o.Tick(b.now)
 			o.Router().Tick(b.now)
 		}
-		for ; len(b.queue) > 0; b.queue = b.queue[1:] {
-			b.queue[0]()
-		}
+		b.deliver()
+	}
+}
+
+func (b *bare) deliver() {
+	for ; len(b.queue) > 0; b.queue = b.queue[1:] {
+		b.queue[0]()
 	}
 }
 

@@ -112,6 +112,9 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		return
 	}
 	o.noteTime(now)
+	if m.Answers() { // or the node would wake for the request's timeout all the same
+		defer o.advance(now)
+	}
 	if m.Kind.OfRoster() { // the other views do not hear of it, or homes would be everybody's fingers
 		o.roster.Receive(now, &m)
 		return
@@ -220,6 +223,11 @@ func (o *Overlay) Tick(now peer.Time) {
 		return
 	}
 	o.noteTime(now)
+	o.advance(now)
+}
+
+// advance does what is due, and finds the next deadline anew.
+func (o *Overlay) advance(now peer.Time) {
 	o.port.Alarm = peer.Never
 	o.clones.Tick(now)
 	o.reach.Tick(now)
