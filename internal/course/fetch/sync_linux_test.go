@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/host/volume"
 )
 
 func TestSmallFilesGetTheirNamesOnlyAfterTheSyncThatTheyShare(t *testing.T) {
@@ -20,7 +21,7 @@ func TestSmallFilesGetTheirNamesOnlyAfterTheSyncThatTheyShare(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer probe.Close()
-	if _, ok := diskOf(probe); !ok {
+	if _, ok := volume.Of(probe); !ok {
 		t.Skip("this disk has each file synced by itself")
 	}
 	store := coursetest.NewStore()

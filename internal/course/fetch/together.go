@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"driftwood/internal/host/volume"
 )
 
 // A sync of each small file costs as much as getting it. Where one call syncs a whole disk, they wait for that
@@ -18,13 +20,13 @@ const (
 	leastGroup = 32
 )
 
-// A diskID tells mounted file systems apart.
-type diskID [2]int32
+// syncDisk is a variable so that a test can see when it is called.
+var syncDisk = volume.Sync
 
 // unsynced is a download that lacks only its sync and its name.
 type unsynced struct {
 	*download
-	disk diskID
+	disk volume.ID
 }
 
 type group struct {
@@ -60,7 +62,7 @@ func (g *group) settleAndUnlock() (failure error) {
 	defer g.settling.Unlock()
 	g.mu.Unlock()
 
-	outcomes := map[diskID]error{}
+	outcomes := map[volume.ID]error{}
 	for _, f := range files {
 		err, isSynced := outcomes[f.disk]
 		if len(files) < leastGroup {
@@ -70,7 +72,7 @@ func (g *group) settleAndUnlock() (failure error) {
 			outcomes[f.disk] = err
 		}
 		if err == nil {
-			err = checkWritten(f.file)
+			err = volume.CheckWritten(f.file)
 		}
 		failure = cmp.Or(failure, f.blame(f.conclude(err)))
 	}

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"driftwood/internal/host/volume"
 )
 
 const (
@@ -132,3 +134,12 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+func (f osFile) SyncVolume() error {
+	if _, ok := volume.Of(f.File); !ok {
+		return errors.ErrUnsupported
+	}
+	return volume.Sync(f.File)
+}
+
+func (f osFile) CheckWritten() error { return volume.CheckWritten(f.File) }
