@@ -6,3 +6,28 @@ The smallest fleet that the target allows is 50 machines in five sites.
 
 **The uplinks** (reckoned). A campus reads 1,600 Mbit/s. A class shares a fetch, so a third of that is distinct, and four copies on five campuses leave a fifth of those to cross: about 100 Mbit/s.
 So each uplink gets 200, from the end of the fill on.
+
+## The first run
+
+Measured once, at b00934b3, on 50 VMs of four cores, 10 to 60 ms apart, with 0.1% loss. It cost 61 core-hours. The VMs were 15% busy in the calm, so two or three cores would do.
+The network can cap only what one site sends to one other. A reader takes the nearest copy, so a campus's gets nearly all cross one such link, and each link got the whole 200 Mbit/s.
+That is right for gets, and kinder than one uplink to repair, which uses them all. The caps began 47 s into the churn.
+
+| Phase | Gets in 2 s, of those in reach | First reads, p50 / p99 ms | Worst minute of upkeep, B/s |
+|---|---|---|---|
+| Boot | | | **12,468** |
+| Churn | 100% of 88,111 | 31 / 273 | 4,507 |
+| Crowd | 100% | 31 / 229 | 1,753 |
+| Campus lost | 100% | 31 / 250 | 3,834 |
+| Campus back | 99.96% | 29 / 324 | **6,632** |
+| Split | **88.2%** | 354 / missed | **6,455** |
+| Healed | 99.1% | 29 / 2,181 | **6,063** |
+| Labs restart | 100% (97.9% of all) | 37 / 2,828 | **5,916** |
+
+No answer was wrong, and all 5,195 blobs were read back. **In the split 106 answers were late,** by up to ten seconds.
+
+**Why the split failed.** Each side repairs nearly every blob, which fills the link between two campuses for all 90 s. Twenty labs share it, and the sampled ones crossed 0.8 to 1.9 MB/s each.
+Beside last copies a get had a fifth of its own node's part, so 2 MB took 8 s. On the smaller side a fifth of the gets must cross, and a fifth missed.
+Clients wanted only 0.2 to 0.5 MB/s of each lab. So the shares were fair at each instant, and wrong for work that comes in bursts. Small blobs had hidden this.
+
+**Crossings read zero,** because the lab read that meter and never recorded it. Its checker had been tested on made-up records only.
