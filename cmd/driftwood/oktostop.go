@@ -23,9 +23,10 @@ var (
 type okToStopCommand struct {
 	Machines []string `arg:"" optional:"" name:"id" help:"The machines' ids, as \"driftwood status\" shows them."`
 	Campus   string   `type:"pasted" placeholder:"NAME" help:"All the machines of this campus."`
-	// ForGood asks another question; there is no gain to measure. Turn it on before disks are wiped (journal/decisions/ok-to-stop.md).
+	// ForGood also allows for the loss of their disks; there is no gain to measure. It is off because most machines that stop come back.
+	// Turn it on before disks are wiped (journal/decisions/ok-to-stop.md).
 	ForGood bool `xor:"waves" help:"Their disks will be wiped too."`
-	// Waves asks another question too. Turn it on to plan a patch night (journal/decisions/ok-to-stop.md).
+	// Waves plans reboots that need no vouch. It is off because it gives no verdict. Turn it on to plan a patch night (journal/decisions/ok-to-stop.md).
 	Waves bool `xor:"waves" help:"Divide all lab machines into waves that can reboot together, and print each on a line, as an argument for this command."`
 	apiFlags
 	retryFlag
