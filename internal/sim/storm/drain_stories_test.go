@@ -75,7 +75,7 @@ func TestADrainedMachineIsNotMissedWithoutItsLeader(t *testing.T) {
 	}
 }
 
-// Storm 702331. No leader believes the one that has the proposal, and without it and the draining machine only three are left.
+// No leader believes the one that has the proposal, and without it and the draining machine only three are left.
 func TestADrainEndsInASmallFleetDespiteAnothersProposalThatNobodyBelieves(t *testing.T) {
 	university(t, 5, 1, func(t *testing.T, s *storm) {
 		keepers := s.Keepers()
@@ -205,7 +205,7 @@ func TestADrainedMachineIsNotMissedWhenACampusIsLost(t *testing.T) {
 	})
 }
 
-// Storm 11000014. One keeper of four has resigned, and only it and a leader know of a proposal that names it.
+// One keeper of four has resigned, and only it and a leader know of a proposal that names it.
 // The other two do not believe them, and are too few for a list that would outbid it.
 func TestADrainThatLeavesThreeKeepersEndsDespiteAProposalThatNobodyBelieves(t *testing.T) {
 	university(t, 4, 1, func(t *testing.T, s *storm) {
