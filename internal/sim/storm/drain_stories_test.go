@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // A node that is being cut off may make a proposal that nobody else hears of, and so nobody can confirm.
@@ -280,4 +281,16 @@ func TestADrainEndsOnAVolumeThatTakesNoWrite(t *testing.T) {
 	} else if !sick.Process.Drained() {
 		t.Error("the drain does not end")
 	}
+}
+
+// Storm 52000582. Holders compared surplus copies for minutes, which is routine, as it is to drop one dead laptop from a full list.
+func TestADrainDoesNotWaitBehindRoutineUpkeep(t *testing.T) {
+	s := story(t, shape{Size: 28, Campuses: 3})
+	s.Run(time.Minute)
+	busy := s.Machines[1].Process
+	s.Poisson(20, func() {
+		busy.Do(func(now peer.Time) { busy.Ceiling.Charge(now, max(0, busy.Ceiling.Room(now, upkeep.Routine)+5000)) })
+	})
+	s.Run(time.Minute)
+	s.drainAll(s.Machines[5:6])
 }

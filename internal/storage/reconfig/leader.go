@@ -62,6 +62,7 @@ type follower struct {
 	changedAt   peer.Time // when it was first seen to have restarted, or the span to have other keys, since it reported
 	overheardAt peer.Time // when it last called as a leader itself, and was as it had reported
 	announced   bool      // it has reported unasked, so it is there
+	draining    bool      // it said so then
 	stale       bool      // a proposal waits for it to report again
 	spared      bool      // others are enough to back a proposal, and to know of a retirement
 
@@ -70,6 +71,14 @@ type follower struct {
 
 // waitsToBeOutbid reports whether it is a keeper that counts as silent only because it is not believed.
 func (f *follower) waitsToBeOutbid() bool { return f.listed && f.silent && f.disbelieved }
+
+// drains reports whether an operator waits to switch it off.
+func (f *follower) drains() bool {
+	if f.report != nil {
+		return f.report.draining
+	}
+	return f.draining && !f.silent
+}
 
 func (l *leader) work(now peer.Time) {
 	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
@@ -420,7 +429,7 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) 
 		if f.silent {
 			l.searchAfresh()
 		}
-		*f = follower{Contact: from, listed: f.listed, announced: true}
+		*f = follower{Contact: from, listed: f.listed, announced: true, draining: theirs.draining}
 		l.reviewAt = 0
 	}
 }

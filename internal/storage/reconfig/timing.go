@@ -95,7 +95,7 @@ func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 		return upkeep.Routine
 	case l.doubting > 0, len(c.Members) < len(l.list), !c.RetirableBy(l.listed(c)):
 		return upkeep.Absence
-	case l.missesTooMany(c, max(gone, l.countGone(c.Members))):
+	case l.missesTooMany(c, max(gone, l.countGone(c.Members))), slices.ContainsFunc(l.followers, (*follower).drains):
 		return upkeep.Absence
 	}
 	return upkeep.Routine

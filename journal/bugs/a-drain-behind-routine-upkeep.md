@@ -1,0 +1,10 @@
+# A drain waited behind routine upkeep
+
+**How it showed.** Storm 52000582 at 3d2137c4: a keeper among 88 laptops had handed over its last copy after 44 s, and still had a vote 106 s later.
+
+**Cause,** from the leaders' state in a replay. Five lists still had it. A list of laptops drops one member as routine work, since they come and go all day, and it made no difference that this one drains.
+Four of the five leaders had not been let to make even their first call. The storm had 20,000 blobs, many broken paths and tight stores, so we take the routine room to have gone to comparing surplus copies and trying full keepers.
+
+**Fix.** While a member says that it drains, its lists change at the priority of those for which 404s wait. Trying a keeper that seems full now asks the account first, unless it is for a third copy.
+
+**Test.** `TestADrainDoesNotWaitBehindRoutineUpkeep` leaves one keeper of 28 no routine room. The drain did not end without the fix.
