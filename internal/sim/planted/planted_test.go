@@ -126,7 +126,7 @@ var scriptedPlants = map[string]scriptedPlant{
 		bug{"storage/quorum/orders.go", "func (w WriteOffs) Among(c Config) Set {\n", "func (w WriteOffs) Among(c Config) Set {\nclear(w)\n"},
 		"sim/storm", "TestTheJudgeAloneGuardsARestoreByTheManual", string(whole.NoFalse404)},
 	"delete the last surplus copies together": {
-		bug{"storage/repair/shed.go", " && !r.Inventory.Leaving(key) && ", " && "},
+		bug{"storage/repair/shed.go", "\tif placement.Hash(key, to) < ", "\treturn true\n\tif placement.Hash(key, to) < "},
 		"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
 }
 

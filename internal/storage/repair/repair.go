@@ -69,6 +69,7 @@ type Repairer struct {
 	sweep     *sweep    // nil between sweeps
 	sweepAt   peer.Time
 	retryGap  time.Duration
+	trimmed   int  // the bytes of upkeep that deletions have taken since the last sweep began
 	mistrusts bool // the next sweep is to
 	resets    int  // of the index, that it has seen
 	scrubber  scrubber
@@ -79,6 +80,8 @@ type priority uint8
 
 const (
 	nothing priority = iota
+	// trimming deletes a surplus copy from a store that is crowded, and still takes new ones.
+	trimming
 	// standingIn is for another holder to do. This one does it if that has had its time.
 	standingIn
 	// relocating only brings the key's record up to date.
@@ -201,7 +204,7 @@ func (r *Repairer) Beat(now peer.Time) {
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
-		r.mistrusts, r.resets = false, r.Index.Resets
+		r.mistrusts, r.resets, r.trimmed = false, r.Index.Resets, 0
 		r.stores.forgetIdle(now)
 		r.advanceSweep(now)
 	}
@@ -260,14 +263,18 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	}
 	a.need = placement.NeedOf(a.copies, r.choice)
 	primary := placement.Primary(key, a.copies) == 0 && r.late[key] == 0 // or it stands in for itself, after all other work
+	unwanted := r.wouldShed(a.copies) != placement.None
 	switch reason := a.need.Reason; {
 	case primary && reason != placement.None:
 		a.priority = priorityOf[reason]
 	case reason >= placement.Urgent:
 		a.priority = backingUp
-	case r.wouldShed(a.copies) != placement.None:
+	case unwanted && !r.hasSlack():
 		a.priority = shedding
 	case reason == placement.None && r.guidanceOf(key, a.copies) == sound:
+		if unwanted {
+			a.priority = trimming
+		}
 	case primary:
 		a.priority = relocating
 	default:
