@@ -24,6 +24,7 @@ const (
 	FullCopies  whole.Promise = "full copies"
 	GetsWork    whole.Promise = "gets work again"
 	SameRecords whole.Promise = "same records"
+	SurplusGoes whole.Promise = "surplus copies make room"
 	DrainEnds   whole.Promise = "a drain ends"
 	PutsWork    whole.Promise = "puts and 404s work again"
 	NoOperator  whole.Promise = "no needless operator"
