@@ -8,3 +8,9 @@ Four of the five leaders had not been let to make even their first call. The sto
 **Fix.** While a member says that it drains, its lists change at the priority of those for which 404s wait. Trying a keeper that seems full now asks the account first, unless it is for a third copy.
 
 **Test.** `TestADrainDoesNotWaitBehindRoutineUpkeep` leaves one keeper of 28 no routine room. The drain did not end without the fix.
+
+## Another drain waited for a campus that was not away
+
+`TestADrainEndsDespiteAProposalThatNobodyBelieves` began to fail after an unrelated change, and proved to fail on 12 seeds of 60. Where the leader is itself named in the proposal it believes it, and its followers then refuse the leader.
+The deputy must outbid it, and for that counts it as silent. The deputy then first waited the 25 s that a silent campus gets.
+It now does not wait for one that it only disbelieves. All 60 seeds pass.

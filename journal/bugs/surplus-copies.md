@@ -28,8 +28,8 @@ A store that still takes copies now deletes only what fits the accounts of all t
 
 ## What is left
 
-- Holders learn of each other in pairs, so two that took their copies on different sides of a cut may never meet. The first form of the check demanded four copies at most, and with both fixes failed 2 of 150 storms.
-  Each had a blob with five, of which the only two that knew of all were alone on their campuses. To introduce the holders to each other would double the bytes of a deletion, and was not built.
+- Holders learn of each other in pairs, so two that took their copies on different sides of a cut may never meet. The first form of the check demanded four copies at most, and with both fixes failed 3 of 150 storms, of which 85 had surplus copies.
+  Each had a blob with five, whose holders either knew of only three others or were alone on their campuses. To introduce the holders to each other would double the bytes of a deletion, and was not built.
 - Two of the first four failures were the check's own. It gave stores a size of one byte, and an empty one then gossiped that it had room.
 
 **Tests.** `TestHoldersThatRunOutOfRoomTogetherAreSoonRidOfEverySurplusCopy` and `TestCrowdedStoresDeleteSurplusCopiesUnderTheCeiling`.

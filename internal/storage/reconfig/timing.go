@@ -229,6 +229,9 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 // dropsCampus reports whether a proposal has less margin, and leaves out only whole campuses, which are silent.
 // If others go too, a wait would let the losses add up to a quorum.
 func (l *leader) dropsCampus(c, next quorum.Config) bool {
+	if slices.ContainsFunc(l.followers, (*follower).waitsToBeOutbid) { // only the proposal brings that one back
+		return false
+	}
 	goesAlone := func(m quorum.Member) bool {
 		return !hasID(next.Members, m.ID) && slices.ContainsFunc(next.Members, func(kept quorum.Member) bool { return kept.Campus == m.Campus })
 	}
