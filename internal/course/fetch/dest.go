@@ -16,9 +16,8 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/host/filelock"
 )
-
-var errLocked = errors.New("another fetch is writing it")
 
 // syncFile is a variable so that a test can see when it is called.
 var syncFile = (*os.File).Sync
@@ -63,8 +62,8 @@ func (d *download) claim(madeNow bool) bool {
 	if err != nil || !madeNow && (hasOtherNames(opened) || d.isPlanted(d.partial, opened)) {
 		return false
 	}
-	if err := lock(d.file); err != nil {
-		if !errors.Is(err, errLocked) { // this disk has no locks
+	if err := filelock.Lock(d.file); err != nil {
+		if !errors.Is(err, filelock.ErrLocked) { // this disk has no locks
 			_ = d.root.Remove(d.partial)
 		}
 		return false

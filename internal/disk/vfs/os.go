@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"driftwood/internal/host/filelock"
 	"driftwood/internal/host/volume"
 )
 
@@ -119,7 +120,7 @@ func (o osFS) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := LockFile(file); err != nil {
+	if err := filelock.Lock(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
