@@ -18,6 +18,7 @@ type bodies struct {
 	arrivals map[blob.Key]*arrival
 	cached   map[blob.Key]bool
 	cache    []blob.Key // the same, the oldest first
+	rotten   []blob.Key // those of them that will turn out bad when they are sent
 	banned   []blob.Key
 }
 
@@ -78,6 +79,17 @@ func (s *bodies) keepInCache(key blob.Key) {
 	}
 	for ; len(s.cache) > s.p.m.CacheSize; s.cache = s.cache[1:] {
 		delete(s.cached, s.cache[0])
+	}
+}
+
+// RotCache spoils all that a running machine has cached. Like a real one, it still offers those copies.
+func (m *Machine) RotCache() { m.Process.bodies.rotten = slices.Clone(m.Process.bodies.cache) }
+
+func (s *bodies) dropIfRotten(key blob.Key) {
+	if i := slices.Index(s.rotten, key); i >= 0 {
+		s.rotten = slices.Delete(s.rotten, i, i+1)
+		s.cache = slices.DeleteFunc(s.cache, func(other blob.Key) bool { return other == key })
+		delete(s.cached, key)
 	}
 }
 

@@ -44,6 +44,7 @@ func (s *bodies) serve(b *Blob) []byte {
 	case Denies:
 		return nil
 	}
+	s.dropIfRotten(b.Key)
 	return s.read(b.Key)
 }
 

@@ -33,6 +33,7 @@ type Visit struct {
 	setbacks    int
 	late, bad   []ring.ID // as in a want
 	retried     ring.ID   // the last machine that was asked although it had been late
+	forgiven    bool      // a home has taken back its offer, and was asked again
 	triedHolder bool
 	missed      bool
 
@@ -155,6 +156,9 @@ func (v *Visit) failed(now peer.Time, id ring.ID, fault env.Fault) {
 	case v.stage != onCampus:
 	case fault == env.Silent:
 		v.noteLate(now, id)
+	case fault == env.Refused && id == v.home.ID && !v.forgiven:
+		// It has found its copy rotten, or has just evicted it. It is still the one that knows of the campus's others.
+		v.forgiven = true
 	default:
 		v.noteBad(id)
 	}
