@@ -80,6 +80,10 @@ func (h *lectureHall) studentsBut(m *whole.Machine) []*whole.Machine {
 	return slices.DeleteFunc(slices.Clone(h.students), func(other *whole.Machine) bool { return other == m })
 }
 
+func (h *lectureHall) cutOff() {
+	h.Sever(func(from, to *whole.Machine) bool { return (from.Campus == hallCampus) != (to.Campus == hallCampus) })
+}
+
 const once = 1.15
 
 func TestAClassSharesOneFetch(t *testing.T) {
@@ -180,7 +184,7 @@ func TestACampusThatIsCutOffServesWhatItsLaptopsHave(t *testing.T) {
 	h := hallOf(t, 1, 6, whole.Spec{})
 	h.labs[0].CacheSize = 0
 	h.read(h.students[:3]...)
-	h.Sever(func(from, to *whole.Machine) bool { return (from.Campus == hallCampus) != (to.Campus == hallCampus) })
+	h.cutOff()
 	h.students[1].CutPower()
 	h.students[2].CutPower()
 	h.Run(time.Minute)
@@ -189,6 +193,39 @@ func TestACampusThatIsCutOffServesWhatItsLaptopsHave(t *testing.T) {
 	h.labs[0].CutPower() // and with it, the list of who has the lecture
 	h.Run(time.Minute)
 	h.read(h.students[4:]...)
+}
+
+func TestAHomeWhoseCopyHasRottedFindsALaptopsCopy(t *testing.T) {
+	h := hallOf(t, 2, 6, whole.Spec{})
+	h.read(h.students[0])
+	h.Run(10 * time.Second)
+	h.home().RotCache()
+	h.cutOff()
+	h.read(h.students[1:]...)
+}
+
+// The first few take longer, since the home can still afford second opinions and quorum reads.
+func TestGetsBehindACutAreSoonRefusedWithinTwoSeconds(t *testing.T) {
+	h := hallOf(t, 1, 12, whole.Spec{})
+	h.cutOff()
+	for i, m := range h.students {
+		waiting := 1
+		m.Get(h.blob, func(a whole.Answer) {
+			waiting--
+			if a.Err == nil || i >= len(h.students)/2 && a.Wait > 2*time.Second {
+				t.Errorf("after %v: %v", a.Wait, a.Err)
+			}
+		})
+		h.awaitAnswers(&waiting)
+	}
+}
+
+func TestAReaderIsServedWhenOnlyItsHomeIsCutOff(t *testing.T) {
+	h := hallOf(t, 1, 3, whole.Spec{})
+	h.Sever(func(from, to *whole.Machine) bool { return from == h.labs[0] && to.Campus != hallCampus })
+	if err := h.answerOf(h.students[0].Get, h.blob); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAHomeLendsNothingThatItKnowsToBeTakenDown(t *testing.T) {

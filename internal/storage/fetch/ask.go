@@ -81,6 +81,9 @@ func (f *Fetch) Disowned() bool {
 // Missing reports whether nobody knows an address of any holder that the record names. It may be old, or forged.
 func (f *Fetch) Missing() bool { return !f.placed }
 
+// Expecting reports whether somebody has been asked, and is not yet overdue.
+func (f *Fetch) Expecting() bool { return len(f.asks.Expected()) > 0 || f.searching }
+
 // Recorded reports whether anybody has named the key's holders.
 func (f *Fetch) Recorded() bool { return len(f.named) > 0 }
 
