@@ -54,6 +54,7 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 		return env.Offer{}, false
 	}
 	offer := env.Offer{Size: holding.Size, Arriving: !holding.Whole(), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}
+	offer.Engaged = s.Transport.Engaged()
 	if relay != nil {
 		s.noteOffered(key)
 		offer.Ticket = relay.Grant(reader)

@@ -32,6 +32,7 @@ type Transport interface {
 	Relay(key blob.Key, size int64) bulk.Relay
 	Enclose(size int64) bool
 	Busy() bool
+	Engaged() bool
 	UploadRate() int64
 	Fetch(ctx context.Context, request bulk.Request, w io.Writer) (bulk.Report, error)
 }

@@ -195,6 +195,40 @@ func TestACampusThatIsCutOffServesWhatItsLaptopsHave(t *testing.T) {
 	h.read(h.students[4:]...)
 }
 
+// hallWithCopies has three laptops read the lecture in turn, and their lab drop it.
+func hallWithCopies(t *testing.T) *lectureHall {
+	h := hallOf(t, 1, 4, whole.Spec{})
+	h.labs[0].CacheSize = 0
+	each(h.students[:3], func(m *whole.Machine) { h.read(m) })
+	h.Run(10 * time.Second)
+	return h
+}
+
+// The times are simulated. One laptop needs 170 ms to send the lecture, and a silent one is given up after 200.
+func (h *lectureHall) readWithin(m *whole.Machine, most time.Duration) {
+	h.t.Helper()
+	waiting := 1
+	m.Get(h.blob, func(a whole.Answer) {
+		waiting--
+		if a.Err != nil || a.Wait > most {
+			h.t.Errorf("after %v: %v", a.Wait, a.Err)
+		}
+	})
+	h.awaitAnswers(&waiting)
+	h.demandCrossings(once)
+}
+
+func TestALenderThatHasLeftCostsNoTime(t *testing.T) {
+	h := hallWithCopies(t)
+	h.students[2].CutPower()
+	h.readWithin(h.students[3], 300*time.Millisecond)
+}
+
+func TestALabDrawsOnSeveralLaptopsAtOnce(t *testing.T) {
+	h := hallWithCopies(t)
+	h.readWithin(h.labs[0], 120*time.Millisecond)
+}
+
 func TestAHomeWhoseCopyHasRottedFindsALaptopsCopy(t *testing.T) {
 	h := hallOf(t, 2, 6, whole.Spec{})
 	h.read(h.students[0])

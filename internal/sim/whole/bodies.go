@@ -34,6 +34,9 @@ func newBodies(p *Process) *bodies {
 // busyAbove is the backlog on its uplink from which a source says that it is busy.
 const busyAbove = 300 * time.Millisecond
 
+// twoReaders is the slowest link that has room for a second reader, in bytes a second.
+const twoReaders = 160e6 / 8
+
 func matches(key blob.Key, content []byte) bool {
 	h := blob.NewHasher()
 	h.Write(content)
@@ -115,6 +118,7 @@ func (s *bodies) describe(key blob.Key) (env.Offer, bool) {
 		return env.Offer{}, false
 	}
 	offer := env.Offer{Size: held.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove, Arriving: !held.Whole()}
+	offer.Engaged = m.uplink.freeAt > m.w.now && m.uplink.rate < twoReaders
 	if m.Conduct.boasts() && m.w.Chance(0.25) {
 		offer.Size = blob.MaxSize
 	}

@@ -97,7 +97,8 @@ func (c *Campus) admit(now peer.Time, r request) {
 		own.lender = c.describe()
 	}
 
-	source := choice{c, now, h, r, reader}.source()
+	choice := choice{c, now, h, r, reader}
+	source := choice.source()
 	if r.served && source != nil && source.ID == reader.source {
 		r.answer(now, answer{verdict: stay})
 		return
@@ -109,10 +110,11 @@ func (c *Campus) admit(now peer.Time, r request) {
 	case source.ID == c.Self.ID:
 		c.serve(now, r)
 	default:
+		spares := choice.spares(source)
 		if !source.wired && r.from.ID != c.Self.ID {
-			c.Budget.Charge(now, r.from.ID, budget.Referrals, 1)
+			c.Budget.Charge(now, r.from.ID, budget.Referrals, 1+len(spares))
 		}
-		r.answer(now, answer{verdict: referred, next: source.Referral})
+		r.answer(now, answer{verdict: referred, next: source.Referral, spares: spares})
 	}
 }
 
@@ -120,7 +122,6 @@ func (c *Campus) admit(now peer.Time, r request) {
 func (c *Campus) serve(now peer.Time, r request) {
 	relayed := r
 	relayed.answer = func(now peer.Time, a answer) {
-		const crowd = 4
 		handOver := a.verdict == cross || a.verdict == missed && len(c.halls.of(r.key).reading) >= crowd
 		if handOver && !slices.Contains(r.bad, c.Self.ID) {
 			r.bad = append(r.bad, c.Self.ID)

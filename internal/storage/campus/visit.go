@@ -14,7 +14,7 @@ import (
 	"driftwood/internal/storage/placement"
 )
 
-// A Visit is one get's dealings with its campus. It asks one machine at a time, and gives the offers to the get's fetch.
+// A Visit is one get's dealings with its campus. It asks one home at a time, and gives the offers to the get's fetch.
 type Visit struct {
 	*Campus
 	key     blob.Key
@@ -27,6 +27,9 @@ type Visit struct {
 	trusted bool         // it may store
 	served  bool         // the source that it named has made an offer
 	pace    pace
+
+	wellServed bool // the last call has brought an offer that will do alone
+	complained bool // of one that would not
 
 	calling     bool
 	calls       int // made so far. Only the answer to the last counts
@@ -271,11 +274,9 @@ func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
 	if slices.Contains(v.late, to.ID) {
 		v.retried = to.ID
 	}
-	v.calls++
-	v.calling = true
-	number := v.calls
+	isCurrent := v.beginCall()
 	heard := func(now peer.Time, a answer, reply rpc.Reply) {
-		if v.stage == onCampus && v.calls == number {
+		if isCurrent() {
 			v.calling = false
 			v.hear(now, to, w.part, a, reply)
 		}
@@ -292,6 +293,14 @@ func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
 	} else {
 		rpc.CallNear(v.Calls, now, to, rpc.Want, v.patienceWith(now, to.ID), w, heard)
 	}
+}
+
+// beginCall returns a test of whether the call's answers still count.
+func (v *Visit) beginCall() (isCurrent func() bool) {
+	v.calls++
+	v.calling, v.wellServed = true, false
+	number := v.calls
+	return func() bool { return v.stage == onCampus && v.calls == number }
 }
 
 // confide tells a key only to a member whose certificate lets it store, and so might have been asked for the blob anyway.
@@ -338,16 +347,10 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Duration) {
 	switch a.verdict {
 	case offered:
-		v.served, v.pace.servedAt = true, now
-		rtt := min(took, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited
-		v.fetch.Borrow(now, env.Source{Contact: from, Offer: a.offer, RTT: rtt, Campus: v.Self.Campus, Near: true, Patience: v.patienceWith(now, from.ID)}, a.afar)
+		v.take(now, from, a, took)
+		v.review(now)
 	case referred:
-		v.served = false
-		as := asLender
-		if a.next.Pass == 0 {
-			as = asDeputy
-		}
-		v.call(now, a.next.Contact, v.want(as, a.next.Pass))
+		v.follow(now, a)
 	case elsewhere:
 		v.setbacks++
 		v.call(now, a.next.Contact, v.want(asHome, v.passToShare(v.key)))

@@ -59,11 +59,12 @@ type Offer struct {
 	Ticket   []byte // admits the reader to the transfer
 	Body     []byte // in place of a ticket: see Bodies.Enclose
 	Busy     bool   // its uplink has a backlog: use it only if nobody else will do
+	Engaged  bool   // it is sending to others, and has less than a laptop's link left for one more
 	Arriving bool   // the source is still fetching it
 }
 
 func (m Offer) Write(w *wire.Writer) {
-	w.Flags(m.Busy, m.Arriving, len(m.Body) > 0)
+	w.Flags(m.Busy, m.Arriving, len(m.Body) > 0, m.Engaged)
 	w.Uvarint(uint64(m.Size))
 	if len(m.Body) > 0 {
 		w.Bytes(m.Body)
@@ -75,7 +76,7 @@ func (m Offer) Write(w *wire.Writer) {
 func (m *Offer) Read(r *wire.Reader) {
 	const maxTicket = 128
 	var enclosed bool
-	r.Flags(&m.Busy, &m.Arriving, &enclosed)
+	r.Flags(&m.Busy, &m.Arriving, &enclosed, &m.Engaged)
 	size := r.Uvarint()
 	if size > blob.MaxSize {
 		r.Fail()

@@ -85,3 +85,15 @@ func TestAHolderOnTheCampusIsHelpedFromAfarOnlyOnceItIsSlow(t *testing.T) {
 		t.Errorf("a second after it slowed down, the body is left to %v", h.sources)
 	}
 }
+
+func TestAClientPassesOverAHolderThatIsSendingToAnother(t *testing.T) {
+	n, h := newFetcher()
+	f := n.New(blob.Key{}, env.ForClient)
+	offer(f, 1, 1, here)
+	f.offers[0].Engaged = true
+	offer(f, 1, 2, far)
+	f.Advance(1)
+	if !slices.Equal(h.sources, []ring.ID{2}) {
+		t.Errorf("the body is left to %v", h.sources)
+	}
+}

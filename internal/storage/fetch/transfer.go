@@ -16,14 +16,14 @@ type moving struct {
 	offers []candidate
 	liars  []ring.ID
 
-	transfer  env.Transfer
-	sources   []candidate // of the transfer, that the fetch has asked
-	borrowed  *candidate  // and the one that it was given
-	successor *candidate  // waits for the transfer to end
-	crawling  bool        // the transfer is slow
-	yielding  bool        // it was cancelled for a smaller offer, through no known fault of theirs
-	attempts  int
-	received  int64 // by the transfers that have ended
+	transfer   env.Transfer
+	sources    []candidate // of the transfer, that the fetch has asked
+	borrowed   []candidate // and those that it was given
+	successors []candidate // wait for the transfer to end
+	crawling   bool        // the transfer is slow
+	yielding   bool        // it was cancelled for a smaller offer, through no known fault of theirs
+	attempts   int
+	received   int64 // by the transfers that have ended
 }
 
 type candidate struct {
@@ -53,7 +53,8 @@ func (f *Fetch) Received() int64 {
 
 // FromAfar reports whether the body comes, or has come, from another campus.
 func (f *Fetch) FromAfar() bool {
-	return f.Afar > 0 || f.borrowed != nil && f.borrowed.afar || slices.ContainsFunc(f.sources, func(c candidate) bool { return c.afar })
+	isAfar := func(c candidate) bool { return c.afar }
+	return f.Afar > 0 || slices.ContainsFunc(f.borrowed, isAfar) || slices.ContainsFunc(f.sources, isAfar)
 }
 
 // LastAttempt has the fetch end with the transfer that is under way.
@@ -63,12 +64,28 @@ func (f *Fetch) LastAttempt() { f.attempts = maxAttempts }
 // Its offer is no sign that the blob exists.
 func (f *Fetch) Borrow(now peer.Time, source env.Source, afar bool) {
 	if f.transfer != nil {
-		f.successor = &candidate{source, afar}
+		f.successors = []candidate{{source, afar}}
 		f.transfer.Cancel()
 		return
 	}
-	f.borrowed = &candidate{source, afar}
+	f.borrowed = []candidate{{source, afar}}
 	f.begin(now, source)
+}
+
+// BorrowToo adds such a source to the transfer that is under way, if there is one and they agree on the size.
+func (f *Fetch) BorrowToo(source env.Source, afar bool) {
+	switch {
+	case len(f.successors) > 0:
+		f.successors = append(f.successors, candidate{source, afar})
+	case f.transfer != nil && source.Size == f.Size:
+		f.borrowed = append(f.borrowed, candidate{source, afar})
+		f.transfer.Add(source)
+	}
+}
+
+// Borrows reports whether a node is such a source.
+func (f *Fetch) Borrows(id ring.ID) bool {
+	return len(f.successors) == 0 && slices.ContainsFunc(f.borrowed, func(c candidate) bool { return c.ID == id })
 }
 
 func (f *Fetch) take(now peer.Time, source env.Source) {
@@ -86,7 +103,7 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 	if strikes := f.n.strikesOf(now, c.ID); strikes > 0 {
 		return suspect + strikes
 	}
-	if c.Busy {
+	if c.Busy || c.Engaged && f.purpose == env.ForClient && c.Size > leastStep {
 		return busy
 	}
 	return idle
@@ -173,14 +190,14 @@ func (f *Fetch) reinforce(now peer.Time) {
 }
 
 func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
-	sources, borrowed, successor := f.sources, f.borrowed, f.successor
+	sources, borrowed, successors := f.sources, f.borrowed, f.successors
 	f.received = f.Received()
-	f.transfer, f.sources, f.borrowed, f.successor, f.Body = nil, nil, nil, nil, result.Body
+	f.transfer, f.sources, f.borrowed, f.successors, f.Body = nil, nil, nil, nil, result.Body
 	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || f.attempts >= maxAttempts
-	if borrowed != nil {
-		fault := f.account(now, *borrowed, result)
-		if fault == env.Lied || !over && successor == nil {
-			f.Failed(now, borrowed.ID, fault)
+	for _, lender := range borrowed {
+		fault := f.account(now, lender, result)
+		if fault == env.Lied || !over && len(successors) == 0 {
+			f.Failed(now, lender.ID, fault)
 		}
 	}
 	for _, source := range sources {
@@ -196,8 +213,11 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	switch {
 	case over:
 		f.Finish(now, result.Err)
-	case successor != nil && !f.Over():
-		f.Borrow(now, successor.Source, successor.afar)
+	case len(successors) > 0 && !f.Over():
+		f.Borrow(now, successors[0].Source, successors[0].afar)
+		for _, next := range successors[1:] {
+			f.BorrowToo(next.Source, next.afar)
+		}
 	default:
 		f.Advance(now)
 	}

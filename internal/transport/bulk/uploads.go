@@ -101,6 +101,12 @@ func (u *uploads) Busy() (busy bool) {
 	return busy
 }
 
+// Engaged reports that one more reader would get less than a laptop's link.
+func (u *uploads) Engaged() (engaged bool) {
+	u.do(func(now peer.Time) { engaged = u.server.Engaged(now) })
+	return engaged
+}
+
 // Close ends all uploads, and waits until their bodies are closed. It leaves the socket open.
 func (u *uploads) Close() {
 	u.do(func(peer.Time) {

@@ -175,6 +175,13 @@ func (s *Server) Busy(now peer.Time) bool {
 	return clients > 1 && s.uplink.Rate(now)/float64(1+clients) < busyRate
 }
 
+// Engaged reports that one more reader would get less than a laptop's link.
+func (s *Server) Engaged(now peer.Time) bool {
+	const mostOfALink = 4 * busyRate
+	clients := s.clients(now)
+	return clients > 0 && s.uplink.Capacity(now)/float64(1+clients) < mostOfALink
+}
+
 // BytesSent counts bodies' bytes, repeats included.
 func (s *Server) BytesSent() int64 { return s.sent }
 

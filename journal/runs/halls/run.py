@@ -5,7 +5,8 @@
 
 bells: the two bells alone, with no copy on the hall's campus.  crowd: 150 laptops open one fresh 2 MB blob.
 Either takes +labs (eleven on the campus), +nat, +wifi, +slow (labs have 100 Mbit/s) and +kill (the hall's labs die midway).
-Any other name is one of the audit's workloads; +short keeps only a third of each phase that has load.
+Any other name is one of the audit's workloads; +short keeps only a third of each phase that has load, and +brief 70 s.
+All take +nolabs, +lossy (1% loss) and +NUMBER (the seed).
 eduroam+tunnels is a few laptops on idle cells, most of them without UDP.
 HALL_PROGRAM, if set, is run by the hall's lab machines in place of PROGRAM.
 """
@@ -50,6 +51,14 @@ if 'short' in options:
     for p in w['phases']:
         if p['seconds'] > 60:
             p['seconds'] //= 3
+if 'brief' in options:
+    w['phases'] = [dict(p, seconds=min(p['seconds'], 70)) for p in w['phases'] if 'load' in p or 'events' in p]
+if 'nolabs' in options:
+    w['fleet']['always_on_share'] = 0
+if 'lossy' in options:
+    w['links']['loss_percent'] = 1
+for seed in filter(str.isdigit, options):
+    w['seed'] = int(seed)
 
 out = os.path.abspath(out)
 os.makedirs(out + '/disks', exist_ok=True)
