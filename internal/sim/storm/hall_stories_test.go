@@ -224,6 +224,38 @@ func TestALenderThatHasLeftCostsNoTime(t *testing.T) {
 	h.readWithin(h.students[3], 300*time.Millisecond)
 }
 
+func TestTheOnlyLenderIsSoonFoundToHaveLeft(t *testing.T) {
+	h := hallOf(t, 1, 2, whole.Spec{})
+	h.labs[0].CacheSize = 0
+	h.read(h.students[0])
+	h.Run(10 * time.Second)
+	h.students[0].CutPower()
+	before := h.crossings()
+	h.students[1].Get(h.blob, func(whole.Answer) {})
+	h.Run(290 * time.Millisecond)
+	if h.crossings() == before {
+		t.Error("the home is still waiting for it")
+	}
+}
+
+func TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries(t *testing.T) {
+	h := hallOf(t, 1, 6, whole.Spec{})
+	h.labs[0].LimitDownload(lecture / 16)
+	waiting := len(h.students)
+	for _, m := range h.students {
+		m.Get(h.blob, func(a whole.Answer) {
+			waiting--
+			if a.Wait > 11*time.Second {
+				t.Errorf("after %v: %v", a.Wait, a.Err)
+			}
+		})
+	}
+	h.awaitAnswers(&waiting)
+	h.Run(8 * time.Second)
+	h.read(h.students...)
+	h.demandCrossings(once)
+}
+
 func TestALabDrawsOnSeveralLaptopsAtOnce(t *testing.T) {
 	h := hallWithCopies(t)
 	h.readWithin(h.labs[0], 120*time.Millisecond)

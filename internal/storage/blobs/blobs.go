@@ -49,6 +49,7 @@ type Service struct {
 	Door      admission.Door
 	gets      int // under way
 	large     int // those of them that have begun a large body
+	downlink  downlink
 	uplink    uplink
 	window    window
 	enclosing []*put

@@ -22,8 +22,12 @@ func (v *Visit) follow(now peer.Time, a answer) {
 	v.served = len(lenders) == 0
 	switch {
 	case v.served:
-	case len(lenders) > 1 && v.setbacks <= maxSetbacks:
-		v.askAll(now, lenders)
+	case v.setbacks > maxSetbacks:
+		v.cross(now)
+	case a.doubted && !v.Private:
+		v.askAll(now, lenders, v.patience(now)/2)
+	case len(lenders) > 1:
+		v.askAll(now, lenders, v.patienceWith(now, a.next.ID))
 	case lenders[0].Pass == 0:
 		v.call(now, lenders[0].Contact, v.want(asDeputy, 0))
 	default:
@@ -32,10 +36,10 @@ func (v *Visit) follow(now peer.Time, a answer) {
 }
 
 // askAll asks several laptops at once, so that one which has left, or has dropped its copy, costs no time.
-func (v *Visit) askAll(now peer.Time, lenders []fetch.Referral) {
+func (v *Visit) askAll(now peer.Time, lenders []fetch.Referral, patience time.Duration) {
 	isCurrent, waiting := v.beginCall(), len(lenders)
 	for _, l := range lenders {
-		rpc.CallNear(v.Calls, now, l.Contact, rpc.Want, v.patienceWith(now, l.ID), v.want(asLender, l.Pass), func(now peer.Time, a answer, reply rpc.Reply) {
+		rpc.CallNear(v.Calls, now, l.Contact, rpc.Want, patience, v.want(asLender, l.Pass), func(now peer.Time, a answer, reply rpc.Reply) {
 			switch {
 			case !isCurrent():
 				return

@@ -128,6 +128,7 @@ type answer struct {
 	afar    bool            // the offered body comes from another campus, on the asker's account
 	next    fetch.Referral  // whom to ask
 	spares  fetch.Referrals // more laptops that have all of it
+	doubted bool            // they may have left, and the home is finding out
 }
 
 // keepsSeat reports whether a home that has given this answer waits to hear how the get ends.
@@ -146,6 +147,7 @@ func (m answer) Write(w *wire.Writer) {
 		w.Addr(m.next.Addr)
 		w.U64(uint64(m.next.Pass))
 		m.spares.Write(w)
+		w.Flags(m.doubted)
 	}
 }
 
@@ -161,6 +163,7 @@ func (m *answer) Read(r *wire.Reader) {
 	case referred, elsewhere:
 		m.next.ID, m.next.Addr, m.next.Pass = ring.ID(r.U64()), r.Addr(), fetch.Pass(r.U64())
 		m.spares.Read(r)
+		r.Flags(&m.doubted)
 		lacksAddr := func(to fetch.Referral) bool { return !to.Addr.IsValid() }
 		if m.next.ID == 0 || lacksAddr(m.next) || len(m.spares) > maxSpares || slices.ContainsFunc(m.spares, lacksAddr) {
 			r.Fail()

@@ -24,6 +24,7 @@ type asking struct {
 	referrals int       // all the leads that there have been
 	unplaced  []ring.ID // holders that were named without an address
 	placed    bool      // one was named with an address
+	onLaptops bool      // its likeliest holder is no lab machine
 	searching bool
 	exists    bool // somebody has the body
 	late      bool // it has had its usualTime
@@ -109,6 +110,7 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 		return 3 * f.n.Peers.Timeout(k.Campus)
 	}
 	slices.SortStableFunc(likely, func(a, b peer.Info) int { return cmp.Compare(distance(a), distance(b)) })
+	f.onLaptops = len(likely) > 0 && !likely[0].Stable
 	for _, k := range likely {
 		f.guesses = append(f.guesses, Referral{Contact: k.Contact})
 	}
@@ -173,11 +175,14 @@ func (f *Fetch) widen(now peer.Time) {
 	if f.Hopeless && len(f.leads) > 0 {
 		f.guesses = nil
 	}
-	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
+	isIdle := func(c candidate) bool { return f.rank(now, c) == idle }
 	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0
+	if f.onLaptops && len(f.leads) > 0 { // those who have yet to answer may well have left
+		hopeful = false
+	}
 	// Under congestion every body is slow, and more sources would only add to the work. A transfer that stalls still ends.
 	slow := f.late && (f.transfer == nil || !f.n.Peers.Congested(now))
-	if slow || !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
+	if slow || !hopeful && !slices.ContainsFunc(f.offers, isIdle) && !slices.ContainsFunc(f.sources, isIdle) {
 		if !slow && f.askNearestLead(now) {
 			return
 		}

@@ -63,6 +63,10 @@ func (f *Fetch) LastAttempt() { f.attempts = maxAttempts }
 // Borrow uses a source that the fetch's owner has found, in place of any other. The bytes so far stay.
 // Its offer is no sign that the blob exists.
 func (f *Fetch) Borrow(now peer.Time, source env.Source, afar bool) {
+	if f.transfer != nil && f.attempts >= maxAttempts { // no transfer would follow this one
+		f.BorrowToo(source, afar)
+		return
+	}
 	if f.transfer != nil {
 		f.successors = []candidate{{source, afar}}
 		f.transfer.Cancel()
@@ -83,6 +87,11 @@ func (f *Fetch) BorrowToo(source env.Source, afar bool) {
 	}
 }
 
+// Relayed reports whether such a source was still fetching the body when it made its offer.
+func (f *Fetch) Relayed() bool {
+	return slices.ContainsFunc(f.borrowed, func(c candidate) bool { return c.Arriving })
+}
+
 // Borrows reports whether a node is such a source.
 func (f *Fetch) Borrows(id ring.ID) bool {
 	return len(f.successors) == 0 && slices.ContainsFunc(f.borrowed, func(c candidate) bool { return c.ID == id })
@@ -97,14 +106,19 @@ func (f *Fetch) take(now peer.Time, source env.Source) {
 	f.offers = append(f.offers, candidate{source, !source.Near})
 }
 
+// The ranks of sources.
+const idle, engaged, busy, suspect = 0, 1, 2, 3
+
 // rank is lower for a better source.
 func (f *Fetch) rank(now peer.Time, c candidate) int {
-	const idle, busy, suspect = 0, 1, 2
 	if strikes := f.n.strikesOf(now, c.ID); strikes > 0 {
 		return suspect + strikes
 	}
-	if c.Busy || c.Engaged && f.purpose == env.ForClient && c.Size > leastStep {
+	if c.Busy {
 		return busy
+	}
+	if c.Engaged && f.purpose == env.ForClient && c.Size > leastStep {
+		return engaged
 	}
 	return idle
 }
@@ -115,7 +129,7 @@ func (f *Fetch) choose(now peer.Time) {
 		return cmp.Or(f.rank(now, a)-f.rank(now, b), cmp.Compare(a.Size, b.Size))
 	})
 	first, wait := f.offers[0], f.FirstOffer+choosiness
-	if f.rank(now, first) > 0 && len(f.asks.Expected()) > 0 && now < wait {
+	if f.rank(now, first) > idle && len(f.asks.Expected()) > 0 && now < wait {
 		f.n.Alarms.Set(wait, f.Advance)
 		return
 	}
@@ -171,7 +185,7 @@ func (f *Fetch) reinforce(now peer.Time) {
 			dissenters++
 			smaller = smaller || c.Size < f.Size && asGood(c)
 		case c.afar && f.keepsToCampus():
-		case asGood(c) || f.crawling:
+		case asGood(c), f.crawling, f.late && f.rank(now, c) == engaged:
 			f.sources = append(f.sources, c)
 			f.transfer.Add(c.Source)
 			continue
@@ -193,7 +207,8 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	sources, borrowed, successors := f.sources, f.borrowed, f.successors
 	f.received = f.Received()
 	f.transfer, f.sources, f.borrowed, f.successors, f.Body = nil, nil, nil, nil, result.Body
-	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || f.attempts >= maxAttempts
+	last := f.attempts >= maxAttempts && len(successors) == 0
+	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || last
 	for _, lender := range borrowed {
 		fault := f.account(now, lender, result)
 		if fault == env.Lied || !over && len(successors) == 0 {
