@@ -5,7 +5,7 @@
 
 bells: the two bells alone, with no copy on the hall's campus.  crowd: 150 laptops open one fresh 2 MB blob.
 Either takes +labs (eleven on the campus), +nat, +wifi, +slow (labs have 100 Mbit/s) and +kill (the hall's labs die midway).
-Any other name is one of the audit's workloads; +short keeps only a third of each phase that has load, and +brief 70 s.
+Any other name is one of the audit's workloads; +short keeps only a third of each phase that has load, and +70s at most that long.
 All take +nolabs, +lossy (1% loss) and +NUMBER (the seed).
 eduroam+tunnels is a few laptops on idle cells, most of them without UDP.
 HALL_PROGRAM, if set, is run by the hall's lab machines in place of PROGRAM.
@@ -51,8 +51,8 @@ if 'short' in options:
     for p in w['phases']:
         if p['seconds'] > 60:
             p['seconds'] //= 3
-if 'brief' in options:
-    w['phases'] = [dict(p, seconds=min(p['seconds'], 70)) for p in w['phases'] if 'load' in p or 'events' in p]
+for most in [int(o[:-1]) for o in options if o[:-1].isdigit() and o[-1] == 's']:
+    w['phases'] = [dict(p, seconds=min(p['seconds'], most)) for p in w['phases'] if 'load' in p or 'events' in p]
 if 'nolabs' in options:
     w['fleet']['always_on_share'] = 0
 if 'lossy' in options:
