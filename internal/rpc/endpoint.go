@@ -173,6 +173,7 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 		c.replaced = overdue(now)
 	}
 	switch {
+	case rule.reassures && c.heard && c.tries == 1:
 	case c.reply.have > 0 && rule.isAskedAnew(len(c.reply.parts)) && now-c.triedAt <= rule.memory()/2:
 		e.sendRequest(now, c)
 	// The peer has shown that it has the request: just now, or with a part of its reply.

@@ -83,6 +83,8 @@ type rule struct {
 	prompt bool
 	// A hasty call is one that a get waits for, and that is nearly always answered at once: see hasten.
 	hasty bool
+	// The callee of one that reassures says unasked that it is at work, which spares the caller its first repeat.
+	reassures bool
 	// A public request holds no key, so it can ride in a handshake. It goes to strangers, so it is sent only twice.
 	public bool
 	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
@@ -125,7 +127,7 @@ var rules = [kinds]rule{
 	Locate:  {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Ask:     {mayAsk: anybody, mayAnswer: keeper, encloses: true, hasty: true},
 	Borrow:  {mayAsk: anybody, mayAnswer: anybody, encloses: true},
-	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief},
+	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief, reassures: true},
 	Have:    {mayAsk: anybody, mayAnswer: anybody, told: true},
 	Hail:    {mayAsk: anybody, mayAnswer: anybody},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},

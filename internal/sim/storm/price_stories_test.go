@@ -16,7 +16,6 @@ func TestATinyPutAmongBusyKeepersTakesTwentyDatagrams(t *testing.T) {
 }
 
 func TestNoGetTakesOverEightDatagramsOfOffers(t *testing.T) {
-	known.Issue(t, `a get took \d+ datagrams`)
 	s := story(t, shape{Size: 30, Campuses: 5, AlwaysOn: 1})
 	s.Run(time.Minute)
 	b := s.NewBlob(smallBlob)
