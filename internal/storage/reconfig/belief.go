@@ -15,6 +15,7 @@ import (
 // for it might have been lost. So a node ignores those that would put it at the mercy of their sender:
 //
 //  1. A report must be about partitions that one of the two nodes may lead, and come from near them.
+//     While the node sees keepers multiply, that may be a block whose configuration is sparse (growth.go).
 //  2. A history is sound if the keepers of the list, as this node has met them, could retire all of it without
 //     the sender, or meet every quorum of it. A sound one takes no configuration that they could not retire,
 //     unless two keepers of the list have that too.
@@ -62,7 +63,7 @@ func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Membe
 }
 
 // hasSay is the first rule. Beyond its view a node cannot tell, and hears anybody on the histories that it has, or that wait for it.
-func (x *exchanger) hasSay(theirs *report) bool {
+func (x *exchanger) hasSay(now peer.Time, theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
 	if !view.Arc.Contains(span.First.Start()) {
 		awaitsSelf := func(told run) bool {
@@ -74,15 +75,17 @@ func (x *exchanger) hasSay(theirs *report) bool {
 		return mayFollow || slices.ContainsFunc(theirs.runs, awaitsSelf) || !x.anyHistory(span, quorum.History.Empty)
 	}
 	list, _ := placement.PreferenceList(view, span.First)
-	leads := func(id ring.ID) bool {
+	isFirst := func(id ring.ID) bool {
 		start := span.First.Start()
-		return span.Last <= partition.LedFrom(span.First, id).Last &&
-			(len(list) < mayLead || start.DistanceTo(id) <= start.DistanceTo(list[mayLead-1].ID))
+		return len(list) < mayLead || start.DistanceTo(id) <= start.DistanceTo(list[mayLead-1].ID)
 	}
+	leads := func(id ring.ID) bool { return isFirst(id) && span.Last <= partition.LedFrom(span.First, id).Last }
 	needsIt := func(mine run) bool {
 		return mine.Value.History.Includes(teller) || !mine.Value.History.SoundAmong(x.present(mine.First, teller.ID))
 	}
-	return leads(teller.ID) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
+	isBlock := span.Len() <= span.First.Roundness() && x.growth.lately(now, headTime)
+	heads := isBlock && (isFirst(teller.ID) && x.seemsSparse(span.First, list) || proposerOf(x.Index.Vote(span.Last).History.Newest()) == teller.ID)
+	return leads(teller.ID) || heads || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
 }
 
 // A rumour is a run of a report that is merged only if witnesses confirm some of its configurations.
@@ -99,7 +102,14 @@ type rumour struct {
 	next []func(peer.Time) // see joinInquiry
 
 	byLeader    bool
+	inFullList  bool
 	dispensable bool // this node's own history can be retired without the teller
+}
+
+// isSound leaves out the configurations of a network's first few keepers once there are many. Those have met too few of them to judge.
+func (r *rumour) isSound(h quorum.History) bool {
+	isEarly := r.inFullList && len(h.Current().Members) < smallestConfig/2
+	return h.SoundAmong(r.present) && !isEarly
 }
 
 type witness struct {
@@ -126,7 +136,8 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 	}
 	r := &rumour{run: told, teller: teller.ID, present: x.present(told.First, teller.ID), needed: 2}
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
-	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !had.SoundAmong(r.present)
+	r.inFullList = len(list) == peer.WindowSize
+	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !r.isSound(had)
 	r.dispensable = !r.needy && !slices.ContainsFunc(had.Active, func(c quorum.Config) bool { return !c.RetirableBy(r.present) })
 	for _, c := range merged.Active {
 		if had.Knows(c.ConfigID) {
@@ -219,7 +230,7 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			if its != nil {
 				h = its.runs[0].Value.History
 			}
-			if (r.confirmedBy(h) || r.needy && !h.SoundAmong(r.present)) && (!r.gap || h.WrittenOff) {
+			if (r.confirmedBy(h) || r.needy && !r.isSound(h)) && (!r.gap || h.WrittenOff) {
 				r.needed--
 			}
 			ask(now, unasked[1:])

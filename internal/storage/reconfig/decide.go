@@ -44,7 +44,7 @@ func (l *leader) pieces() (pieces []piece) {
 func (l *leader) decide(now peer.Time) {
 	l.fold()
 	l.writeOff()
-	pieces := l.pieces()
+	pieces := slices.DeleteFunc(l.pieces(), l.skips)
 	l.count(pieces)
 	next := l.nextConfig(pieces)
 	var replaceable, lost []piece
@@ -170,7 +170,9 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 		if f.report == nil || !f.report.keeper || l.isAboutToResign(f) {
 			continue
 		}
-		if room && (!f.report.catchingUp || slices.ContainsFunc(pieces, isCurrent)) {
+		// Among many newcomers some have no view yet, and each that was left out would bring about another change.
+		soonReady := l.lacksFewKeys(f.report) && l.anyHistory(l.span, func(h quorum.History) bool { return l.isSparse(h.Current()) })
+		if room && (!f.report.catchingUp || soonReady || slices.ContainsFunc(pieces, isCurrent)) {
 			next.Members = append(next.Members, f.report.member)
 		}
 	}

@@ -37,6 +37,7 @@ type Parts struct {
 type exchanger struct {
 	Parts
 	writeOffs writeOffs
+	growth    growth
 	met       map[ring.ID]quorum.Member // see belief.go
 	fellows   map[ring.ID]bool          // see fellows.go
 	outbox    map[peer.Contact]*letter  // see pair.go
@@ -118,7 +119,8 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 	if x.Role.Ranges().At(mine.span.First) != nil {
 		x.noteFellow(to.ID)
 	}
-	_, mine.brief = x.met[to.ID] // a stranger may be a newcomer, and know nobody
+	_, met := x.met[to.ID]
+	mine.brief = met && !mine.amongStrangers // a stranger may be a newcomer, and know nobody
 	var send func(peer.Time, report)
 	send = func(now peer.Time, mine report) {
 		x.post(now, to, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
@@ -269,7 +271,7 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 	}
 	// An old pull may still be searching, on its budget, for a difference that is gone.
 	differs := theirs.keys != x.Index.Digest(theirs.span.Arc(), keyset.KeysAlone)
-	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(theirs) {
+	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(now, theirs) {
 		answer(now, true)
 		return
 	}

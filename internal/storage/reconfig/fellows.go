@@ -23,7 +23,7 @@ func (x *exchanger) noteFellow(id ring.ID) {
 }
 
 func (x *exchanger) mayList(id ring.ID, p partition.ID) bool {
-	if _, inView := x.Directory.InView(id); inView || x.fellows[id] {
+	if _, inView := x.Directory.InView(id); inView || x.fellows[id] || x.mayHead(id, p) {
 		return true
 	}
 	// Where its view does not reach, the partition's keepers are nearer to it than this node is.

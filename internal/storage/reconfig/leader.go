@@ -35,6 +35,10 @@ type leader struct {
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
 
+	turn     turn
+	share    int  // if it is a head: the shareOf the configuration that it replaces
+	standing bool // by
+
 	fetching   wait // for a history
 	canvassing bool // its proposal is with the backers alone
 
@@ -86,6 +90,11 @@ func (l *leader) work(now peer.Time) {
 	}
 	l.enrol(now)
 	l.priority = l.urgency()
+	l.standing = l.standsBy(now)
+	if l.standing {
+		l.standBy(now)
+		return
+	}
 	if now >= l.busyUntil && l.waitsForList(now) {
 		return
 	}
@@ -141,6 +150,9 @@ func (l *leader) enrol(now peer.Time) {
 		add(k.Contact, true)
 	}
 	for _, run := range l.Index.In(l.span) {
+		if l.isAnothers(run.Value.History, run.First) {
+			continue
+		}
 		members := run.Value.History.Pending()
 		if l.doubting > 0 { // an heir may have been a clone, and the word of the member that still runs counts for more
 			members = append(members, run.Value.History.Succeeded()...)
@@ -179,6 +191,7 @@ func find(followers []*follower, id ring.ID) *follower {
 
 // chooseBackers spares the members of large configurations that a quorum can do without. They hear of a proposal
 // once it is open, and of a retirement at the next call. No read is covered without a backer, who knows of both.
+// A head makes no next call.
 func (l *leader) chooseBackers() {
 	voters := []quorum.Member{l.Index.Member}
 	for _, f := range l.followers {
@@ -190,7 +203,7 @@ func (l *leader) chooseBackers() {
 		c := run.Value.History.Current()
 		backers, _ := c.Backers(l.asMembers(c, voters))
 		for _, f := range l.followers {
-			f.spared = f.spared && len(c.Members) >= smallestConfig && c.Includes(f.report.member) && !hasID(backers, f.ID)
+			f.spared = f.spared && (l.canvassing || !l.isHead()) && len(c.Members) >= smallestConfig && c.Includes(f.report.member) && !hasID(backers, f.ID)
 		}
 	}
 }
@@ -381,7 +394,7 @@ func (l *leader) call(now peer.Time, f *follower) {
 		known = configsWhere(f.report.runs, func(c quorum.Config) bool { return c.Members != nil })
 	}
 	mine := l.compose(l.span, known)
-	mine.asLeader, mine.priority, mine.sought = true, l.priority, l.sought(now)
+	mine.asLeader, mine.priority, mine.sought, mine.amongStrangers = true, l.priority, l.sought(now), l.isHead()
 	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
 }
 
@@ -400,9 +413,8 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		f.tries, f.floor = 0, floor
 	}
 	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
-	const fewKeys = 32
 	switch {
-	case !f.silent && theirs.catchingUp && theirs.keys.Count+fewKeys >= l.Index.Count(theirs.span.Arc()): // its view lags, and it will not report
+	case !f.silent && theirs.catchingUp && l.lacksFewKeys(theirs): // its view lags, and it will not report
 		f.notUntil += budget.Answer
 	case !f.silent && theirs.catchingUp: // it reports by itself once it has
 		f.notUntil += budget.Settle / 2
@@ -416,6 +428,11 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		f.notUntil = now + min(budget.Settle<<min(2*f.tries, 8), max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
 	}
 	f.tries++
+}
+
+func (l *leader) lacksFewKeys(theirs *report) bool {
+	const few = 32
+	return theirs.keys.Count+few >= l.Index.Count(theirs.span.Arc())
 }
 
 // heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
@@ -436,6 +453,9 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) 
 
 // overhear takes a follower's call as a leader for a sign of life, which spares asking it before a proposal.
 func (l *leader) overhear(now peer.Time, from peer.Contact, theirs *report) {
+	if theirs.span.Overlaps(l.span) {
+		l.turn.headedAt = now
+	}
 	if f := find(l.followers, from.ID); f != nil && f.listed && f.report != nil && f.report.member == theirs.member && f.report.keeper == theirs.keeper {
 		f.overheardAt = now
 	}

@@ -42,7 +42,8 @@ type spoken struct {
 	at     peer.Time
 	gap    time.Duration
 	quiet  time.Duration // how long the leader may now say nothing
-	called bool          // by the leader, who has therefore met this run
+	called bool          // by the leader
+	met    bool          // a leader has called this run, or answered it
 
 	span partition.Span // that they spoke of
 	keys uint32         // that this node had there
@@ -58,6 +59,8 @@ const (
 	maxReporting = 8
 	// maxReported is the runs of one report. Just after a cut, a lookup can name a keeper as the leader of half the ring.
 	maxReported = 4
+	// afterGrowth is how long leaders have to call, once lists are still.
+	afterGrowth = 2 * budget.Settle
 	// forgetAfter outlasts a night, in which preference lists reach twice as far.
 	forgetAfter = 24 * time.Hour
 )
@@ -80,7 +83,7 @@ func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
 	if called && m.posting.since != 0 && m.Role.Ranges().At(span.First) == nil {
 		m.posting.since = now
 	}
-	m.spoken.Set(span, spoken{at: now, gap: gap, quiet: quietFor(now - cmp.Or(last.at, now)), called: called, span: span, keys: m.Index.Count(span.Arc())})
+	m.spoken.Set(span, spoken{at: now, gap: gap, quiet: quietFor(now - cmp.Or(last.at, now)), called: called, met: called || last.met, span: span, keys: m.Index.Count(span.Arc())})
 }
 
 func (m *member) work(now peer.Time) {
@@ -166,8 +169,12 @@ func (m *member) report(now peer.Time) {
 		m.spoke(now, mine.span, false)
 		if leader.ID != m.Self.ID && (!isReminder || m.Ceiling.Welcomes(now, leader.ID, priority)) {
 			m.reporting++
-			m.exchange(now, leader.Contact, mine, func(now peer.Time, _ *report) {
+			m.exchange(now, leader.Contact, mine, func(now peer.Time, theirs *report) {
 				m.reporting--
+				if spoken := m.spoken.At(first); theirs != nil && !theirs.catchingUp {
+					spoken.met = true
+					m.spoken.Set(mine.span, spoken)
+				}
 				m.Alarms.Set(now, m.report)
 			})
 		}
@@ -198,7 +205,7 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 
 // isOnlyPushedOut reports whether newcomers have this node's place in a list, as its leader knows.
 func (m *member) isOnlyPushedOut(h quorum.History, last spoken) bool {
-	return last.called && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h)
+	return last.met && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h)
 }
 
 // calledBy is when a leader should have called, about something that has shown in its view as in this node's.
@@ -225,6 +232,9 @@ func (m *member) next(now peer.Time) (first partition.ID, dueAt peer.Time, prior
 	dueAt, priority = peer.Never, upkeep.Routine
 	for _, span := range partition.Pieces(all, starts) {
 		at, urgency := m.reportTime(span.First), upkeep.Routine
+		if at <= now && m.waitsForGrowth(now, span.First) {
+			at = m.growth.until + afterGrowth
+		}
 		if at <= now {
 			urgency = m.urgencyOf(span.First)
 		}
@@ -233,6 +243,11 @@ func (m *member) next(now peer.Time) (first partition.ID, dueAt peer.Time, prior
 		}
 	}
 	return first, dueAt, priority
+}
+
+// waitsForGrowth reports whether a partition's leader may be standing by, and will call by itself afterwards.
+func (m *member) waitsForGrowth(now peer.Time, p partition.ID) bool {
+	return m.growth.lately(now, afterGrowth) && m.Role.Current().Keeper && !m.awaited(m.Index.Vote(p).History) && m.spoken.At(p).at >= m.orderedAt
 }
 
 func (m *member) reportTime(p partition.ID) peer.Time {

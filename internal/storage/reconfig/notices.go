@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -40,7 +41,8 @@ func (w *wait) try(now peer.Time, longest time.Duration) bool {
 // Boards are few, so it first makes sure of that for one of them, and only a few members of a configuration try at a time.
 func (m *member) advertise(now peer.Time) {
 	const posters = 4
-	if now < m.advertiseAt {
+	justBack := m.Index.Start != keyindex.FirstStart && now < m.readyAt+budget.Settle // its view is filling
+	if now < m.advertiseAt || justBack {
 		return
 	}
 	m.advertiseAt = now + budget.Call/2
@@ -102,23 +104,50 @@ func (m *member) isLeftBehind(span partition.Span, c quorum.Config) bool {
 }
 
 // fetchHistory asks a member that has posted a notice, once the followers have begun to answer and have none.
+// One that waits for a head asks too, since the head's list may be far away, and would not tell it.
 func (l *leader) fetchHistory(now peer.Time) {
-	runs := l.Index.In(l.span)
-	runs = slices.DeleteFunc(runs, func(mine run) bool { return !mine.Value.History.Empty() })
-	if len(runs) == 0 || !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.heardAt != 0 }) {
+	lacks := func(h quorum.History) bool {
+		return h.Empty() || l.standing && !l.headsBlock() && len(l.listed(h.Current())) < quorum.MinMembers
+	}
+	runs := slices.DeleteFunc(l.Index.In(l.span), func(mine run) bool { return !lacks(mine.Value.History) })
+	if len(runs) == 0 {
+		l.fetching = wait{}
+		return
+	}
+	if l.isScouting() {
 		return
 	}
 	if due := l.fetching.try(now, budget.Refresh); !due {
 		return
 	}
-	lacking := runs[l.Rand.IntN(len(runs))].First
-	l.Directory.Posters(now, lacking, l.fetching.tries, func(now peer.Time, poster peer.Contact) {
-		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Empty() {
+	lacking := runs[l.Rand.IntN(len(runs))].Roundest()
+	had := l.Index.Vote(lacking).History
+	l.Directory.Posters(now, lacking, l.claim(now, lacking), l.fetching.tries, func(now peer.Time, poster peer.Contact) {
+		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Equal(had) {
 			mine := l.compose(l.span, nil)
 			mine.asLeader, mine.priority = true, upkeep.Vital
 			l.exchange(now, poster, mine, func(peer.Time, *report) {})
 		}
 	})
+}
+
+// isScouting reports whether the first few followers may yet bring a history.
+func (l *leader) isScouting() bool {
+	const few = 3
+	heard := len(slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.heardAt == 0 }))
+	return l.anyHistory(l.span, quorum.History.Empty) && (heard == 0 || heard < min(few, len(l.followers)))
+}
+
+// claim is the size of the block for which the leader may ask at a board. As in growth.go, heads go first, and then ever more of the rest.
+func (l *leader) claim(now peer.Time, p partition.ID) int {
+	turns := int((now - l.fetching.since) / turnTime)
+	switch {
+	case l.isHead():
+		return max(l.share, l.span.Len())
+	case turns == 0 && p.Roundness() < leastBlock(l.Overlay.Keepers().List, p) && len(l.list) == peer.WindowSize:
+		return 0
+	}
+	return p.Roundness() << min(turns, 12)
 }
 
 // hasOutrun reports whether the list lacks a quorum of a configuration, with one to spare. Each put or 404 must then
@@ -165,11 +194,11 @@ func (l *leader) isFounding() bool {
 // It must still be near enough to their start to be believed.
 func (l *leader) holdsOn(now peer.Time) bool {
 	list, _ := placement.PreferenceList(l.Overlay.Keepers(), l.span.First)
-	return now < l.startAt+budget.Settle && l.isFounding() && placement.Includes(list[:min(len(list), mayLead)], l.Self.ID)
+	return now < l.startAt+budget.Settle && len(list) < peer.WindowSize && l.isFounding() && placement.Includes(list[:min(len(list), mayLead)], l.Self.ID)
 }
 
 // hasOverstayed reports whether it has such partitions, and no more reason to.
 func (l *leader) hasOverstayed(now peer.Time) bool {
 	own := l.Role.Ranges().At(l.span.Last)
-	return own != nil && own.Span != l.span && !l.holdsOn(now)
+	return !l.isHead() && own != nil && own.Span != l.span && !l.holdsOn(now)
 }

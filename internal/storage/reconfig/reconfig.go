@@ -5,6 +5,7 @@
 // history (exchange.go). The first keeper of a preference list is its leader, and starts most of them (leader.go); it also
 // proposes and opens configurations (decide.go). Any other node reports when its leader might not think
 // to ask (member.go). Leadership is only a habit: two leaders do no harm (deputy.go).
+// While a fleet grows, a few leaders act for all (growth.go).
 package reconfig
 
 import (
@@ -69,6 +70,7 @@ func (r *Reconfigurer) Follow(now peer.Time) {
 			r.noteFellow(k.ID)
 		}
 	}
+	r.growth.note(now, r.Overlay.Keepers(), r.Self.ID)
 	r.member.follow(now)
 	r.takePosts(now)
 }
@@ -76,7 +78,8 @@ func (r *Reconfigurer) Follow(now peer.Time) {
 // takePosts has a leader for each range that this node leads.
 func (r *Reconfigurer) takePosts(now peer.Time) {
 	old := r.leaders
-	r.leaders = nil
+	r.leaders = slices.DeleteFunc(slices.Clone(old), func(l *leader) bool { return !l.isHead() })
+	old = slices.DeleteFunc(old, (*leader).isHead)
 	for _, own := range r.Role.Ranges() {
 		if !r.leads(own) {
 			continue
@@ -107,8 +110,9 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 	if changed || slices.ContainsFunc(r.leaders, func(l *leader) bool { return l.hasOverstayed(now) }) {
 		r.takePosts(now)
 	}
-	for _, l := range r.leaders {
-		l.work(now)
+	r.reviewHead(now)
+	for i := 0; i < len(r.leaders); i++ { // one may add a head
+		r.leaders[i].work(now)
 	}
 	r.member.work(now)
 }
@@ -303,7 +307,7 @@ func (r *Reconfigurer) Missing() []ring.ID {
 func (r *Reconfigurer) Stats() Stats {
 	s := r.stats
 	for _, l := range r.leaders {
-		if leaderOf(l.list).ID != r.Self.ID { // it only stands in
+		if leaderOf(l.list).ID != r.Self.ID || l.isHead() { // it only stands in
 			continue
 		}
 		s.Partitions += l.span.Len()

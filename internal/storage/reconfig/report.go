@@ -32,7 +32,8 @@ type report struct {
 	sought []ring.ID // a leader asks which of these the follower has in view
 	seen   uint64    // in a reply: a bit for each
 
-	known []quorum.History // not sent: the configurations whose members to leave out
+	known          []quorum.History // not sent: the configurations whose members to leave out
+	amongStrangers bool             // not sent: the members have yet to meet
 	// In a reply, these leave out what the request has too.
 	sameDigests, sameRuns bool
 	// brief names members by their fingerprints, and asks the same of the reply. puzzled is set if the reader could not

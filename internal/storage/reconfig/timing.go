@@ -67,7 +67,7 @@ func (l *leader) urgency() upkeep.Priority {
 	}
 	for _, mine := range l.Index.In(l.span) {
 		h := mine.Value.History
-		if h.Empty() || l.hasRebooted(h) { // a few more reboots would cost a vouch
+		if h.Empty() || l.isHead() || l.hasRebooted(h) { // a few more reboots would cost a vouch
 			return upkeep.Vital
 		}
 		for _, c := range h.Active {
@@ -167,11 +167,21 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	harmless := l.doubting+l.refusing == 0
 	restless := l.isRestless(now, soleChange(pieces, next))
 	keepsCampus := l.dropsCampus(pieces[0].history().Newest(), next) && now-l.outgrownAt < l.Waits.Campus
-	if harmless && (restless || keepsCampus && l.priority != upkeep.Vital) || l.waitsForList(now) {
+	if harmless && (restless || keepsCampus && l.priority != upkeep.Vital) || l.waitsForList(now) || l.awaitsHeal(now, pieces) {
 		return false
 	}
 	begun := l.dueAt != 0 && now < l.busyUntil                                      // or its fresh reports would be wasted
 	return begun || l.patience.ask(now, l.Ceiling, 0, l.priority, len(l.followers)) // the changes that wait become one
+}
+
+// awaitsHeal reports whether lab machines have lost so many that no change would bring the 404s back, while puts go on.
+// Most such cuts soon heal, and a change would then cost three times as much to undo.
+func (l *leader) awaitsHeal(now peer.Time, pieces []piece) bool {
+	gains := func(p piece) bool {
+		c := p.history().Newest()
+		return len(c.Members) < peer.WindowSize || c.RetirableBy(quorum.Voters(p.votes)) // a small network's changes are cheap
+	}
+	return l.Role.Stable && l.priority == upkeep.Routine && now-l.outgrownAt < l.Waits.Drift && !slices.ContainsFunc(pieces, gains)
 }
 
 // isRestless reports whether the last proposals were all for one member. A change for each reboot in a crash loop
@@ -214,11 +224,11 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return true
 	case l.writeOffs.gone.Among(c) != 0: // no vouch could cover those
 		return true
-	case l.Role.Stable && next.Margin() > c.Margin(): // it may be what lets the list bear a power cut
+	case l.Role.Stable && next.Margin() > c.Margin() && (len(next.Members) <= len(c.Members) || still >= l.Waits.Still): // it may be what lets the list bear a power cut
 		return true
 	case c.Epoch <= l.refusedEpoch && (since >= outbidGap || leaderOf(l.list).ID != l.Self.ID): // a deputy does not stand in for so long
 		return true
-	case d.added > 0 && (len(c.Members) < smallestConfig/2 || l.hasOutrun(c)):
+	case d.added > 0 && (len(c.Members) < smallestConfig/2 || l.hasOutrun(c) || l.isSparse(c)):
 		return true
 	case len(next.Members) > len(c.Members) && still >= l.Waits.Still: // but give all the newcomers time to catch up
 		return len(next.Members) >= len(l.list) || still >= l.Waits.Stir
