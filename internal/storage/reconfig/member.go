@@ -28,8 +28,9 @@ type member struct {
 	reporting int
 	patience  patience
 
-	advertiseAt peer.Time
-	posting     wait // for leaders that it has to be found by
+	advertiseAt   peer.Time
+	advertiseFrom uint64 // it has nothing to post before this revision of the index
+	posting       wait   // for leaders that it has to be found by
 
 	leaving  bool                // it drains, and has resigned
 	kept     partition.Map[flag] // its preference list has had this node, since forgetAt was set
@@ -67,7 +68,7 @@ const (
 
 func (m *member) follow(now peer.Time) {
 	m.move(now, m.Waits)
-	m.lookAt = 0
+	m.lookAt, m.advertiseFrom = 0, 0
 	for _, own := range m.Role.Ranges() {
 		m.kept.Set(own.Span, true)
 	}

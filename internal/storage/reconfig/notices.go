@@ -42,13 +42,13 @@ func (w *wait) try(now peer.Time, longest time.Duration) bool {
 func (m *member) advertise(now peer.Time) {
 	const posters = 4
 	justBack := m.Index.Start != keyindex.FirstStart && now < m.readyAt+budget.Settle // its view is filling
-	if now < m.advertiseAt || justBack {
+	if now < m.advertiseAt || justBack || m.Index.Revision < m.advertiseFrom {
 		return
 	}
 	m.advertiseAt = now + budget.Call/2
 	spans, starts := m.leftBehind()
 	if len(spans) == 0 {
-		m.posting = wait{}
+		m.posting, m.advertiseFrom = wait{}, m.Index.Revision+1
 		return
 	}
 	due := m.posting.try(now, budget.Refresh/2)

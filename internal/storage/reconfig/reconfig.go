@@ -72,6 +72,7 @@ func (r *Reconfigurer) Follow(now peer.Time) {
 	}
 	r.growth.note(now, r.Overlay.Keepers(), r.Self.ID)
 	r.member.follow(now)
+	r.deputy.lookAt = 0
 	r.takePosts(now)
 }
 
@@ -123,6 +124,7 @@ func (r *Reconfigurer) anyKept(test func(quorum.History) bool) bool {
 }
 
 func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
+	r.deputy.lookAt = 0
 	if theirs.asLeader {
 		if r.deputy.disbelieved == from.ID {
 			r.deputy.disbelieved = 0
@@ -143,6 +145,7 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 // askAgain drops what a keeper's former run has reported. An heir tells only the first keeper of each list, and a quick reboot
 // does not show in the view. So a deputy would go on proposing the former run for a minute.
 func (r *Reconfigurer) askAgain(now peer.Time, m quorum.Member) {
+	r.deputy.lookAt = 0
 	for _, l := range r.leaders {
 		f := find(l.followers, m.ID)
 		if f != nil && !f.calling && leaderOf(l.list).ID != r.Self.ID {
