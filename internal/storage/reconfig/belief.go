@@ -6,6 +6,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -24,7 +25,7 @@ import (
 //
 // Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
 // A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
-// or have nothing sound to set against. One that has met too few of them cannot judge, and takes any at all.
+// or to which no witness opposes a sound one. One that has met too few of them cannot judge, and takes any at all.
 
 const (
 	// Views differ for a while, so any of a list's first few keepers may lead it.
@@ -62,6 +63,24 @@ func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Membe
 	return members
 }
 
+// judges lists those among whom a history must be sound. Just after growth the keepers have yet to meet, and a block's members
+// are not all on each of its lists. So its members that are in view are presumed present. A wrong guess shows when one is a witness.
+func (x *exchanger) judges(r *rumour, h quorum.History) []quorum.Member {
+	members := x.present(r.First, r.teller)
+	if !r.presumes {
+		return members
+	}
+	for _, m := range h.Current().Members {
+		met, hasMet := x.met[m.ID]
+		_, inView := x.Directory.InView(m.ID)
+		isThere := inView && (!hasMet || met == m) && !x.silent(r.First, m.ID)
+		if isThere && m.ID != r.teller && !hasID(members, m.ID) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
 // hasSay is the first rule. Beyond its view a node cannot tell, and hears anybody on the histories that it has, or that wait for it.
 func (x *exchanger) hasSay(now peer.Time, theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
@@ -75,17 +94,18 @@ func (x *exchanger) hasSay(now peer.Time, theirs *report) bool {
 		return mayFollow || slices.ContainsFunc(theirs.runs, awaitsSelf) || !x.anyHistory(span, quorum.History.Empty)
 	}
 	list, _ := placement.PreferenceList(view, span.First)
-	isFirst := func(id ring.ID) bool {
-		start := span.First.Start()
-		return len(list) < mayLead || start.DistanceTo(id) <= start.DistanceTo(list[mayLead-1].ID)
+	leads := func(id ring.ID) bool {
+		return isAmongFirst(id, span.First, list) && span.Last <= partition.LedFrom(span.First, id).Last
 	}
-	leads := func(id ring.ID) bool { return isFirst(id) && span.Last <= partition.LedFrom(span.First, id).Last }
 	needsIt := func(mine run) bool {
 		return mine.Value.History.Includes(teller) || !mine.Value.History.SoundAmong(x.present(mine.First, teller.ID))
 	}
-	isBlock := span.Len() <= span.First.Roundness() && x.growth.lately(now, headTime)
-	heads := isBlock && (isFirst(teller.ID) && x.seemsSparse(span.First, list) || proposerOf(x.Index.Vote(span.Last).History.Newest()) == teller.ID)
-	return leads(teller.ID) || heads || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
+	return leads(teller.ID) || x.isFromHead(now, theirs) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
+}
+
+// isAmongFirst reports whether a keeper, on a partition's list or not, is near enough to its start to lead it.
+func isAmongFirst(id ring.ID, p partition.ID, list []peer.Info) bool {
+	return len(list) < mayLead || p.Start().DistanceTo(id) <= p.Start().DistanceTo(list[mayLead-1].ID)
 }
 
 // A rumour is a run of a report that is merged only if witnesses confirm some of its configurations.
@@ -96,6 +116,8 @@ type rumour struct {
 	gap       bool // it tells of a write-off's gap, which this node's orders do not explain
 	present   []quorum.Member
 	needy     bool // this node's own history is not sound
+	contested bool // a witness has a sound one, without the configurations
+	presumes  bool // see judges
 	witnesses []witness
 	needed    int
 
@@ -107,9 +129,9 @@ type rumour struct {
 }
 
 // isSound leaves out the configurations of a network's first few keepers once there are many. Those have met too few of them to judge.
-func (r *rumour) isSound(h quorum.History) bool {
+func (r *rumour) isSound(h quorum.History, among []quorum.Member) bool {
 	isEarly := r.inFullList && len(h.Current().Members) < smallestConfig/2
-	return h.SoundAmong(r.present) && !isEarly
+	return h.SoundAmong(among) && !isEarly
 }
 
 type witness struct {
@@ -118,10 +140,11 @@ type witness struct {
 }
 
 // rumourIn returns the first that a report has, or nil.
-func (x *exchanger) rumourIn(theirs *report) *rumour {
+func (x *exchanger) rumourIn(now peer.Time, theirs *report) *rumour {
+	presumes := x.growth.lately(now, budget.Refresh) && !x.isFromHead(now, theirs)
 	for _, told := range theirs.runs {
 		for _, mine := range x.Index.In(told.Span) {
-			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member); r != nil {
+			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member, presumes); r != nil {
 				return r
 			}
 		}
@@ -129,15 +152,16 @@ func (x *exchanger) rumourIn(theirs *report) *rumour {
 	return nil
 }
 
-func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *rumour {
+func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, presumes bool) *rumour {
 	merged := had.Merge(told.Value.History)
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
-	r := &rumour{run: told, teller: teller.ID, present: x.present(told.First, teller.ID), needed: 2}
+	r := &rumour{run: told, teller: teller.ID, presumes: presumes, needed: 2}
+	r.present = x.judges(r, had)
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
 	r.inFullList = len(list) == peer.WindowSize
-	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !r.isSound(had)
+	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !r.isSound(had, r.present)
 	r.dispensable = !r.needy && !slices.ContainsFunc(had.Active, func(c quorum.Config) bool { return !c.RetirableBy(r.present) })
 	for _, c := range merged.Active {
 		if had.Knows(c.ConfigID) {
@@ -209,9 +233,14 @@ func (x *exchanger) real(c quorum.Config) (members []quorum.Member) {
 
 // inquire is the second rule. It calls done once.
 func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, confirmed bool)) {
-	x.Rand.Shuffle(len(r.witnesses), func(i, j int) { r.witnesses[i], r.witnesses[j] = r.witnesses[j], r.witnesses[i] })
-	if i := slices.IndexFunc(r.witnesses, func(w witness) bool { return w.named }); i >= 0 { // the likeliest to know
-		r.witnesses[0], r.witnesses[i] = r.witnesses[i], r.witnesses[0]
+	// The likeliest to know are one that is named, and the first of the list. That one has a history if any has.
+	rest := r.witnesses
+	if r.needy && len(rest) > 0 {
+		rest = rest[1:]
+	}
+	x.Rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	if i := slices.IndexFunc(rest, func(w witness) bool { return w.named }); i >= 0 {
+		rest[0], rest[i] = rest[i], rest[0]
 	}
 	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil).asQuestion()
 	x.inquiries = append(x.inquiries, r)
@@ -230,7 +259,9 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			if its != nil {
 				h = its.runs[0].Value.History
 			}
-			if (r.confirmedBy(h) || r.needy && !r.isSound(h)) && (!r.gap || h.WrittenOff) {
+			confirmed := r.confirmedBy(h)
+			r.contested = r.contested || !confirmed && r.isSound(h, x.judges(r, h))
+			if (confirmed || r.needy && !r.contested) && (!r.gap || h.WrittenOff) {
 				r.needed--
 			}
 			ask(now, unasked[1:])

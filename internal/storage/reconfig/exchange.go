@@ -187,7 +187,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 		proceed(now, fewer)
 	}
 	proceed = func(now peer.Time, ok bool) {
-		switch r := x.rumourIn(theirs); {
+		switch r := x.rumourIn(now, theirs); {
 		case !ok || serial != x.Index.Serial: // it has forgotten some of them meanwhile
 			done(now, false)
 		case r == nil:
@@ -218,7 +218,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 	if own := x.Role.Ranges().At(theirs.span.Last); own == nil || !placement.Includes(own.Keepers, from.ID) {
 		source.Located = keyset.Digest{} // only the preference list is asked where a blob is, and is told when that changes
 	}
-	source.Refused = func() { x.withdraw(theirs) }
+	source.Refused = func() { x.withdraw(now, theirs) }
 	x.Puller.Pull(now, source, urgent, proceed)
 }
 

@@ -3,6 +3,7 @@ package reconfig
 import (
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -44,8 +45,8 @@ func (x *exchanger) mayList(id ring.ID, p partition.ID) bool {
 
 // withdraw is for a node that was retired so long ago that the leader takes it for a stranger. Without the leader's keys it
 // cannot take over the leader's history. But it can do what it would do a day after that: forget both its keys and its own history.
-func (x *exchanger) withdraw(theirs *report) {
-	if x.rumourIn(theirs) != nil {
+func (x *exchanger) withdraw(now peer.Time, theirs *report) {
+	if x.rumourIn(now, theirs) != nil {
 		return
 	}
 	for _, told := range theirs.runs {

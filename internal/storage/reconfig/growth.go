@@ -74,10 +74,19 @@ func (l *leader) isSparse(c quorum.Config) bool {
 	return len(l.list) == peer.WindowSize && len(c.Members) > 0 && left < peer.WindowSize/2
 }
 
-// seemsSparse is isSparse for a follower, whose view may lag.
-func (x *exchanger) seemsSparse(p partition.ID, list []peer.Info) bool {
-	unlisted := func(m quorum.Member) bool { return !placement.Includes(list, m.ID) }
-	return len(slices.DeleteFunc(slices.Clone(oldest(x.Index.Vote(p).History).Members), unlisted)) < largeConfig
+func countListed(c quorum.Config, list []peer.Info) int {
+	return len(slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return !placement.Includes(list, m.ID) }))
+}
+
+// isFromHead reports whether a report is about a block that its sender may be changing. This node's view may lag the head's.
+func (x *exchanger) isFromHead(now peer.Time, theirs *report) bool {
+	span, teller := theirs.span, theirs.member.ID
+	if !theirs.asLeader || span.Len() > span.First.Roundness() || !x.growth.lately(now, headTime) {
+		return false
+	}
+	list, _ := placement.PreferenceList(x.Overlay.Keepers(), span.First)
+	seemsSparse := countListed(oldest(x.Index.Vote(span.First).History), list) < largeConfig
+	return seemsSparse && isAmongFirst(teller, span.First, list) || proposerOf(x.Index.Vote(span.Last).History.Newest()) == teller
 }
 
 // leastBlock is the size of the largest block around a partition that has at most blockKeepers.

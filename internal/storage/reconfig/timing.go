@@ -83,7 +83,7 @@ func (l *leader) urgency() upkeep.Priority {
 func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 	present := slices.DeleteFunc(slices.Clone(c.Members), l.seemsGone)
 	gone, bearable := len(c.Members)-len(present), c.RetirableBy(present)
-	outrun := c.ConfigID == h.Current().ConfigID && l.hasOutrun(c)
+	outrun := c.ConfigID == h.Current().ConfigID && (l.hasOutrun(c) || l.isSparse(c))
 	switch {
 	case outrun && len(c.Members) < quorum.BearsTwoCrashes && bearable: // one of the network's first
 		return upkeep.Vital
