@@ -170,7 +170,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, pr
 		helpers := r.present
 		// Nobody can confirm a leader's new proposal, and a teller that is needed cannot be outbid. So their lists need only be of real nodes.
 		if r.byLeader || !r.dispensable && !r.needy {
-			if helpers = x.real(c); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(c, helpers, teller) {
+			if helpers = x.real(c, presumes); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(c, helpers, teller) {
 				helpers = nil
 			}
 		}
@@ -217,14 +217,15 @@ func (x *exchanger) outlasts(c quorum.Config, real []quorum.Member, leader quoru
 }
 
 // real lists the members of a configuration as this node has met them. Those that it has not met count if it
-// has believed another list with them: neighbouring lists share most of theirs.
-func (x *exchanger) real(c quorum.Config) (members []quorum.Member) {
+// has believed another list with them: neighbouring lists share most of theirs. For presumes, see judges.
+func (x *exchanger) real(c quorum.Config, presumes bool) (members []quorum.Member) {
 	for _, m := range c.Members {
+		_, inView := x.Directory.InView(m.ID)
 		if met, has := x.met[m.ID]; has {
 			members = append(members, met)
 		} else if m.ID == x.Self.ID {
 			members = append(members, x.Index.Member)
-		} else if x.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Includes(m) }) {
+		} else if presumes && inView || x.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Includes(m) }) {
 			members = append(members, m)
 		}
 	}
