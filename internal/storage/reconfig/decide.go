@@ -78,7 +78,7 @@ func (l *leader) decide(now peer.Time) {
 		return
 	}
 	replaceable, next = l.spareDistant(replaceable, next)
-	if l.shrinksTooFar(replaceable, next) || !l.due(now, replaceable, next) {
+	if l.shrinksTooFar(replaceable, next) || l.gathers(now, replaceable, pieces) || !l.due(now, replaceable, next) {
 		if !refounding {
 			l.dueAt = 0
 		}

@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -27,6 +28,8 @@ const (
 	fanOut = 16
 	// blockKeepers leaves the last list of a block half of the head's.
 	blockKeepers = peer.WindowSize / 2
+	// maxHeaded is the runs of a block that one leader may take on, since each of its reports has them all.
+	maxHeaded = 8
 	// turnTime is how long heads have, before blocks of half the size get their turn.
 	turnTime = 2 * budget.Call
 	// headTime is how long a head tries.
@@ -40,11 +43,13 @@ type growth struct {
 	small        bool      // the network has less than one list, so changes are cheap
 }
 
-func (g *growth) note(now peer.Time, view peer.Keepers, self ring.ID) {
+// note counts the newcomers. Those that fill the end of the list after deaths are none.
+func (g *growth) note(now peer.Time, view peer.Keepers, self ring.ID, isBack func(peer.Info) bool) {
 	const perNewcomer, ignored, longest = 4 * time.Second, 3, 2 * turnTime
 	list := view.From(self, peer.WindowSize)
 	for _, k := range list {
-		if !placement.Includes(g.list, k.ID) {
+		fillsUp := len(g.list) == peer.WindowSize && self.DistanceTo(k.ID) > self.DistanceTo(g.list[len(g.list)-1].ID)
+		if !placement.Includes(g.list, k.ID) && !fillsUp && !isBack(k) {
 			g.level = min(max(g.level, now-ignored*perNewcomer)+perNewcomer, now+longest)
 		}
 	}
@@ -67,11 +72,20 @@ func oldest(h quorum.History) quorum.Config {
 	return quorum.Config{}
 }
 
-// isSparse is the first rule. Those who have died have not made way for newcomers.
+// isBack reports whether a keeper in the view has been out of it, as in a split.
+func (x *exchanger) isBack(k peer.Info) bool { return x.Directory.WasLost(k.ID) }
+
+// isSparse is the first rule. Those who have died have not made way for newcomers, and those who return are none.
+// A node that has just restarted cannot tell.
 func (l *leader) isSparse(c quorum.Config) bool {
+	justBack := l.Index.Start != keyindex.FirstStart && l.growth.until < l.StartedAt+headTime
+	if len(l.list) < peer.WindowSize || len(c.Members) == 0 || justBack {
+		return false
+	}
 	pushedOut := func(m quorum.Member) bool { return !placement.Includes(l.list, m.ID) && !l.hasLeftView(m.ID) }
+	isNew := func(k peer.Info) bool { return hasID(c.Members, k.ID) || !l.isBack(k) }
 	left := len(slices.DeleteFunc(slices.Clone(c.Members), pushedOut))
-	return len(l.list) == peer.WindowSize && len(c.Members) > 0 && left < peer.WindowSize/2
+	return left < peer.WindowSize/2 && left+len(slices.DeleteFunc(slices.Clone(l.list), isNew)) < peer.WindowSize/2
 }
 
 func countListed(c quorum.Config, list []peer.Info) int {
@@ -263,6 +277,11 @@ func (l *leader) skips(p piece) bool {
 	return l.isAnothers(p.history(), p.span.First) || l.isHead() && l.hasReplaced(p.history())
 }
 
+// gathers reports whether a head waits until it can change all of its block at once.
+func (l *leader) gathers(now peer.Time, ready, all []piece) bool {
+	return l.isHead() && len(ready) < len(all) && now-l.startAt < budget.Call
+}
+
 // hasReplaced reports whether the current configuration is one that the head has made in this post.
 func (l *leader) hasReplaced(h quorum.History) bool {
 	return l.hasProposed(h.Current()) && h.Current().Epoch > l.turn.of.Epoch
@@ -270,6 +289,9 @@ func (l *leader) hasReplaced(h quorum.History) bool {
 
 // narrow ends a head's block at the first run of another's that has nothing to do behind it, and reports whether any is left.
 func (l *leader) narrow() bool {
+	if runs := l.Index.In(l.span); len(runs) > maxHeaded && l.busyUntil == 0 {
+		l.span.Last = runs[maxHeaded-1].Last
+	}
 	for _, mine := range slices.Backward(l.Index.In(l.span)) {
 		h := mine.Value.History
 		switch anothers := l.isAnothers(h, mine.First); {

@@ -262,6 +262,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return last.at + min(last.gap, budget.Settle)
 	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
 		return m.orderedAt
+	case listed && last.gap == 0 && !m.growth.small: // its leader may be waiting for room
+		return m.calledBy(h, m.movedAt) + afterGrowth
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
 		return m.calledBy(h, m.movedAt)
 	case listed && m.learntAt > last.at && m.Index.Count(last.span.Arc()) != last.keys: // the leader may have missed a relay

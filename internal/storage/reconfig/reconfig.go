@@ -70,7 +70,7 @@ func (r *Reconfigurer) Follow(now peer.Time) {
 			r.noteFellow(k.ID)
 		}
 	}
-	r.growth.note(now, r.Overlay.Keepers(), r.Self.ID)
+	r.growth.note(now, r.Overlay.Keepers(), r.Self.ID, r.isBack)
 	r.member.follow(now)
 	r.deputy.lookAt = 0
 	r.takePosts(now)
