@@ -12,7 +12,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/host/volume"
 )
 
 // download is a file on its way. Its parts arrive in any order, and the last to end finishes it.
@@ -178,7 +177,7 @@ func (d *download) finish() error {
 		return d.blame(d.conclude(err))
 	}
 	d.setDateAndMode()
-	if disk, ok := volume.Of(d.file); ok && d.isTree && !d.entry.IsCut() {
+	if disk, ok := diskOf(d.file); ok && d.isTree && !d.entry.IsCut() {
 		return d.group.add(unsynced{d, disk})
 	}
 	return d.blame(d.conclude(syncFile(d.file)))

@@ -12,7 +12,6 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/host/volume"
 )
 
 func TestSmallFilesGetTheirNamesOnlyAfterTheSyncThatTheyShare(t *testing.T) {
@@ -21,7 +20,7 @@ func TestSmallFilesGetTheirNamesOnlyAfterTheSyncThatTheyShare(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer probe.Close()
-	if _, ok := volume.Of(probe); !ok {
+	if _, ok := diskOf(probe); !ok {
 		t.Skip("this disk has each file synced by itself")
 	}
 	store := coursetest.NewStore()

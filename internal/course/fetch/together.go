@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"sync"
 	"time"
-
-	"driftwood/internal/host/volume"
 )
 
 // A sync of each small file costs as much as getting it. Where one call syncs a whole disk, they wait for that
@@ -20,13 +18,13 @@ const (
 	leastGroup = 32
 )
 
-// syncDisk is a variable so that a test can see when it is called.
-var syncDisk = volume.Sync
+// A diskID tells mounted file systems apart.
+type diskID [2]int32
 
 // unsynced is a download that lacks only its sync and its name.
 type unsynced struct {
 	*download
-	disk volume.ID
+	disk diskID
 }
 
 type group struct {
@@ -62,7 +60,7 @@ func (g *group) settleAndUnlock() (failure error) {
 	defer g.settling.Unlock()
 	g.mu.Unlock()
 
-	outcomes := map[volume.ID]error{}
+	outcomes := map[diskID]error{}
 	for _, f := range files {
 		err, isSynced := outcomes[f.disk]
 		if len(files) < leastGroup {
@@ -72,7 +70,7 @@ func (g *group) settleAndUnlock() (failure error) {
 			outcomes[f.disk] = err
 		}
 		if err == nil {
-			err = volume.CheckWritten(f.file)
+			err = checkWritten(f.file)
 		}
 		failure = cmp.Or(failure, f.blame(f.conclude(err)))
 	}

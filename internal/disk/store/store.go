@@ -6,7 +6,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -44,9 +43,9 @@ type Store struct {
 
 	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
 	// it is striped, and apart from mu.
-	naming    [1024]sync.Mutex
-	probing   sync.Mutex
-	committer committer
+	naming     [64]sync.Mutex
+	probing    sync.Mutex
+	committing sharingSyncs
 
 	mu       sync.Mutex
 	sizes    map[blob.Key]uint32
@@ -70,7 +69,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
 		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
 	}
-	s.committer.fs = fsys
+	s.committing.FS = fsys
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
@@ -343,7 +342,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 }
 
 func (s *Store) lockName(key blob.Key) (unlock func()) {
-	lock := &s.naming[int(binary.BigEndian.Uint16(key[len(key)-2:]))%len(s.naming)] // one node's keys share their first bytes
+	lock := &s.naming[int(key[len(key)-1])%len(s.naming)] // one node's keys share their first bytes
 	lock.Lock()
 	return lock.Unlock
 }

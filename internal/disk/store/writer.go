@@ -86,7 +86,7 @@ func (w *Writer) publish() error {
 	s, file, name := w.store, w.file, fileName(w.key, w.size)
 	w.file = nil
 	defer s.lockName(w.key)()
-	if err := s.noteWrite(s.committer.commit(&written{file: file, temp: w.temp, name: name}, w.size)); err != nil {
+	if err := s.noteWrite(vfs.Publish(&s.committing, file, w.temp, name)); err != nil {
 		if !s.hasFile(w.key) {
 			err = errors.Join(err, vfs.RemoveIfThere(s.fs, name))
 		}

@@ -17,12 +17,11 @@ type Op string
 
 // The operations whose failure tests single out. The others are named after their methods too.
 const (
-	OpRead       Op = "read"
-	OpWrite      Op = "write"
-	OpSync       Op = "sync"
-	OpSyncDir    Op = "syncdir"
-	OpSyncVolume Op = "syncvolume"
-	OpRemove     Op = "remove"
+	OpRead    Op = "read"
+	OpWrite   Op = "write"
+	OpSync    Op = "sync"
+	OpSyncDir Op = "syncdir"
+	OpRemove  Op = "remove"
 )
 
 // A Fault is asked before each operation of a Mem, which fails with its error if it returns one.

@@ -146,26 +146,6 @@ func (f *memFile) Sync() error {
 	})
 }
 
-// SyncVolume hangs or fails with OpSync too.
-func (f *memFile) SyncVolume() error {
-	if err := f.disk.do(OpSync, f.name, func() error { return nil }); err != nil {
-		return err
-	}
-	return f.disk.do(OpSyncVolume, f.name, func() error {
-		for _, node := range f.disk.names {
-			for _, c := range node.dirty {
-				node.durable.apply(c)
-			}
-			node.dirty = nil
-		}
-		return nil
-	})
-}
-
-func (f *memFile) CheckWritten() error {
-	return f.disk.do("checkwritten", f.name, func() error { return nil })
-}
-
 func (f *memFile) Size() (size int64, err error) {
 	err = f.disk.do("size", f.name, func() error {
 		size = f.data.size

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"driftwood/internal/host/filelock"
-	"driftwood/internal/host/volume"
 )
 
 const (
@@ -135,12 +134,3 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
-
-func (f osFile) SyncVolume() error {
-	if _, ok := volume.Of(f.File); !ok {
-		return errors.ErrUnsupported
-	}
-	return volume.Sync(f.File)
-}
-
-func (f osFile) CheckWritten() error { return volume.CheckWritten(f.File) }

@@ -47,10 +47,6 @@ type File interface {
 	// Sync makes the bytes durable. If it fails, what was written since the last one may be lost
 	// even though a later Sync succeeds.
 	Sync() error
-	// SyncVolume is Sync for every file on this one's volume that then passes CheckWritten. It takes as long as other
-	// programs' writes need, and the file may be closed meanwhile. The error may be errors.ErrUnsupported.
-	SyncVolume() error
-	CheckWritten() error
 }
 
 // TempSuffix ends the name of a file that is still being written, and is rubbish after a restart.
@@ -73,22 +69,14 @@ func Replace(fsys FS, name string, write func(io.Writer) error) error {
 // Publish closes a file that was written as temp, and makes it durable under name.
 // The order matters: a name that survives a crash must never lead to bytes that did not.
 func Publish(fsys FS, file File, temp, name string) error {
-	if err := Name(fsys, file, file.Sync(), temp, name); err != nil {
-		return err
-	}
-	return fsys.SyncDir(path.Dir(name))
-}
-
-// Name is the middle of Publish, given the outcome of the file's sync.
-func Name(fsys FS, file File, synced error, temp, name string) error {
-	err := errors.Join(synced, file.Close())
+	err := errors.Join(file.Sync(), file.Close())
 	if err == nil {
 		err = fsys.Rename(temp, name)
 	}
 	if err != nil {
 		return errors.Join(err, fsys.Remove(temp))
 	}
-	return nil
+	return fsys.SyncDir(path.Dir(name))
 }
 
 // WriteFile is Replace for bytes at hand.

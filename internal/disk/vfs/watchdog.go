@@ -190,12 +190,6 @@ func (f watchedFile) Sync() error {
 	return f.File.Sync()
 }
 
-// CheckWritten is watched, but SyncVolume is not: a sound disk may take long over that.
-func (f watchedFile) CheckWritten() error {
-	defer f.w.writes.end(f.w.writes.begin())
-	return f.File.CheckWritten()
-}
-
 func (f watchedFile) Close() error {
 	defer f.w.reads.end(f.w.reads.begin()) // it ends on a frozen volume too, and so is no sign that writes do
 	return f.File.Close()
