@@ -125,13 +125,20 @@ func (s *bodies) describe(key blob.Key) (env.Offer, bool) {
 	return offer, true
 }
 
-func (s *bodies) Enclose(now peer.Time, key blob.Key, _ peer.Identity, done func(peer.Time, env.Offer, bool)) {
+func (s *bodies) Enclose(now peer.Time, key blob.Key, _ peer.Identity, most int64, done func(peer.Time, env.Offer, bool)) {
 	offer, ok := s.describe(key)
-	if ok && offer.Size <= env.MaxEnclosed && s.p.m.Conduct != Drips {
+	m := s.p.m
+	if m.uplink.freeAt > m.w.now {
+		most = min(most, env.MaxEnclosed)
+	}
+	if ok && offer.Size <= most && s.p.m.Conduct != Drips {
 		b := s.p.m.w.byKey[key]
 		if content := s.serve(b); content != nil {
 			offer.Ticket, offer.Body = nil, enclosed(b, content)
 		}
+	}
+	if len(offer.Body) > env.MaxEnclosed {
+		m.uplink.carry(m.w.now, offer.Size)
 	}
 	if offer.Ticket != nil {
 		s.keepForTicket(key)
@@ -141,7 +148,7 @@ func (s *bodies) Enclose(now peer.Time, key blob.Key, _ peer.Identity, done func
 
 // enclosed pads a body to the room that it takes in a message.
 func enclosed(b *Blob, content []byte) []byte {
-	return append(bytes.Clone(content), make([]byte, max(0, min(int(b.Size), env.MaxEnclosed)-len(content)))...)
+	return append(bytes.Clone(content), make([]byte, max(0, int(b.Size)-len(content)))...)
 }
 
 func (s *bodies) Holds(key blob.Key) (env.Holding, bool) {

@@ -61,10 +61,11 @@ type put struct {
 	stage int       // counts the steps that have succeeded
 	tries int       // of a step that has failed
 
-	crowded bool // as the uplink last said
-	slow    bool // its body was still on its way after some seconds
-	turn    turn
-	held    bool // as the window last said
+	crowded  bool // as the uplink last said
+	slow     bool // its body was still on its way after some seconds
+	turn     turn
+	enclosed int64 // the bytes that its requests have carried
+	held     bool  // as the window last said
 
 	doubters []peer.Info // keepers that will store it only if it insists
 	insists  bool
@@ -291,7 +292,7 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 
 // lent notes a keeper that is about to fetch the body of a put.
 func (s *Service) lent(now peer.Time, key blob.Key, to ring.ID) {
-	for _, sending := range [][]*put{s.uplink.sending, s.window.sending} {
+	for _, sending := range [][]*put{s.uplink.sending, s.window.sending, s.enclosures.puts} {
 		for _, p := range sending {
 			if p.key == key && p.stores != nil && placement.Includes(p.stores.Waiting(), to) {
 				p.lentAt[to] = now
@@ -302,7 +303,11 @@ func (s *Service) lent(now peer.Time, key blob.Key, to ring.ID) {
 
 // arrived tells the line of a new holder. One that had the body already says nothing of the link.
 func (p *put) arrived(now peer.Time, at ring.ID) {
-	switch lentAt, sent := p.lentAt[at]; {
+	lentAt, sent := p.lentAt[at]
+	if sent && at != p.Self.ID {
+		p.enclosures.stored(now, p, now-lentAt)
+	}
+	switch {
 	case at == p.Self.ID:
 	case p.isSmall() && sent:
 		p.window.stored(now, p, now-lentAt)

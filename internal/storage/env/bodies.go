@@ -24,8 +24,8 @@ const (
 type Bodies interface {
 	// Offer lets reader fetch a body that is in the store, in the cache, being put from here, or arriving ForClient.
 	Offer(key blob.Key, reader peer.Identity) (Offer, bool)
-	// Enclose is Offer, but a whole body of up to MaxEnclosed comes in place of a ticket. Its done may be called at once.
-	Enclose(now peer.Time, key blob.Key, reader peer.Identity, done func(peer.Time, Offer, bool))
+	// Enclose is Offer, but a whole body of up to most bytes comes in place of a ticket. Its done may be called at once.
+	Enclose(now peer.Time, key blob.Key, reader peer.Identity, most int64, done func(peer.Time, Offer, bool))
 	// Holds says how much there is of a body that could be offered.
 	Holds(key blob.Key) (Holding, bool)
 	// Size is that of a copy in the store.

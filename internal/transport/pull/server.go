@@ -137,12 +137,12 @@ func (s *Server) grant(now peer.Time, key blob.Key, size int64, reader peer.Iden
 	return g
 }
 
-// Enclose charges the uplink for a body of one datagram that leaves in a message. It reports false if others wait for the uplink.
+// Enclose charges the uplink for a body that leaves in a message. It reports false if others wait for the uplink.
 func (s *Server) Enclose(now peer.Time, size int64) bool {
 	if !s.uplink.Ready(now) {
 		return false
 	}
-	s.uplink.Spend(now, 1, max(s.uplink.Rate(now), s.uplink.Capacity(now)))
+	s.uplink.Spend(now, int(1+size/ChunkSize), max(s.uplink.Rate(now), s.uplink.Capacity(now)))
 	s.sent += size
 	return true
 }
