@@ -102,7 +102,12 @@ func (d *download) setDateAndMode() {
 	if dated.After(now) {
 		dated = dated.Add(-time.Second)
 	}
-	_ = d.root.Chtimes(d.partial, time.Time{}, dated) // without its mark it is only kept when it need not be
+	// Without its mark it is only kept when it need not be.
+	if d.isUnnamed() {
+		_ = os.Chtimes(pathOf(d.file), time.Time{}, dated)
+		return
+	}
+	_ = d.root.Chtimes(d.partial, time.Time{}, dated)
 	d.allowRunning(d.partial, d.entry)
 }
 
@@ -144,7 +149,11 @@ func (j *job) folder(path string) error {
 			return err
 		}
 	}
-	return j.blameName(j.root.MkdirAll(path, 0o777), filepath.Dir(path))
+	if err := j.root.MkdirAll(path, 0o777); err != nil {
+		return j.blameName(err, filepath.Dir(path))
+	}
+	j.noteIfEmpty(path)
+	return nil
 }
 
 // isFolderInTree reports whether a file of a tree is to take the place of a folder, as in a new edition.
