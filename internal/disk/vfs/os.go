@@ -76,8 +76,12 @@ func (o osFS) Open(name string) (File, error) { return o.open(name, os.O_RDONLY)
 func (o osFS) Edit(name string) (File, error) { return o.open(name, os.O_RDWR) }
 func (o osFS) Rename(from, to string) error   { return o.root.Rename(from, to) }
 func (o osFS) Remove(name string) error       { return o.root.Remove(name) }
-func (o osFS) Mkdir(dir string) error         { return o.root.MkdirAll(dir, 0o700) }
 func (o osFS) SyncDir(dir string) error       { return syncDir(filepath.Join(o.root.Name(), dir)) }
+
+func (o osFS) Mkdir(dir string) error {
+	mkdirApart(o.root, dir)
+	return o.root.MkdirAll(dir, 0o700)
+}
 
 func (o osFS) Free(dir string) (int64, error) {
 	free, err := freeBytes(filepath.Join(o.root.Name(), dir))
