@@ -100,9 +100,10 @@ func (h Holding) Whole() bool { return h.Proven == h.Size }
 type Source struct {
 	peer.Contact
 	Offer
-	RTT    time.Duration // zero if unknown
-	Campus peer.Campus   // the transport remembers the round trip to each
-	Near   bool          // on this node's campus
+	RTT      time.Duration // zero if unknown
+	UsualRTT time.Duration // of messages to its campus; zero if unknown
+	Campus   peer.Campus   // the transport remembers the round trip to each
+	Near     bool          // on this node's campus
 	// Patience is how long it may give no sign of life. Zero leaves that to the transport, which allows a client's source a second.
 	// One that waits for its own source, its disk or its uplink says so, and is alive. A relay may bring nothing for six seconds.
 	Patience time.Duration

@@ -137,7 +137,7 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 	}
 	f.exists = f.exists || a.Has || a.Withheld
 	if a.Has {
-		f.take(now, env.Source{Contact: reply.From.Contact, Offer: a.Offer, RTT: reply.RTT, Campus: reply.From.Campus, Near: reply.From.Campus == f.n.Self.Campus})
+		f.take(now, env.Source{Contact: reply.From.Contact, Offer: a.Offer, RTT: reply.RTT, UsualRTT: 2 * f.n.Peers.OneWay(reply.From.Campus), Campus: reply.From.Campus, Near: reply.From.Campus == f.n.Self.Campus})
 	}
 }
 

@@ -46,6 +46,7 @@ type Source struct {
 	peer.Contact
 	Ticket   []byte
 	RTT      time.Duration // zero if not known
+	UsualRTT time.Duration // of messages to its campus; zero if unknown
 	Campus   peer.Campus
 	Near     bool          // on this node's campus
 	Patience time.Duration // how long it may give no sign of life; zero is the usual

@@ -79,7 +79,7 @@ func (c *call) run(ctx context.Context, request Request, w io.Writer) (err error
 
 // add asks at once, unless another source is already waiting, which may be a better one.
 func (c *call) add(source Source, last bool) {
-	from := pull.Source{ID: source.ID, Addr: source.Addr, Ticket: source.Ticket, RTT: source.RTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}
+	from := pull.Source{ID: source.ID, Addr: source.Addr, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}
 	c.do(func(now peer.Time) {
 		if c.reader.AddSource(now, c.fetch, from) {
 			c.sources = append(c.sources, source.Contact)

@@ -128,6 +128,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 		r.downlink.Near(now)
 	}
 	floor := r.floors.Of(source.Campus)
+	floor.Suppose(source.UsualRTT)
 	trunk.Meet(now, floor, source.RTT)
 	rate := min(float64(t.rate), r.downlink.Rate(now))
 	first := rate
@@ -226,17 +227,20 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 	f.checkProgress(now)
 }
 
-// weigh tells a trunk what is on the way.
+// weigh tells a trunk what is on the way, and what is still wanted.
 func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
 	var load float64
+	var wanted int
 	for _, f := range r.fetches {
+		var missing int
 		for _, s := range f.streams {
 			if s.trunk == trunk && f.active() {
-				load += s.load(now)
+				load, missing = load+s.load(now), f.missing
 			}
 		}
+		wanted += missing * pieceChunks
 	}
-	trunk.SetLoad(load)
+	trunk.SetLoad(load, wanted)
 }
 
 // A turn lets a fetch ask for so many chunks.

@@ -121,7 +121,7 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 	s.heard(now, m.askedAt, count, queue, m.held+waited)
 
 	lost := int(s.lost - s.gauged)
-	r.downlink.Report(now, s.ID, count, lost, queue)
+	r.downlink.Report(now, s.ID, s.Near, count, lost, queue)
 	if s.fetch.class.AtRisk() {
 		r.downlink.AtRisk(now, lost)
 	}

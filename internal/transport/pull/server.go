@@ -229,7 +229,7 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		if g.upload == nil {
 			g.upload = newUpload(g, p.class)
 			grown = g.available() > g.pieces
-			g.unseenQueue = s.uplink.Standing(now, g.reader.ID)
+			g.unseenQueue = s.uplink.Standing(now, g.reader.ID, g.near)
 			g.account.uploads++
 			s.uploads = append(s.uploads, g.upload)
 		}
@@ -274,7 +274,7 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 	if p.arrived <= g.arrived || p.lost < g.lost || p.arrived > g.sent || uint64(p.lost) > g.nextAsk {
 		return
 	}
-	s.uplink.Report(now, g.reader.ID, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
+	s.uplink.Report(now, g.reader.ID, g.near, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
 	if p.class.AtRisk() {
 		s.uplink.AtRisk(now, int(p.lost-g.lost))
 	}

@@ -32,19 +32,21 @@ type ask struct {
 	claim     *claim
 	chunk     int
 	at        peer.Time
-	overtaken peer.Time // when a later ask was first answered
-	settled   bool      // answered, or given up for lost
-	doubled   bool      // the chunk has been asked for again
+	overtaken peer.Time        // when a later ask was first answered
+	level     congestion.Level // of the trunk then
+	settled   bool             // answered, or given up for lost
+	doubled   bool             // the chunk has been asked for again
 }
 
 // Source is a node that has granted a ticket.
 type Source struct {
-	ID     ring.ID
-	Addr   netip.AddrPort
-	Ticket []byte
-	RTT    time.Duration // of its offer, or zero
-	Campus peer.Campus
-	Near   bool // on the reader's campus
+	ID       ring.ID
+	Addr     netip.AddrPort
+	Ticket   []byte
+	RTT      time.Duration // of its offer, or zero
+	UsualRTT time.Duration // of messages to its campus; zero if unknown
+	Campus   peer.Campus
+	Near     bool // on the reader's campus
 	// Patience is how long it may give no sign of life while the reader waits for it. Zero is as long as the fetch may stall.
 	Patience time.Duration
 }
@@ -219,7 +221,7 @@ func (s *stream) settle(now peer.Time, number uint32, chunk int) (peer.Time, boo
 	s.asks[i].settled = true
 	s.outstanding--
 	for ; s.passed <= int(i); s.passed++ {
-		s.asks[s.passed].overtaken = now
+		s.asks[s.passed].overtaken, s.asks[s.passed].level = now, s.trunk.Level()
 	}
 	return s.asks[i].at, true
 }
@@ -250,7 +252,7 @@ func (s *stream) findLosses(now peer.Time) {
 		}
 		s.outstanding--
 		s.lost++
-		s.trunk.Lost(s.id, a.at)
+		s.trunk.Lost(s.id, a.at, a.level)
 		if !s.trunk.Congested() || s.fetch.class == traffic.Background {
 			s.window.Lost()
 		}
