@@ -55,7 +55,6 @@ type Trunk struct {
 	busySince, overflowedAt peer.Time
 
 	rate, load float64
-	wanted     float64 // datagrams
 	fair       float64 // CUBIC's rate. What is above that was idle, and is given back when a queue forms
 	cubic      cubic
 	lostAt     float64       // the least rate at which a long download has had a loss that it did not cut for
@@ -68,6 +67,11 @@ type Trunk struct {
 	deepest    time.Duration // of the queue since it was idle
 	brim       brim
 	dip        dip
+
+	demand     Demand
+	carried    float64   // in the last round
+	unhastened float64   // the rate to go back to when the clients have left, or zero
+	unqueuedAt peer.Time // when a round last ended near the floors
 
 	queued, losers witnesses // since a datagram last met no queue; in this round
 	round          tally
@@ -136,6 +140,7 @@ func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 		t.rate, t.newUntil = min(t.rate, Load(blindWindow, rtt)), now+newTime
 	}
 	t.fair, t.queued, t.cubic, t.trough = min(t.rate, crowdedStart*t.peak), witnesses{}, cubic{0, now}, peer.Never
+	t.unqueuedAt = now
 	t.blind = unknown && rtt > 2*allowedQueue
 	t.yielded, t.deepest, t.dip, t.lostAt = false, 0, dip{}, math.Inf(1)
 }
@@ -149,14 +154,11 @@ func (t *Trunk) troubled(now peer.Time) bool {
 func (t *Trunk) amongOthers() bool { return t.crowded || t.blind || t.yielded }
 
 func (t *Trunk) long() bool {
-	return (t.heardAt-t.busySince).Seconds()+t.wanted/t.peak > longTime.Seconds()
+	return (t.heardAt-t.busySince).Seconds()+float64(t.demand.Wanted)/t.peak > longTime.Seconds()
 }
 
 // shallow reports whether the trunk keeps to CUBIC, since no queue warns it of others. A get is over before that would matter.
 func (t *Trunk) shallow() bool { return t.brim.shallow && t.long() }
-
-// SetLoad takes the sums over all transfers of what is in flight, and of the datagrams that have yet to come.
-func (t *Trunk) SetLoad(load float64, wanted int) { t.load, t.wanted = load, float64(wanted) }
 
 // HasRoom reports whether more may be asked for now.
 func (t *Trunk) HasRoom(now peer.Time) bool { return t.load < t.rate && t.Ready(now) }
@@ -217,7 +219,7 @@ func (t *Trunk) Arrived(now peer.Time, transfer uint32, count int, rtt, above ti
 		t.beginRound(now)
 		t.queue, t.span = queue, base+allowedQueue
 	}
-	elsewhere := t.queue > 2*allowedQueue && !t.amongOthers()
+	elsewhere := t.queue > 2*allowedQueue && !t.amongOthers() && !t.demand.patient()
 	if above < allowedQueue/2 && (elsewhere || first) { // the queue is on other paths, or the offer was just slow
 		t.rate = max(t.rate, t.peak)
 	}
@@ -282,12 +284,13 @@ func (t *Trunk) endRound(now peer.Time) {
 		t.queue, t.span, t.trough = t.queue+t.trough, max(t.span-t.trough, allowedQueue), 0
 	}
 	carried, span := t.round.rate(now), t.span.Seconds()
+	t.carried = carried
 	t.learnPeak(carried)
 	used := min(t.rate, carried*(t.span+max(t.queue-allowedQueue, 0)).Seconds()/span)
 	if t.round.lost > 0 && t.long() && t.filledAt >= t.round.began {
 		t.lostAt = min(t.lostAt, used)
 	}
-	if overflowed || t.fullBuffer {
+	if overflowed || t.fullBuffer && !t.demand.pressing() {
 		t.cut(now, used)
 	} else if t.filledAt >= t.round.began {
 		t.fair += t.cubic.growth(now, t.fair*span) / span
@@ -304,9 +307,10 @@ func (t *Trunk) endRound(now peer.Time) {
 	if stands && t.Congested() || t.cutAt == now {
 		t.rate = min(t.rate, carried)
 	}
-	t.rate = max(t.rate, t.fair, t.seniorRate(now))
-	if t.wasShallow && !t.brim.shallow {
-		t.rate, t.drainUntil = max(t.rate, pacedBeta*t.peak), -rivalTime
+	t.giveWay(now, stands && t.Congested())
+	t.rate = max(t.rate, t.fair, t.seniorRate(now), t.pressingRate())
+	if t.wasShallow && !t.brim.shallow { // so its cuts were for nothing
+		t.rate, t.drainUntil = max(t.rate, t.peak), -rivalTime
 	}
 	t.wasShallow = t.shallow()
 }
@@ -355,7 +359,7 @@ func (t *Trunk) cut(now peer.Time, used float64) {
 	if t.shallow() && t.fair < leastShallow*t.peak {
 		t.brim.forget()
 	}
-	if t.queued.two {
+	if t.queued.two && !t.demand.patient() && !t.demand.pressing() {
 		t.peak = max(peakFade*t.peak, min(t.peak, used), leastPeak)
 	}
 }

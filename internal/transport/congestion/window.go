@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 const (
@@ -31,11 +32,11 @@ const (
 
 // Window bounds what is asked of one source and has not yet arrived. It changes once a round trip.
 type Window struct {
-	size      float64
-	base      time.Duration // the least round trip seen; until one is, a guess
-	measured  bool
-	queue     time.Duration // the least of the last round
-	scavenger bool
+	size     float64
+	base     time.Duration // the least round trip seen; until one is, a guess
+	measured bool
+	queue    time.Duration // the least of the last round
+	class    traffic.Class
 
 	round      tally
 	roundLeast time.Duration
@@ -43,6 +44,7 @@ type Window struct {
 	filled     bool          // the window held something back in this round
 	recovering bool          // this round's losses date from before the last cut
 	wary       int
+	unqueuedAt peer.Time     // when a round last ended with no more than the allowed queue
 	longest    time.Duration // of the rounds' least round trips
 	doubtful   bool          // it has met a full buffer, which its base may include
 	cubic      cubic
@@ -64,9 +66,9 @@ func (c *cubic) growth(now peer.Time, size float64) float64 {
 	return min(max(curve-size, renoGrowth), size/2)
 }
 
-// NewWindow starts at a rate that both ends' links are known to carry. A scavenger never competes for a queue.
-func NewWindow(rate float64, rtt time.Duration, scavenger bool) Window {
-	w := Window{base: rtt, scavenger: scavenger}
+// NewWindow starts at a rate that both ends' links are known to carry. A background copy never competes for a queue, and one at risk is patient.
+func NewWindow(rate float64, rtt time.Duration, class traffic.Class) Window {
+	w := Window{base: rtt, class: class}
 	w.resize(rate * (rtt + allowedQueue).Seconds())
 	return w
 }
@@ -101,7 +103,7 @@ func (w *Window) Lost() { w.round.lost++ }
 // Shared is the part of their queue that a Trunk answers for.
 func (w *Window) Arrived(now peer.Time, count int, rtt, hostDelay, shared time.Duration) {
 	if !w.measured {
-		w.longest, w.base, w.measured = rtt, rtt, true
+		w.longest, w.base, w.measured, w.unqueuedAt = rtt, rtt, true, now
 		w.round, w.roundLeast, w.cubic = tally{began: now}, rtt, cubic{w.size, now}
 	}
 	w.base, w.roundLeast = min(w.base, rtt), min(w.roundLeast, rtt)
@@ -118,6 +120,9 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 	// This much keeps up the round's rate, with no more than the allowed queue.
 	rate := w.round.rate(now)
 	queue, harmless := w.queue-shared, rate*(w.base+shared+allowedQueue).Seconds()
+	if queue <= allowedQueue {
+		w.unqueuedAt = now
+	}
 	recovering := w.recovering
 	w.recovering, w.wary = false, max(w.wary-1, 0)
 	if w.RTT()+2*allowedQueue < w.longest { // the buffer is deep enough to give warning
@@ -135,12 +140,14 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 			w.resize(min(max(enough, idleShrink*w.size), gain*w.size))
 		}
 		w.cubic = cubic{w.size, now}
-	case w.scavenger:
+	case w.class == traffic.Background:
 		w.resize(min(w.size, harmless+1))
 	case w.round.lost > 0 && w.doubtful && queue > allowedQueue:
 		w.cut(now, cubicBeta*w.size)
 	case w.round.lost > 0:
 		w.cut(now, min(w.size, max(cubicBeta*w.size, harmless)))
+	case w.class.AtRisk() && withinPatience(now-w.unqueuedAt):
+		w.resize(min(w.size+renoGrowth, harmless+patientQueue/2))
 	case w.filled:
 		w.resize(w.size + w.cubic.growth(now, w.size))
 	}

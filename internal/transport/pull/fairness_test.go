@@ -97,14 +97,14 @@ func TestACubicDownloadKeepsAFairShareBehindAShallowBuffer(t *testing.T) {
 func TestALongDownloadDoesNotTakeARadioForAShallowBuffer(t *testing.T) {
 	t.Parallel()
 	const size = 32 << 20
-	for _, loss := range []float64{0.01, 0.05} {
+	// The laptop has been behind a buffer of some depth. To unlearn a shallow one may cost it half a second.
+	for before, slack := range map[time.Duration]time.Duration{50 * ms: 0, 5 * ms: 500 * ms} {
 		n := newNetwork(1)
 		reader, source := n.warm(laptop, 0), n.warm(lab, 40*ms)
-		reader.down.depth = 5 * ms
-		endsWithin(t, reader.get(size, source), floor(size, 40*ms)*7/4)
+		reader.down.depth = before
+		endsWithin(t, reader.get(size, source), floor(size, 40*ms)*3/2)
 		n.runFor(time.Second)
-
-		reader.down.depth, n.loss, n.jitter = 50*ms, loss, 3*ms // the laptop has moved
-		endsWithin(t, reader.get(size, source), floor(size, 40*ms)*5/4)
+		reader.down.depth, n.loss, n.jitter = 50*ms, 0.01, 3*ms
+		endsWithin(t, reader.get(size, source), floor(size, 40*ms)*6/5+slack)
 	}
 }

@@ -130,6 +130,9 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	floor := r.floors.Of(source.Campus)
 	floor.Suppose(source.UsualRTT)
 	trunk.Meet(now, floor, source.RTT)
+	if f.class == traffic.Client {
+		trunk.Hasten(now)
+	}
 	rate := min(float64(t.rate), r.downlink.Rate(now))
 	first := rate
 	if f.class != traffic.Client && (f.class == traffic.Background || trunk.Standing(now) == 0) {
@@ -142,7 +145,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	s := &stream{
 		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces,
 		trunk: trunk, floor: floor, aliveAt: now,
-		window: congestion.NewWindow(first, cmp.Or(source.RTT, floor.Least(guess)), f.class == traffic.Background),
+		window: congestion.NewWindow(first, cmp.Or(source.RTT, floor.Least(guess)), f.class),
 		gap:    time.Duration(float64(time.Second) / rate),
 	}
 	r.streams[s.id] = s
@@ -229,18 +232,20 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 
 // weigh tells a trunk what is on the way, and what is still wanted.
 func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
-	var load float64
-	var wanted int
+	d := congestion.Demand{Ahead: r.queue.ClientsFirst(now)}
 	for _, f := range r.fetches {
-		var missing int
+		var uses bool
 		for _, s := range f.streams {
 			if s.trunk == trunk && f.active() {
-				load, missing = load+s.load(now), f.missing
+				d.Load, uses = d.Load+s.load(now), true
 			}
 		}
-		wanted += missing * pieceChunks
+		if uses {
+			d.Wanted += f.missing * pieceChunks
+			d.Clients, d.Copies = d.Clients || f.class == traffic.Client, d.Copies || f.class.AtRisk()
+		}
 	}
-	trunk.SetLoad(load, wanted)
+	trunk.SetDemand(d)
 }
 
 // A turn lets a fetch ask for so many chunks.
@@ -329,7 +334,7 @@ func (r *Reader) ask(now peer.Time, s *stream, most int) int {
 	r.asked, r.backlog = r.asked+int64(asked), r.backlog+asked
 	s.trunk.Take(now, asked, s.base())
 	r.downlink.Take(now, asked)
-	r.queue.Charge(f.class, asked)
+	r.queue.Charge(now, f.class, asked)
 	if f.class == traffic.Background {
 		r.spare.Spend(now, asked, r.downlink.Spare(now))
 	}

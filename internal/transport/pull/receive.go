@@ -122,7 +122,7 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 
 	lost := int(s.lost - s.gauged)
 	r.downlink.Report(now, s.ID, s.Near, count, lost, queue)
-	if s.fetch.class.AtRisk() {
+	if s.fetch.class.AtRisk() && r.queue.Crowded(now) {
 		r.downlink.AtRisk(now, lost)
 	}
 	s.gauged = s.lost

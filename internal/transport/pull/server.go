@@ -165,7 +165,8 @@ func (s *Server) forgetOldGrants(now peer.Time) {
 // clients counts the readers that a new one would have to share the uplink with.
 func (s *Server) clients(now peer.Time) int {
 	return s.readers(func(u *Upload) bool {
-		return u.class != traffic.Background && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
+		rival := u.class == traffic.Client || u.class.AtRisk() && !s.queue.ClientsFirst(now)
+		return rival && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
 	})
 }
 
@@ -275,7 +276,7 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 		return
 	}
 	s.uplink.Report(now, g.reader.ID, g.near, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
-	if p.class.AtRisk() {
+	if p.class.AtRisk() && s.queue.Crowded(now) {
 		s.uplink.AtRisk(now, int(p.lost-g.lost))
 	}
 	g.arrived, g.lost = p.arrived, p.lost
@@ -366,7 +367,7 @@ func (s *Server) Tick(now peer.Time) {
 		s.batches++
 		s.turns[u.class], u.servedAt, u.busy = *u.turn(), s.batches, true
 		*u.turn() += int64(batch.count)
-		s.queue.Charge(u.class, batch.count)
+		s.queue.Charge(now, u.class, batch.count)
 		s.host.Transmit(u, batch)
 	}
 }
