@@ -58,6 +58,9 @@ type shape struct {
 	Catalogue               int     // blobs that are there before the storm
 }
 
+// isLargeAndSpread reports whether it has more labs than a view holds, on many campuses, as the consortium has.
+func (f shape) isLargeAndSpread() bool { return f.AlwaysOn*float64(f.Size) > 53 && f.Campuses >= 8 }
+
 const (
 	// The first machines are those that everybody joins by. They keep their addresses, and come back.
 	landmarks = 2
@@ -139,6 +142,9 @@ func (s *storm) assemble() {
 		s.stock()
 	}
 	s.counts[fmt.Sprint("fleet: with a least margin of ", s.Lists().Margin())]++
+	if s.isLargeAndSpread() {
+		s.counts["fleet: large and spread"]++
+	}
 	s.WatchRepair()
 }
 
