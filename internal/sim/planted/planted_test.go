@@ -112,9 +112,9 @@ const crashes = "TestAcknowledgedCopiesSurviveAFaultAtEveryOperation"
 // only once in many hundred seeds, so stories set those up.
 var scriptedPlants = map[string]scriptedPlant{
 	"skip the sync of a file": {
-		bug{"disk/store/commit.go", "w.file.Sync()", "nil"}, "disk/store", crashes, ""},
+		bug{"disk/vfs/vfs.go", "errors.Join(file.Sync(), file.Close())", "file.Close()"}, "disk/store", crashes, ""},
 	"skip the sync of a folder": {
-		bug{"disk/store/commit.go", "c.fs.SyncDir(dir)", "error(nil)"}, "disk/store", crashes, ""},
+		bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
 	"404 without asking the fallback": {
 		bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "[]blob.Key{s.question.Key, partition.Fallback(s.question.Key)}[0]"},
 		"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
