@@ -19,7 +19,7 @@ type whereabouts struct {
 	addr      netip.AddrPort // where it last was, if that is known
 	seenAt    peer.Time
 	leftAt    peer.Time // the view
-	wasLost   bool      // it was not merely pushed out of it
+	wasLost   bool      // and that was this node's own, not a copy
 	found     bool      // by the last search
 	until     peer.Time // when that search is out of date
 	misses    int
@@ -54,7 +54,7 @@ func (d *Directory) Follow(now peer.Time) {
 		if !placement.Includes(view, k.ID) {
 			if w := d.entry(now, k.ID); w != nil {
 				w.addr, w.seenAt, w.found, w.until, w.misses = k.Addr, now, false, 0, 0
-				w.leftAt, w.wasLost = now, d.Overlay.Keepers().Arc.Contains(k.ID) && !d.copied
+				w.leftAt, w.wasLost = now, !d.copied
 			}
 		}
 	}
@@ -89,7 +89,7 @@ func (d *Directory) LeftAt(id ring.ID) peer.Time {
 	return 0
 }
 
-// WasLost reports whether a member has ever fallen silent or resigned while this node had it in its own view.
+// WasLost reports whether a member has ever left this node's own view.
 func (d *Directory) WasLost(id ring.ID) bool {
 	return d.whereabouts[id] != nil && d.whereabouts[id].wasLost
 }

@@ -63,14 +63,14 @@ func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Membe
 	return members
 }
 
-// judges lists those among whom a history must be sound. Just after growth the keepers have yet to meet, and a block's members
+// judges lists those who must be able to retire a configuration. Just after growth the keepers have yet to meet, and a block's members
 // are not all on each of its lists. So its members that are in view are presumed present. A wrong guess shows when one is a witness.
-func (x *exchanger) judges(r *rumour, h quorum.History) []quorum.Member {
+func (x *exchanger) judges(r *rumour, c quorum.Config) []quorum.Member {
 	members := x.present(r.First, r.teller)
 	if !r.presumes {
 		return members
 	}
-	for _, m := range h.Current().Members {
+	for _, m := range c.Members {
 		met, hasMet := x.met[m.ID]
 		_, inView := x.Directory.InView(m.ID)
 		isThere := inView && (!hasMet || met == m) && !x.silent(r.First, m.ID)
@@ -141,9 +141,13 @@ type witness struct {
 
 // rumourIn returns the first that a report has, or nil.
 func (x *exchanger) rumourIn(now peer.Time, theirs *report) *rumour {
-	presumes := x.growth.lately(now, budget.Refresh) && !x.isFromHead(now, theirs)
+	fromHead := x.isFromHead(now, theirs)
+	presumes := x.growth.lately(now, budget.Refresh) && !fromHead
 	for _, told := range theirs.runs {
 		for _, mine := range x.Index.In(told.Span) {
+			if (fromHead || theirs.isReply) && x.isAtBirth(now, mine.Value.History) && !told.Value.History.WrittenOff {
+				continue
+			}
 			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member, presumes); r != nil {
 				return r
 			}
@@ -152,13 +156,20 @@ func (x *exchanger) rumourIn(now peer.Time, theirs *report) *rumour {
 	return nil
 }
 
+// isAtBirth reports whether a history still waits for a network's first few keepers, while many more arrive.
+// Only they know what has been proposed to them, so nobody could confirm it.
+func (x *exchanger) isAtBirth(now peer.Time, h quorum.History) bool {
+	size := len(oldest(h).Members)
+	return x.growth.lately(now, headTime) && size > 0 && size < smallestConfig
+}
+
 func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, presumes bool) *rumour {
 	merged := had.Merge(told.Value.History)
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
 	r := &rumour{run: told, teller: teller.ID, presumes: presumes, needed: 2}
-	r.present = x.judges(r, had)
+	r.present = x.judges(r, had.Current())
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
 	r.inFullList = len(list) == peer.WindowSize
 	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !r.isSound(had, r.present)
@@ -167,7 +178,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, pr
 		if had.Knows(c.ConfigID) {
 			continue
 		}
-		helpers := r.present
+		helpers := x.judges(r, c)
 		// Nobody can confirm a leader's new proposal, and a teller that is needed cannot be outbid. So their lists need only be of real nodes.
 		if r.byLeader || !r.dispensable && !r.needy {
 			if helpers = x.real(c, presumes); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(c, helpers, teller) {
@@ -261,7 +272,7 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 				h = its.runs[0].Value.History
 			}
 			confirmed := r.confirmedBy(h)
-			r.contested = r.contested || !confirmed && r.isSound(h, x.judges(r, h))
+			r.contested = r.contested || !confirmed && r.isSound(h, x.judges(r, h.Current()))
 			if (confirmed || r.needy && !r.contested) && (!r.gap || h.WrittenOff) {
 				r.needed--
 			}

@@ -84,7 +84,9 @@ func (l *leader) decide(now peer.Time) {
 		}
 		return
 	}
-	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now, l.oldestReport(pieces, next))) && sought {
+	mayBeCut := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.listed && f.silent }) // and its view has yet to show it
+	harmless := differsLittle(replaceable, next) && !mayBeCut
+	if sought := l.hasSought(now); (harmless || l.reportsFresh(now, l.oldestReport(pieces, next))) && sought {
 		l.propose(now, replaceable, next)
 	}
 	l.busyUntil = now + budget.Call
@@ -105,7 +107,7 @@ func (l *leader) writeOff() {
 
 // count notes how many partitions fall short.
 func (l *leader) count(pieces []piece) {
-	l.refusing, l.doubting, l.unvouched = 0, 0, 0
+	l.refusing, l.doubting, l.unvouched, l.guessing = 0, 0, 0, false
 	for _, p := range pieces {
 		if p.refuses() {
 			l.refusing += p.span.Len()

@@ -167,13 +167,26 @@ func (l *leader) leavesToHead(now peer.Time) bool {
 		l.turn = turn{of: current, since: now}
 	}
 	size := l.blockSize(now, p)
-	if size != 0 && size <= p.Roundness() && !l.headsBlock() {
+	if size != 0 && size <= p.Roundness() && l.growth.lately(now, headTime) && !l.headsBlock() {
 		head := &leader{Reconfigurer: l.Reconfigurer, span: partition.Block(p, size), list: l.list, turn: l.turn, startAt: now, openedAt: now}
 		head.share = shareOf(oldest(l.Index.Vote(p).History), p)
 		l.leaders = append(l.leaders, head)
 	}
 	isHeaded := l.turn.headedAt != 0 && now-l.turn.headedAt < turnTime || l.headsBlock()
 	return size != 0 || isHeaded && now-l.turn.since < headTime
+}
+
+// awaitsView reports whether a new keeper's short list, or wide span, may only be all that it has found so far. Many such leaders would propose
+// overlapping lists of a few members, and each of those would have to be retired everywhere.
+func (l *leader) awaitsView(now peer.Time) bool {
+	isNew := l.Index.Start == keyindex.FirstStart && now < l.StartedAt+2*budget.Settle
+	isSettled := l.growth.small && now-l.movedAt >= l.Waits.Still
+	isEarly := func(h quorum.History) bool { return len(h.Current().Members) < smallestConfig }
+	if !isNew || isSettled || !l.anyHistory(l.span, isEarly) || l.Overlay.Population() < peer.WindowSize {
+		return false
+	}
+	reach := ring.Arc{First: l.Self.ID, Last: l.list[len(l.list)-1].ID}.Share()
+	return len(l.list) < peer.WindowSize || l.span.Arc().Share() > reach/2
 }
 
 // standsBy reports whether the leader leaves its partitions alone, since they have only gained keepers, and are gaining more or have a head.
@@ -186,15 +199,15 @@ func (l *leader) standsBy(now peer.Time) bool {
 		hasLost := slices.ContainsFunc(c.Members, l.seemsGone) || l.writeOffs.gone.Among(c) != 0
 		return h.Unsettled() > 1 || hasLost || l.hasRebooted(h) || l.awaited(h) || !h.Empty() && len(l.list) == peer.WindowSize && l.hasOutrun(c)
 	}
-	return l.leavesToHead(now) || l.growth.lately(now, 0) && !l.anyHistory(l.span, needsLeader)
+	return l.awaitsView(now) || l.leavesToHead(now) || l.growth.lately(now, 0) && !l.anyHistory(l.span, needsLeader)
 }
 
-// standBy is all that it does meanwhile. It gets a history, so that clients are led to the members, and judges that by its view.
-func (l *leader) standBy(now peer.Time) {
+// guessCounts is count for a leader that has stood by, and has only its view to go on.
+func (l *leader) guessCounts() {
 	l.refusing, l.doubting = 0, 0
 	for _, mine := range l.Index.In(l.span) {
 		h := mine.Value.History
-		present := slices.DeleteFunc(h.Pending(), l.seemsGone)
+		present := slices.DeleteFunc(h.Pending(), func(m quorum.Member) bool { return l.seemsGone(m) && !l.mayHaveResigned(m) })
 		if _, records := h.Current().Backers(present); !records || len(h.Current().Members) < quorum.MinMembers {
 			l.refusing += mine.Len()
 		}
@@ -202,6 +215,10 @@ func (l *leader) standBy(now peer.Time) {
 			l.doubting += mine.Len()
 		}
 	}
+}
+
+// standBy is all that it does meanwhile. It gets a history, so that clients are led to the members.
+func (l *leader) standBy(now peer.Time) {
 	if l.anyHistory(l.span, quorum.History.Empty) {
 		l.scout(now)
 	} else {
@@ -313,12 +330,31 @@ func (l *leader) isDone(now peer.Time) bool {
 		return true
 	}
 	runs := l.Index.In(l.span)
-	unfinished := func(mine run) bool {
+	untold := func(f *follower) bool { return f.report != nil && !l.agreesWith(f, runs) }
+	return l.hasFinished(runs) && (now >= l.busyUntil+budget.Call || !slices.ContainsFunc(l.followers, untold))
+}
+
+func (l *leader) hasFinished(runs []run) bool {
+	return !slices.ContainsFunc(runs, func(mine run) bool {
 		h := mine.Value.History
 		return !l.isAnothers(h, mine.First) && (h.Unsettled() != 1 || l.isSparse(h.Current()) && !l.hasReplaced(h))
+	})
+}
+
+// tellsLater reports whether a head keeps its news from a follower until it has finished. It may first have to see others'
+// changes through, in which that one has no part.
+func (l *leader) tellsLater(f *follower, runs []run) bool {
+	if !l.isHead() || f.report == nil || f.stale || l.hasFinished(runs) {
+		return false
 	}
-	untold := func(f *follower) bool { return f.report != nil && !l.agreesWith(f, runs) }
-	return !slices.ContainsFunc(runs, unfinished) && (now >= l.busyUntil+budget.Call || !slices.ContainsFunc(l.followers, untold))
+	return !slices.ContainsFunc(runs, func(mine run) bool {
+		h, isNeeded := mine.Value.History, false
+		for _, c := range h.Active {
+			isNeeded = isNeeded || hasID(c.Pending(), f.ID) && (c.ConfigID != h.Newest().ConfigID || f.report.catchingUp)
+		}
+		theirs, _ := f.report.vote(mine.First)
+		return isNeeded || l.hasReplaced(h) && theirs.History.Current().Compare(h.Current().ConfigID) < 0
+	})
 }
 
 // reviewHead brings this node's post as a head up to date, or ends it. Its list stays as it is once the change has begun.

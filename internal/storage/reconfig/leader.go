@@ -35,9 +35,9 @@ type leader struct {
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
 
-	turn     turn
-	share    int  // if it is a head: the shareOf the configuration that it replaces
-	standing bool // by
+	turn       turn
+	share      int // if it is a head: the shareOf the configuration that it replaces
+	standingBy bool
 
 	fetching   wait // for a history
 	canvassing bool // its proposal is with the backers alone
@@ -47,7 +47,8 @@ type leader struct {
 	restless    ring.ID // the one node for which its last proposals were made
 	restlessFor int
 
-	refusing, doubting, unvouched int // partitions
+	refusing, doubting, unvouched int  // partitions
+	guessing                      bool // at the first two
 }
 
 // A follower is a node that the leader exchanges reports with.
@@ -90,8 +91,12 @@ func (l *leader) work(now peer.Time) {
 	}
 	l.enrol(now)
 	l.priority = l.urgency()
-	l.standing = l.standsBy(now)
-	if l.standing {
+	l.standingBy = l.standsBy(now)
+	l.guessing = l.guessing || l.standingBy
+	if l.guessing {
+		l.guessCounts()
+	}
+	if l.standingBy {
 		l.standBy(now)
 		return
 	}
@@ -231,7 +236,7 @@ func (l *leader) holdRound(now peer.Time) {
 		}
 		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
 		case f.calling, f.spared && l.canvassing, !wanted && now < l.refreshAt(f) && l.agreesWith(f, mine):
-		case l.canvassing && l.isFreshNewcomer(now, f):
+		case l.canvassing && l.isFreshNewcomer(now, f), l.tellsLater(f, mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.heardAt == 0 && !f.announced && l.wentWithOthers(now, f.ID):

@@ -107,7 +107,7 @@ func (m *member) isLeftBehind(span partition.Span, c quorum.Config) bool {
 // One that waits for a head asks too, since the head's list may be far away, and would not tell it.
 func (l *leader) fetchHistory(now peer.Time) {
 	lacks := func(h quorum.History) bool {
-		return h.Empty() || l.standing && !l.headsBlock() && len(l.listed(h.Current())) < quorum.MinMembers
+		return h.Empty() || l.standingBy && !l.headsBlock() && len(l.listed(h.Current())) < quorum.MinMembers
 	}
 	runs := slices.DeleteFunc(l.Index.In(l.span), func(mine run) bool { return !lacks(mine.Value.History) })
 	if len(runs) == 0 {

@@ -44,14 +44,14 @@ func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
 		return env.Outlook{Obstacle: guess, Passing: true}
 	}
 	l := r.leaders[i]
-	if l.standing && l.refusing == 0 { // it has asked nobody, and the members may be beyond its view
+	if l.guessing && l.refusing == 0 { // it has asked nobody, and the members may be beyond its view
 		return env.Outlook{}
 	}
 	pieces := l.pieces()
 	heard := pieces[slices.IndexFunc(pieces, func(heard piece) bool { return heard.span.Contains(p) })]
 	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
 	changing := now-max(l.movedAt, l.openedAt) < budget.Settle
-	return env.Outlook{Obstacle: heard.obstacle(), Passing: unheard || changing || l.standing}
+	return env.Outlook{Obstacle: heard.obstacle(), Passing: unheard || changing || l.standingBy}
 }
 
 func (p piece) obstacle() env.Obstacle {

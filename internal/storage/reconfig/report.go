@@ -34,6 +34,7 @@ type report struct {
 
 	known          []quorum.History // not sent: the configurations whose members to leave out
 	amongStrangers bool             // not sent: the members have yet to meet
+	isReply        bool             // not sent
 	// In a reply, these leave out what the request has too.
 	sameDigests, sameRuns bool
 	// brief names members by their fingerprints, and asks the same of the reply. puzzled is set if the reader could not
@@ -90,7 +91,7 @@ func readReport(body rpc.Raw, from peer.Identity, knownNear func(partition.ID) *
 	both := r.Uvarint()
 	m.obeyed, m.priority = int64(both>>priorityBits), upkeep.Priority(both%(1<<priorityBits))
 	if request != nil {
-		m.priority = request.priority
+		m.priority, m.isReply = request.priority, true
 	}
 	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining, &m.sameDigests, &m.sameRuns, &m.brief, &m.puzzled)
 	if m.puzzled || (m.sameDigests || m.sameRuns) && request == nil {

@@ -89,7 +89,7 @@ func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 		return upkeep.Vital
 	case outrun, l.writeOffs.gone.Among(c) != 0, l.hasHeirless(c), bearable && l.isFrail(c, gone):
 		return upkeep.Puts
-	case h.Unsettled() > 1:
+	case h.Unsettled() > 1, l.Role.Stable && slices.ContainsFunc(c.Members, l.mayHaveResigned):
 		return upkeep.Absence
 	case !bearable: // puts go on, and no change brings the 404s back. Most such cuts heal first
 		return upkeep.Routine
@@ -128,6 +128,12 @@ func (l *leader) seemsGone(m quorum.Member) bool {
 		return l.hasLeftView(m.ID)
 	}
 	return f.silent || f.report == nil && !f.announced && l.hasLeftView(m.ID)
+}
+
+// mayHaveResigned reports whether a member has left the view, was no lab machine, and has yet to be called.
+func (l *leader) mayHaveResigned(m quorum.Member) bool {
+	f := find(l.followers, m.ID)
+	return f != nil && f.heardAt == 0 && l.hasLeftView(m.ID) && !l.Directory.IsLost(m.ID)
 }
 
 // missesTooMany reports whether a configuration should not go on without so many. Lab machines seldom die,
