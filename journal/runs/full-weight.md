@@ -31,3 +31,7 @@ Beside last copies a get had a fifth of its own node's part, so 2 MB took 8 s. O
 Clients wanted only 0.2 to 0.5 MB/s of each lab. So the shares were fair at each instant, and wrong for work that comes in bursts. Small blobs had hidden this.
 
 **Crossings read zero,** because the lab read that meter and never recorded it. Its checker had been tested on made-up records only.
+
+## The split again
+
+**The question.** Clients may now go first in bursts. Does that hold on real links, where each sending machine has a queue of its own? Only the boot, the fill, a short calm and the split are played.
