@@ -54,3 +54,21 @@ func TestCrowdedStoresDeleteSurplusCopiesUnderTheCeiling(t *testing.T) {
 		t.Errorf("the busiest spends %.0f B/s", busiest)
 	}
 }
+
+// The other keepers are a quorum, so the put ends without that holder's vote. It learns of the other holders only from the record.
+func TestAHolderThatMissesAPutsRecordIsSentItAgain(t *testing.T) {
+	s := storyOf(t, 1, 0, shape{Campuses: 3})
+	s.enrol(24, whole.Spec{AlwaysOn: true})
+	publisher := s.enrol(1, whole.Spec{})[0]
+	s.Run(30 * time.Second)
+	s.mustPut([]*whole.Machine{publisher}, 30) // so that it has met every keeper
+	for range 20 { // which holder makes the fourth copy is by lot
+		b := s.NewBlob(stockedBlob)
+		heal := s.Sever(func(from, to *whole.Machine) bool { return from == publisher && b.Sound == 3 && to == b.Holders()[2] })
+		publisher.Put(b, func(whole.Answer) { heal() })
+		s.Run(5 * time.Second)
+		if b.Sound != placement.Copies {
+			t.Errorf("%v has %d copies", b, b.Sound)
+		}
+	}
+}

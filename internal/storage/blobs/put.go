@@ -405,6 +405,8 @@ func (p *put) recordInFallback(now peer.Time) {
 func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs()), Proof: p.proof}
 	poll := p.newPoll(key, rpc.Write, write{record: record})
+	// A holder that missed the record would take its copy for the only one, and make more.
+	poll.calls.MustReach = func(id ring.ID) bool { return placement.Includes(p.holders, id) }
 	poll.progress = func(now peer.Time) {
 		switch {
 		case poll.tally.Recorded(), len(poll.reserve) == 0 && poll.tally.Seconded().Recorded():
