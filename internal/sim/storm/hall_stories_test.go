@@ -241,8 +241,8 @@ func TestTheOnlyLenderIsSoonFoundToHaveLeft(t *testing.T) {
 func TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries(t *testing.T) {
 	h := hallOf(t, 1, 6, whole.Spec{})
 	h.labs[0].LimitDownload(lecture / 16)
-	waiting := len(h.students)
-	for _, m := range h.students {
+	waiting := len(h.students) + len(h.labs)
+	for _, m := range slices.Concat(h.students, h.labs) {
 		m.Get(h.blob, func(a whole.Answer) {
 			waiting--
 			if a.Wait > 11*time.Second {

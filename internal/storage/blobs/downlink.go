@@ -34,13 +34,17 @@ func (l *downlink) age(now peer.Time) {
 // linkTime is the most that this node's own link may need for the body, and for those that it has carried meanwhile.
 func (g *get) linkTime() time.Duration {
 	const ownSlack, othersSlack = 4, 2
-	rate := min(g.downlink.best, usualRate)
-	if g.fetch.Relayed() && g.Campus.Limit == 0 { // then the link is a campus's
+	rate, unlimited := min(g.downlink.best, usualRate), g.Campus.Limit == 0
+	isLab := unlimited && g.Overlay.Self().Stable
+	if isLab || unlimited && g.fetch.Relayed() { // then the link is a campus's
 		rate = usualRate
 	}
 	if rate == 0 {
 		return g.wireTime()
 	}
-	bytes := ownSlack*g.fetch.Size + othersSlack*(g.downlink.carried-g.deadline.carried)
+	bytes := ownSlack * g.fetch.Size
+	if !isLab { // whose link has room for many
+		bytes += othersSlack * (g.downlink.carried - g.deadline.carried)
+	}
 	return min(g.wireTime(), time.Second+time.Duration(float64(bytes)/float64(rate)*float64(time.Second)))
 }
