@@ -30,8 +30,6 @@ const (
 	// A get needs much for a moment, and then nothing. So clients have a head start, in which their weight is multiplied by headGain.
 	// It runs out only in an overload, when they keep the resource busy for that long.
 	headStart, headGain = 3 * time.Second, 32
-	// crowdedAfter is the time that a get may take.
-	crowdedAfter = 2 * time.Second
 	// A pause of over awayAfter gives them back so many times its length. So they are ahead for three quarters of the time at most.
 	awayAfter, refill = 250 * time.Millisecond, 3
 )
@@ -51,6 +49,7 @@ type Queue struct {
 	now   int64          // virtual time: where the latest turn began
 	turns [Classes]int64 // where each class's last turn ended
 
+	busy     time.Duration // up to clientAt
 	clientAt peer.Time     // when a client last had a turn
 	spent    time.Duration // of the head start
 }
@@ -70,8 +69,14 @@ func (q *Queue) Next(waiting Set) (next Class, found bool) {
 // ClientsFirst reports whether clients have some of their head start left.
 func (q *Queue) ClientsFirst(now peer.Time) bool { return q.spentAt(now) < headStart }
 
-// Crowded reports whether clients have kept the resource busy for longer than a get should take.
-func (q *Queue) Crowded(now peer.Time) bool { return q.spentAt(now) > crowdedAfter }
+// Busy is how long clients have used the resource without a pause.
+func (q *Queue) Busy(now peer.Time) time.Duration {
+	gap := now - q.clientAt
+	if gap > awayAfter {
+		return 0
+	}
+	return q.busy + gap
+}
 
 func (q *Queue) spentAt(now peer.Time) time.Duration {
 	gap := now - q.clientAt
@@ -85,7 +90,7 @@ func (q *Queue) spentAt(now peer.Time) time.Duration {
 func (q *Queue) Charge(now peer.Time, c Class, units int) {
 	began, weight := q.turn(c), weights[c]
 	if c == Client {
-		q.spent, q.clientAt = q.spentAt(now), now
+		q.busy, q.spent, q.clientAt = q.Busy(now), q.spentAt(now), now
 	}
 	if c == Client && q.ClientsFirst(now) {
 		weight *= headGain

@@ -16,17 +16,19 @@ const (
 	patientTime, patienceCycle = 20 * time.Second, 80 * time.Second
 	// A client that finds copies there starts at hastenedStart of the peak, and keeps pressingShare of it during its head start.
 	hastenedStart, pressingShare = 0.4, 0.25
+	// copyShare is what copies keep of such a window, and half of it during a head start.
+	copyShare = 0.25
 )
-
-func withinPatience(queuedFor time.Duration) bool { return queuedFor%patienceCycle < patientTime }
 
 // Demand sums up a trunk's transfers.
 type Demand struct {
-	Load    float64
-	Wanted  int  // the datagrams that have yet to come
-	Clients bool // some are for a get or a put
-	Copies  bool // some are for blobs at risk
-	Ahead   bool // see traffic.Queue.ClientsFirst
+	Load     float64
+	CopyLoad float64 // the part of that for blobs at risk
+	Wanted   int     // the datagrams that have yet to come
+	Clients  bool    // some are for a get or a put
+	Copies   bool    // some are for blobs at risk
+	Squeezed bool    // see Usage.Low
+	Ahead    bool    // see traffic.Queue.ClientsFirst
 }
 
 func (d Demand) patient() bool { return d.Copies && !d.Clients }
@@ -54,18 +56,37 @@ func (t *Trunk) Hasten(now peer.Time) {
 	if !t.demand.Clients {
 		t.unhastened, t.demand.Clients = t.carried, true
 	}
+	t.unqueuedAt = now // so the queue may well be gets'
 	share := hastenedStart * float64(t.span+t.queue) / float64(t.span)
 	t.rate = max(t.rate, min(share, 1)*t.peak)
 	t.fair, t.cubic, t.cutAt = t.rate, cubic{0, now}, now
 	t.beginRound(now)
 }
 
+// Patient reports whether copies should still leave a queue to others.
+func (t *Trunk) Patient(now peer.Time) bool { return (now-t.unqueuedAt)%patienceCycle < patientTime }
+
+// AdmitsCopy keeps copies out of a window that was opened for clients, for they would take it from other nodes' clients.
+func (t *Trunk) AdmitsCopy() bool {
+	d := t.demand
+	switch {
+	case !d.Clients || !t.Congested():
+		return true
+	case d.Ahead:
+		return d.CopyLoad <= copyShare/2*d.Load
+	}
+	return !d.Squeezed || d.CopyLoad <= copyShare*d.Load
+}
+
+// TakeForCopy follows Take.
+func (t *Trunk) TakeForCopy(n int, base time.Duration) { t.demand.CopyLoad += Load(float64(n), base) }
+
 // giveWay ends a round, in which a queue stood or did not.
 func (t *Trunk) giveWay(now peer.Time, queued bool) {
 	if t.queue+t.trough <= allowedQueue {
 		t.unqueuedAt = now
 	}
-	if queued && t.demand.patient() && withinPatience(now-t.unqueuedAt) {
+	if queued && t.demand.patient() && t.Patient(now) {
 		t.fair = min(t.fair, t.carried+patientQueue/t.span.Seconds())
 	}
 }

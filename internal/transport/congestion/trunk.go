@@ -71,7 +71,7 @@ type Trunk struct {
 	demand     Demand
 	carried    float64   // in the last round
 	unhastened float64   // the rate to go back to when the clients have left, or zero
-	unqueuedAt peer.Time // when a round last ended near the floors
+	unqueuedAt peer.Time // when a round last ended near the floors, or a client came
 
 	queued, losers witnesses // since a datagram last met no queue; in this round
 	round          tally

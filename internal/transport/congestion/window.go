@@ -32,6 +32,8 @@ const (
 
 // Window bounds what is asked of one source and has not yet arrived. It changes once a round trip.
 type Window struct {
+	Patient bool // see Trunk.Patient
+
 	size     float64
 	base     time.Duration // the least round trip seen; until one is, a guess
 	measured bool
@@ -44,7 +46,6 @@ type Window struct {
 	filled     bool          // the window held something back in this round
 	recovering bool          // this round's losses date from before the last cut
 	wary       int
-	unqueuedAt peer.Time     // when a round last ended with no more than the allowed queue
 	longest    time.Duration // of the rounds' least round trips
 	doubtful   bool          // it has met a full buffer, which its base may include
 	cubic      cubic
@@ -103,7 +104,7 @@ func (w *Window) Lost() { w.round.lost++ }
 // Shared is the part of their queue that a Trunk answers for.
 func (w *Window) Arrived(now peer.Time, count int, rtt, hostDelay, shared time.Duration) {
 	if !w.measured {
-		w.longest, w.base, w.measured, w.unqueuedAt = rtt, rtt, true, now
+		w.longest, w.base, w.measured = rtt, rtt, true
 		w.round, w.roundLeast, w.cubic = tally{began: now}, rtt, cubic{w.size, now}
 	}
 	w.base, w.roundLeast = min(w.base, rtt), min(w.roundLeast, rtt)
@@ -120,9 +121,6 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 	// This much keeps up the round's rate, with no more than the allowed queue.
 	rate := w.round.rate(now)
 	queue, harmless := w.queue-shared, rate*(w.base+shared+allowedQueue).Seconds()
-	if queue <= allowedQueue {
-		w.unqueuedAt = now
-	}
 	recovering := w.recovering
 	w.recovering, w.wary = false, max(w.wary-1, 0)
 	if w.RTT()+2*allowedQueue < w.longest { // the buffer is deep enough to give warning
@@ -146,7 +144,7 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 		w.cut(now, cubicBeta*w.size)
 	case w.round.lost > 0:
 		w.cut(now, min(w.size, max(cubicBeta*w.size, harmless)))
-	case w.class.AtRisk() && withinPatience(now-w.unqueuedAt):
+	case w.class.AtRisk() && w.Patient:
 		w.resize(min(w.size+renoGrowth, harmless+patientQueue/2))
 	case w.filled:
 		w.resize(w.size + w.cubic.growth(now, w.size))

@@ -45,6 +45,7 @@ type Reader struct {
 	send       func(to netip.AddrPort, datagram []byte)
 	downlink   *congestion.Link
 	near, far  *congestion.Trunk
+	usage      congestion.Usage
 	floors     congestion.Floors
 	queue      traffic.Queue
 	spare      congestion.Pacer // keeps spare copies from filling a link that the machine's user may want
@@ -232,13 +233,18 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 
 // weigh tells a trunk what is on the way, and what is still wanted.
 func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
-	d := congestion.Demand{Ahead: r.queue.ClientsFirst(now)}
+	d := congestion.Demand{Ahead: r.queue.ClientsFirst(now), Squeezed: r.usage.Low()}
 	for _, f := range r.fetches {
 		var uses bool
+		var load float64
 		for _, s := range f.streams {
 			if s.trunk == trunk && f.active() {
-				d.Load, uses = d.Load+s.load(now), true
+				load, uses = load+s.load(now), true
 			}
+		}
+		d.Load += load
+		if f.class.AtRisk() {
+			d.CopyLoad += load
 		}
 		if uses {
 			d.Wanted += f.missing * pieceChunks
@@ -333,6 +339,9 @@ func (r *Reader) ask(now peer.Time, s *stream, most int) int {
 	f.askedAt, f.begun = now, true
 	r.asked, r.backlog = r.asked+int64(asked), r.backlog+asked
 	s.trunk.Take(now, asked, s.base())
+	if f.class.AtRisk() {
+		s.trunk.TakeForCopy(asked, s.base())
+	}
 	r.downlink.Take(now, asked)
 	r.queue.Charge(now, f.class, asked)
 	if f.class == traffic.Background {

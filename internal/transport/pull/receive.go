@@ -116,13 +116,15 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 	if s.fetch.class == traffic.Background { // which yields to any queue
 		standing = 0
 	}
+	s.window.Patient = s.trunk.Patient(now)
 	s.window.Arrived(now, count, rtt, m.held+waited, standing)
 	queue := rtt - s.window.Base()
 	s.heard(now, m.askedAt, count, queue, m.held+waited)
 
 	lost := int(s.lost - s.gauged)
+	r.usage.Arrived(now, count)
 	r.downlink.Report(now, s.ID, s.Near, count, lost, queue)
-	if s.fetch.class.AtRisk() && r.queue.Crowded(now) {
+	if s.fetch.class.AtRisk() && r.queue.Busy(now) > crowdedAfter && !r.usage.Low() {
 		r.downlink.AtRisk(now, lost)
 	}
 	s.gauged = s.lost

@@ -276,13 +276,31 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 		return
 	}
 	s.uplink.Report(now, g.reader.ID, g.near, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
-	if p.class.AtRisk() && s.queue.Crowded(now) {
+	if p.class.AtRisk() && s.overloaded(now) {
 		s.uplink.AtRisk(now, int(p.lost-g.lost))
 	}
 	g.arrived, g.lost = p.arrived, p.lost
 	if p.class != traffic.Background && s.uplink.Overrun(s.hog.reader) { // a spare copy is meant to be crowded out
 		s.hog.complain(now, g.reader.ID, s.uplink)
 	}
+}
+
+// Clients overload a link if they keep it busy for longer than a get may take, which is crowdedAfter.
+// A source meets the queues of all its readers' campuses, so it waits until that time, multiplied by their uploads, is overloadedAfter.
+const crowdedAfter, overloadedAfter = 2 * time.Second, time.Minute
+
+func (s *Server) overloaded(now peer.Time) bool {
+	busy := s.queue.Busy(now)
+	if busy <= crowdedAfter {
+		return false
+	}
+	var together time.Duration
+	for _, u := range s.uploads {
+		if u.class == traffic.Client {
+			together += busy
+		}
+	}
+	return together > overloadedAfter
 }
 
 // Sent says that an upload's batch has left.

@@ -67,12 +67,25 @@ func (n *network) divide(rate float64, depth time.Duration, sources []*node) {
 func TestGetsAreInTimeWhileLastCopiesFillTheirTrunk(t *testing.T) {
 	t.Parallel()
 	for _, c := range []split{{depth: 50 * ms, load: 0.4}, {depth: 200 * ms, bySender: true, load: 0.25}} {
-		times, copied := c.run(1, 10*time.Second)
-		most := times[len(times)*9/10]
-		t.Logf("%v: nine gets in ten took up to %v, and copies had %.2f", c, most, copied)
-		if most > 2*time.Second || copied < 0.4 {
-			t.Fail()
-		}
+		c.check(t, 10*time.Second, 0.4)
+	}
+}
+
+// A node whose gets have once been late must catch up, however long the split lasts.
+func TestGetsStayInTimeThroughALongSplit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves a gigabyte")
+	}
+	t.Parallel()
+	split{depth: 50 * ms, load: 0.55}.check(t, 40*time.Second, 0.3)
+}
+
+func (c split) check(t *testing.T, span time.Duration, leastCopied float64) {
+	times, copied := c.run(1, span)
+	most := times[len(times)*9/10]
+	t.Logf("%v: nine gets in ten took up to %v, and copies had %.2f", c, most, copied)
+	if most > 2*time.Second || copied < leastCopied {
+		t.Fail()
 	}
 }
 

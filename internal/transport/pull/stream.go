@@ -124,6 +124,9 @@ func (s *stream) setback() time.Duration {
 
 // usable reports whether the stream can take another ask, or two for one chunk.
 func (s *stream) usable(now peer.Time) bool {
+	if s.fetch.class.AtRisk() && !s.trunk.AdmitsCopy() {
+		return false
+	}
 	return now-s.askedAt >= s.pause && s.fault == NoFault && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding) && (s.trunk.Admits(now) || s.scouts())
 }
 
