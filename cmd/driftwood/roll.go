@@ -56,6 +56,8 @@ func listOutOfReach(out io.Writer, issuer *authority.Authority, roll client.Roll
 	}
 	if len(lines) > 0 {
 		fmt.Fprintf(out, "Out of reach:\n  %s\n", strings.Join(lines, "\n  "))
+	} else if err == nil {
+		fmt.Fprintln(out, "Every machine that may store is in reach.")
 	}
 }
 
