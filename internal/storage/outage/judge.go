@@ -25,6 +25,8 @@ type hearing struct {
 	respond rpc.Respond
 	opinion opinion
 
+	asked    muster
+	retired  map[superseded]int // by so many stayers
 	running  []quorum.Member
 	stayers  map[ring.ID]stayer
 	doubtful keyset.Keys // have no copy that a digest has shown
@@ -45,7 +47,7 @@ func (s *Service) serveStop(now peer.Time, from peer.Identity, plan Plan, respon
 		respond(now, opinion{obstacle: Busy})
 		return
 	}
-	h := &hearing{Service: s, plan: plan, respond: respond, stayers: map[ring.ID]stayer{}}
+	h := &hearing{Service: s, plan: plan, respond: respond, stayers: map[ring.ID]stayer{}, asked: muster{configs: s.allSuperseded()}, retired: map[superseded]int{}}
 	one := rpc.Countdown(now, len(witnesses), h.judge)
 	for _, witness := range witnesses {
 		if !witness.Addr.IsValid() && s.Budget.Grant(now, from.ID, budget.Scans, rpc.LookupCalls*budget.ScansPerCall) {
@@ -61,7 +63,7 @@ func (h *hearing) muster(now peer.Time, witness peer.Contact, done func(peer.Tim
 		done(now)
 		return
 	}
-	rpc.Call(h.Calls, now, witness, rpc.Muster, keyset.Keys{}, func(now peer.Time, m presence, reply rpc.Reply) {
+	rpc.Call(h.Calls, now, witness, rpc.Muster, h.asked, func(now peer.Time, m presence, reply rpc.Reply) {
 		if reply.OK {
 			h.note(reply.From, m)
 		}
@@ -72,8 +74,8 @@ func (h *hearing) muster(now peer.Time, witness peer.Contact, done func(peer.Tim
 // witnesses are those who share a blob or a configuration with this node. In a fleet that has grown, some are beyond its view, and have no address.
 func (s *Service) witnesses() (witnesses []peer.Contact) {
 	ids := s.Inventory.Partners()
-	for _, history := range s.Reconfig.Duties() {
-		for _, m := range history.Pending() {
+	for _, duty := range s.Reconfig.Duties() {
+		for _, m := range duty.Value.Pending() {
 			ids = append(ids, m.ID)
 		}
 	}
@@ -86,11 +88,11 @@ func (s *Service) witnesses() (witnesses []peer.Contact) {
 	return witnesses
 }
 
-func (s *Service) serveMuster(now peer.Time, from peer.Identity, keys keyset.Keys, respond rpc.Respond) {
+func (s *Service) serveMuster(now peer.Time, from peer.Identity, asked muster, respond rpc.Respond) {
 	role := s.Role.Current()
 	respond(now, presence{
 		disk: s.Index.Member.Disk, incarnation: s.Index.Member.Incarnation, keeps: (role.Keeper || role.Stable) && !s.Role.Draining,
-		shared: s.Inventory.Shared(from.ID), has: keys.Where(s.Inventory.Has),
+		shared: s.Inventory.Shared(from.ID), has: asked.keys.Where(s.Inventory.Has), retired: keyset.BitsOf(asked.configs, s.hasRetired),
 	})
 }
 
@@ -102,6 +104,11 @@ func (h *hearing) note(from peer.Identity, m presence) {
 		h.opinion.mates = append(h.opinion.mates, from.Contact)
 	case !stops && m.keeps:
 		h.stayers[from.ID] = stayer{from.Contact, m.shared == h.Inventory.Shared(from.ID)}
+		for i, c := range h.asked.configs {
+			if m.retired.Has(i) {
+				h.retired[c]++
+			}
+		}
 	}
 }
 
@@ -128,7 +135,8 @@ func (h *hearing) judgeVotes() {
 	if h.Role.Current().Keeper && !h.Reconfig.Voting() {
 		h.object(Unsettled)
 	}
-	for _, history := range h.Reconfig.Duties() {
+	for _, duty := range h.Reconfig.Duties() {
+		history := h.withoutRetired(duty)
 		obstacle := h.obstacleIn(history, h.running)
 		if obstacle != NoObstacle && h.obstacleIn(history, h.everyRunOfTheRunning(history)) == NoObstacle {
 			obstacle = Early
@@ -202,7 +210,7 @@ func (h *hearing) askAfterDoubtful(now peer.Time, looks int) {
 		h.Alarms.Set(now, func(now peer.Time) { h.askAfterDoubtful(now, looks-1) })
 	})
 	for _, id := range slices.Sorted(maps.Keys(questions)) {
-		rpc.Call(h.Calls, now, h.stayers[id].Contact, rpc.Muster, questions[id], func(now peer.Time, m presence, _ rpc.Reply) {
+		rpc.Call(h.Calls, now, h.stayers[id].Contact, rpc.Muster, muster{keys: questions[id]}, func(now peer.Time, m presence, _ rpc.Reply) {
 			for i, key := range questions[id] {
 				found[key] = found[key] || m.has.Has(i)
 			}

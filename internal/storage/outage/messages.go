@@ -5,6 +5,8 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 	"driftwood/internal/wire"
 )
 
@@ -45,12 +47,36 @@ func (m *opinion) Read(r *wire.Reader) {
 	m.mates.Read(r)
 }
 
+// A muster asks a witness who it is, and after some blobs or configurations.
+type muster struct {
+	keys    keyset.Keys
+	configs []superseded
+}
+
+func (m muster) Write(w *wire.Writer) {
+	m.keys.Write(w)
+	w.Uvarint(uint64(len(m.configs)))
+	for _, c := range m.configs {
+		c.Span.Write(w)
+		w.U32(c.Epoch)
+		w.U32(c.Nonce)
+		w.U32(c.Line)
+	}
+}
+
+func (m *muster) Read(r *wire.Reader) {
+	m.keys.Read(r)
+	for range r.Count(maxSuperseded) {
+		m.configs = append(m.configs, superseded{partition.ReadSpan(r), quorum.ConfigID{Epoch: r.U32(), Nonce: r.U32(), Line: r.U32()}})
+	}
+}
+
 // A presence answers a muster.
 type presence struct {
 	disk, incarnation uint32
 	keeps             bool
 	shared            keyset.Digest
-	has               keyset.Bits // of the keys that were asked after
+	has, retired      keyset.Bits // of those that were asked after
 }
 
 func (m presence) Write(w *wire.Writer) {
@@ -59,6 +85,7 @@ func (m presence) Write(w *wire.Writer) {
 	w.Flags(m.keeps)
 	m.shared.Write(w)
 	m.has.Write(w)
+	m.retired.Write(w)
 }
 
 func (m *presence) Read(r *wire.Reader) {
@@ -66,4 +93,5 @@ func (m *presence) Read(r *wire.Reader) {
 	r.Flags(&m.keeps)
 	m.shared.Read(r)
 	m.has.Read(r)
+	m.retired.Read(r)
 }
