@@ -3,6 +3,7 @@ package outage
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -10,9 +11,11 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // maxLooks is how often a blob is asked after, since its other copies may be on their way.
@@ -91,13 +94,22 @@ func (s *Service) witnesses() (witnesses []peer.Contact) {
 func (s *Service) serveMuster(now peer.Time, from peer.Identity, asked muster, respond rpc.Respond) {
 	role := s.Role.Current()
 	respond(now, presence{
-		disk: s.Index.Member.Disk, incarnation: s.Index.Member.Incarnation, keeps: (role.Keeper || role.Stable) && !s.Role.Draining,
+		disk: s.Index.Member.Disk, incarnation: s.Index.Member.Incarnation, keeps: (role.Keeper || role.Stable) && !s.Role.Draining, recovers: s.recovers(now),
 		shared: s.Inventory.Shared(from.ID), has: asked.keys.Where(s.Inventory.Has), retired: keyset.BitsOf(asked.configs, s.hasRetired),
 	})
 }
 
+// recovers reports whether this node's reboot still takes much of its minute's upkeep. A second campus's would then pass the limit.
+func (s *Service) recovers(now peer.Time) bool {
+	const calmRoom = 70_000 // bytes; a calm minute leaves nearly twice as many
+	return s.Index.Start == keyindex.Reboot && now-s.Reconfig.StartedAt < time.Minute && !s.Ceiling.Fits(now, upkeep.Routine, calmRoom)
+}
+
 func (h *hearing) note(from peer.Identity, m presence) {
 	h.running = append(h.running, quorum.Member{ID: from.ID, Campus: from.Campus, Disk: m.disk, Incarnation: m.incarnation})
+	if m.recovers && h.plan.isCampus() {
+		h.object(Unsettled)
+	}
 	_, inView := h.Directory.InView(from.ID)
 	switch stops := h.plan.stops(from.ID, from.Campus); {
 	case stops && !inView && len(h.opinion.mates) < peer.WindowSize:

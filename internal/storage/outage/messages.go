@@ -74,7 +74,7 @@ func (m *muster) Read(r *wire.Reader) {
 // A presence answers a muster.
 type presence struct {
 	disk, incarnation uint32
-	keeps             bool
+	keeps, recovers   bool
 	shared            keyset.Digest
 	has, retired      keyset.Bits // of those that were asked after
 }
@@ -82,7 +82,7 @@ type presence struct {
 func (m presence) Write(w *wire.Writer) {
 	w.U32(m.disk)
 	w.U32(m.incarnation)
-	w.Flags(m.keeps)
+	w.Flags(m.keeps, m.recovers)
 	m.shared.Write(w)
 	m.has.Write(w)
 	m.retired.Write(w)
@@ -90,7 +90,7 @@ func (m presence) Write(w *wire.Writer) {
 
 func (m *presence) Read(r *wire.Reader) {
 	m.disk, m.incarnation = r.U32(), r.U32()
-	r.Flags(&m.keeps)
+	r.Flags(&m.keeps, &m.recovers)
 	m.shared.Read(r)
 	m.has.Read(r)
 	m.retired.Read(r)
