@@ -308,7 +308,7 @@ func (t *Trunk) endRound(now peer.Time) {
 		t.rate = min(t.rate, carried)
 	}
 	t.giveWay(now, stands && t.Congested())
-	t.rate = max(t.rate, t.fair, t.seniorRate(now), t.pressingRate())
+	t.rate = max(t.rate, t.fair, t.seniorRate(now), t.overdueRate(now), t.pressingRate())
 	if t.wasShallow && !t.brim.shallow { // so its cuts were for nothing
 		t.rate, t.drainUntil = max(t.rate, t.peak), -rivalTime
 	}
