@@ -84,6 +84,7 @@ func (g *get) tryLikelyHolders(now peer.Time) bool {
 		return false
 	}
 	g.reached, g.searching = LikelyHolders, locating
+	g.fetch.OffCampus = g.visit.TriedHolder()
 	if g.visit.Missed() {
 		g.fetch.Hopeless = true
 		g.Alarms.SetUnless(now+secondTryTime, g.fetch.Over, g.endSecondTry)

@@ -94,6 +94,9 @@ func (v *Visit) Denied() bool { return v.miss == denied }
 // Missed reports whether a member that may store has just made the whole search for this node, in vain.
 func (v *Visit) Missed() bool { return v.missed }
 
+// TriedHolder reports whether the likely holder on this campus has been asked in vain.
+func (v *Visit) TriedHolder() bool { return v.triedHolder }
+
 // Deny notes that this node has found so, for those who wait for it.
 func (v *Visit) Deny() { v.miss = denied }
 
@@ -186,6 +189,7 @@ func (v *Visit) noteBad(id ring.ID) {
 // adopt passes over the homes that a reader has found to be of no use, or this node would only ask them again for it.
 // A node that has become the key's home while it was reading takes a source from its own hall.
 func (v *Visit) adopt(now peer.Time, w want) {
+	v.triedHolder = v.triedHolder || w.triedHolder && w.part == asHome && len(w.late) == 0
 	for _, id := range w.bad {
 		if id != v.Self.ID && !slices.Contains(v.bad, id) && len(v.bad) < maxBlamed {
 			v.bad = append(v.bad, id)

@@ -20,8 +20,9 @@ type moving struct {
 	sources    []candidate // of the transfer, that the fetch has asked
 	borrowed   []candidate // and those that it was given
 	successors []candidate // wait for the transfer to end
-	crawling   bool        // the transfer is slow
-	yielding   bool        // it was cancelled for a smaller offer, through no known fault of theirs
+	watched    bool
+	crawling   bool // the transfer is slow
+	yielding   bool // it was cancelled for a smaller offer, through no known fault of theirs
 	attempts   int
 	received   int64 // by the transfers that have ended
 }
@@ -29,16 +30,28 @@ type moving struct {
 type candidate struct {
 	env.Source
 	afar bool // its bytes cross into this campus for this fetch
+	// Its offer was asked for because the transfer is slow, and has met a queue as well. So the campus's uplink is full,
+	// and a second source would only send some blocks twice.
+	queued bool
 }
 
 const (
 	// choosiness is how long a busy or suspect source waits for a better one: about a round trip.
 	choosiness = 80 * time.Millisecond
-	// A holder on this campus is helped from afar only if it brings under leastStep bytes in a stepTime.
-	leastStep, stepTime = 512 << 10, 500 * time.Millisecond
+	// A body of up to smallBody comes soon enough from a source that is engaged.
+	smallBody = 512 << 10
 	// maxAttempts is more sources than fail any honest fetch, one after another.
 	maxAttempts = 16
 )
+
+// A step is what a transfer must bring, again and again, if the offers that were held back are to stay so.
+type step struct {
+	bytes int64
+	time  time.Duration
+}
+
+// One is for a holder on this campus, and one for a source beyond a full uplink.
+var nearStep, queuedStep = step{512 << 10, 500 * time.Millisecond}, step{64 << 10, 300 * time.Millisecond}
 
 // Transferring reports whether bytes may be flowing.
 func (f *Fetch) Transferring() bool { return f.transfer != nil }
@@ -68,11 +81,11 @@ func (f *Fetch) Borrow(now peer.Time, source env.Source, afar bool) {
 		return
 	}
 	if f.transfer != nil {
-		f.successors = []candidate{{source, afar}}
+		f.successors = []candidate{{Source: source, afar: afar}}
 		f.transfer.Cancel()
 		return
 	}
-	f.borrowed = []candidate{{source, afar}}
+	f.borrowed = []candidate{{Source: source, afar: afar}}
 	f.begin(now, source)
 }
 
@@ -80,9 +93,9 @@ func (f *Fetch) Borrow(now peer.Time, source env.Source, afar bool) {
 func (f *Fetch) BorrowToo(source env.Source, afar bool) {
 	switch {
 	case len(f.successors) > 0:
-		f.successors = append(f.successors, candidate{source, afar})
+		f.successors = append(f.successors, candidate{Source: source, afar: afar})
 	case f.transfer != nil && source.Size == f.Size:
-		f.borrowed = append(f.borrowed, candidate{source, afar})
+		f.borrowed = append(f.borrowed, candidate{Source: source, afar: afar})
 		f.transfer.Add(source)
 	}
 }
@@ -103,7 +116,13 @@ func (f *Fetch) take(now peer.Time, source env.Source) {
 		return
 	}
 	f.FirstOffer = cmp.Or(f.FirstOffer, now)
-	f.offers = append(f.offers, candidate{source, !source.Near})
+	f.offers = append(f.offers, candidate{Source: source, afar: !source.Near, queued: f.late && f.metQueue(source)})
+}
+
+// metQueue goes by an offer's round trip, which is unknown if its question had to be repeated.
+func (f *Fetch) metQueue(source env.Source) bool {
+	const telling = 10 * time.Millisecond
+	return f.purpose == env.ForClient && !source.Near && (source.RTT == 0 || source.RTT > 2*f.n.Peers.OneWay(source.Campus)+telling)
 }
 
 // The ranks of sources.
@@ -117,7 +136,7 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 	if c.Busy {
 		return busy
 	}
-	if c.Engaged && f.purpose == env.ForClient && c.Size > leastStep {
+	if c.Engaged && f.purpose == env.ForClient && c.Size > smallBody {
 		return engaged
 	}
 	return idle
@@ -145,10 +164,10 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 		}
 	}
 	f.attempts++
-	f.Size, f.crawling, f.yielding = first.Size, false, false
+	f.Size, f.watched, f.crawling, f.yielding = first.Size, false, false, false
 	f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first, f.transferred)
 	if f.keepsToCampus() {
-		f.watch(now, f.transfer, 0)
+		f.watch(now, nearStep)
 	}
 	f.reinforce(now)
 	if f.Began != nil {
@@ -162,14 +181,19 @@ func (f *Fetch) keepsToCampus() bool {
 }
 
 // watch notices a transfer that crawls. The holder may be on a bad link, or drip on purpose.
-func (f *Fetch) watch(now peer.Time, t env.Transfer, had int64) {
+func (f *Fetch) watch(now peer.Time, least step) {
+	if f.watched {
+		return
+	}
+	f.watched = true
+	t, had := f.transfer, f.transfer.Received()
 	moot := func() bool { return f.Over() || f.transfer != t }
-	f.n.Alarms.SetUnless(now+stepTime, moot, func(now peer.Time) {
-		if has := t.Received(); has-had >= leastStep {
-			f.watch(now, t, has)
-		} else {
-			f.crawling = true
+	f.n.Alarms.SetUnless(now+least.time, moot, func(now peer.Time) {
+		f.watched, f.crawling = false, t.Received()-had < least.bytes
+		if f.crawling {
 			f.Advance(now)
+		} else {
+			f.watch(now, least)
 		}
 	})
 }
@@ -185,6 +209,8 @@ func (f *Fetch) reinforce(now peer.Time) {
 			dissenters++
 			smaller = smaller || c.Size < f.Size && asGood(c)
 		case c.afar && f.keepsToCampus():
+		case c.queued && !f.crawling && f.transfer.Received() > 0:
+			f.watch(now, queuedStep)
 		case asGood(c), f.crawling, f.late && f.rank(now, c) == engaged:
 			f.sources = append(f.sources, c)
 			f.transfer.Add(c.Source)
