@@ -38,3 +38,7 @@ Clients wanted only 0.2 to 0.5 MB/s of each lab. So the shares were fair at each
 
 It cost 21 core-hours. Gets alone filled 57% of the link, with 0.43 crossings, since most blobs have a copy on the campus. In the split **93.5%** were in time, and 61 answers were late.
 The smaller side missed 3 gets of 2,000 in the first ten seconds, and about 570 in each ten from the fourth on. So a burst's credit is not enough: gets that want over half of a link cannot live beside last copies that are due four fifths.
+
+## A third split
+
+**The question.** Behind a shared queue, copies now keep a quarter of a window at most while a client waits. Is that enough on the same links?
