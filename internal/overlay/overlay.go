@@ -57,12 +57,12 @@ type Overlay struct {
 	young     func(ring.ID)
 	seeds     seeds
 	taps      taps
+	door      door
 
 	round     uint64
 	roundAt   peer.Time
 	seekAt    peer.Time // when a node that knows nobody next looks
 	now       peer.Time // of the latest call
-	merging   uint64    // the round until which an answered knock may be at work
 	knocks    int       // that it may still make in this round
 	routable  bool
 	readyBy   peer.Time
@@ -77,18 +77,18 @@ func New(now peer.Time, config Config) *Overlay {
 	o.port = gossip.Port{
 		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
 		Advertise: config.Advertise, Started: now, RanBefore: len(config.Remembered) > 0, Alarm: now,
-		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender, Peers: config.Peers,
+		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender, SendTap: config.SendTap, Tag: config.Tag, Peers: config.Peers,
 		Ceiling: config.Ceiling, Answered: now,
 	}
 	o.seeds = newSeeds(&config)
-	o.taps = taps{send: config.SendTap, counted: peer.Allowance{Rate: tapsCounted, Burst: 20 * tapsCounted}}
+	o.taps, o.door = newTaps(), newDoor()
 	if o.seeds.none() {
 		o.port.Standing = gossip.Member
 	}
 	wiring := (*wiring)(o)
 	o.samples = sampling.New(&o.port, wiring, &o.reservoir)
 	o.table = chord.New(now, &o.port, wiring)
-	o.keepers = keepers.New(&o.port, wiring, wiring.neighbour, config.Remembered)
+	o.keepers = keepers.New(&o.port, wiring, wiring.guide, config.Remembered)
 	o.roster = roster.New(now, &o.port, wiring.everybody, config.Private)
 	o.router = lookup.New(lookup.Config{
 		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
@@ -139,7 +139,7 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		if o.samples.Receive(now, &m); m.Kind == gossip.ShuffleReply {
 			o.seeds.takeAssignment(&m)
 		}
-	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews:
+	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews, gossip.Arrival:
 		if o.keepers.Receive(now, &m); !o.ready {
 			o.findKeepers(now)
 		}
@@ -166,7 +166,7 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 		o.table.Ring.Heard(now, m)
 	}
 	// A peer that answers anything may fill a slot for nothing. But keepers should be fingers no more often than others.
-	ofKeepers := m.Kind >= gossip.Keeper && m.Kind <= gossip.CopyReply || m.Kind == gossip.CopyNews || m.Kind == gossip.Notice
+	ofKeepers := m.Kind >= gossip.Keeper && m.Kind <= gossip.CopyReply || m.Kind >= gossip.CopyNews
 	if m.Kind == gossip.FingerReply || !m.Crowded && !ofKeepers {
 		o.table.Fingers.Heard(now, m)
 	}

@@ -209,7 +209,7 @@ func TestANewcomerTriesItsReferralsAgain(t *testing.T) {
 	w.Engine.Network.Loss = 0
 	door, n := w.Running()[0], w.NewMember()
 	sent := 0
-	w.Blocked = func(from, _ *engine.Host) bool { // but for its hello, and that again with a cookie
+	w.Blocked = func(from, _ *engine.Host) bool { // but for its first two datagrams
 		if from == n.Host {
 			sent++
 		}

@@ -1,9 +1,11 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 )
 
@@ -19,7 +21,6 @@ func (o *Overlay) doRound(now peer.Time) {
 	o.round++
 	// A little jitter keeps nodes that started together from staying in step. It only ever shortens a round.
 	o.roundAt = now + o.port.Round - time.Duration(o.port.Rand.Int64N(int64(o.port.Round/32)))
-	o.taps.expire(o.round)
 	if !o.routable && o.round > 1 { // most nodes are in by then
 		o.tapRemembered(now)
 	}
@@ -49,7 +50,7 @@ func (o *Overlay) doRound(now peer.Time) {
 // lonely reports whether the node knows no live peer.
 func (o *Overlay) lonely() bool {
 	if o.Guest() {
-		return len(o.table.Fingers.Members()) == 0
+		return !slices.ContainsFunc(o.table.Fingers.Members(), func(e tman.Entry) bool { return !e.Missed() })
 	}
 	return len(o.table.Ring.Members()) == 0
 }

@@ -48,6 +48,9 @@ func (o *Overlay) Successor() ring.ID { return o.table.Successor() }
 // It is a neighbour or a finger, so news spreads over the ring in O(log N) steps.
 func (o *Overlay) RandomMember() (peer.Info, bool) {
 	d, ok := o.table.Random()
+	if ok && o.port.Ceiling.WasShort(o.now, d.ID) {
+		d, ok = o.table.Random()
+	}
 	return d.Info, ok
 }
 
@@ -93,7 +96,7 @@ func (o *Overlay) Traffic() Traffic {
 		Sampling: sum(gossip.Shuffle, gossip.ShuffleReply),
 		Ring:     sum(gossip.Ring, gossip.RingReply, gossip.Notice),
 		Fingers:  sum(gossip.Finger, gossip.FingerReply),
-		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews),
+		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews, gossip.Arrival),
 		Roster:   sum(gossip.Roster, gossip.RosterReply, gossip.RosterNews, gossip.Compare, gossip.CompareReply, gossip.Hail, gossip.HailReply),
 		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone, gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer),
 		Lookups:  uint64(o.router.Bytes()),

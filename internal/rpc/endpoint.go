@@ -349,7 +349,7 @@ func (e *Endpoint) receiveNote(now peer.Time, c *outgoing, from peer.Identity, r
 		c.announce, c.movedAt = nil, now
 		e.transmit(now, c, frameRequest, c.request)
 	case what == noteLater && rules[c.kind].class == Maintenance:
-		e.Ceiling.NoteTurn(now, from.ID, c.priority, time.Duration(uint32(number))*time.Millisecond)
+		e.Ceiling.HoldBack(now, from.ID, c.priority)
 		e.end(now, c, Reply{Later: true, From: from})
 	}
 }

@@ -46,7 +46,7 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 	}
 	c := newCall[M, P](e, peer.Info{Contact: to}, kind, request, done)
 	t := terms{priority, min(onTheWire(len(c.request))+onTheWire(processSize+replyBytes), upkeep.MaxExchange)}
-	granted := to.ID == e.Self.ID || e.Ceiling.Grant(now, priority, t.cost)
+	granted := to.ID == e.Self.ID || e.Ceiling.Grant(now, priority, t.cost+e.handshake(now, to))
 	if !granted {
 		return false
 	}
@@ -64,7 +64,15 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 
 // MayMaintain reports whether Maintain would begin an exchange of so many bytes.
 func (e *Endpoint) MayMaintain(now peer.Time, to peer.Contact, priority upkeep.Priority, bytes int) bool {
-	return to.ID == e.Self.ID || e.Ceiling.Affords(now, priority, min(bytes, upkeep.MaxExchange)) && e.Ceiling.Welcomes(now, to.ID, priority)
+	bytes = min(bytes, upkeep.MaxExchange) + e.handshake(now, to)
+	return to.ID == e.Self.ID || e.Ceiling.Affords(now, priority, bytes) && e.Ceiling.Welcomes(now, to.ID, priority)
+}
+
+func (e *Endpoint) handshake(now peer.Time, with peer.Contact) (bytes int) {
+	if e.Peers.Met(now, with) {
+		return 0
+	}
+	return upkeep.Handshake
 }
 
 // Wasted counts bytes as maintenance although the kind of their call does not show it: those of a repair that
@@ -80,7 +88,7 @@ func (e *Endpoint) Delivered(now peer.Time, bytes int) {
 	e.Wasted(now, -bytes)
 }
 
-// admit sets room aside for a request of upkeep, or else tells its sender when to come back.
+// admit sets room aside for a request of upkeep, or else tells its sender to come back later.
 func (e *Endpoint) admit(now peer.Time, from peer.Identity, f frame, t terms) (invited int, ok bool) {
 	if from.ID == e.Self.ID {
 		return 0, true
@@ -91,9 +99,7 @@ func (e *Endpoint) admit(now peer.Time, from peer.Identity, f frame, t terms) (i
 		e.Ceiling.Invite(t.cost)
 		return t.cost, true
 	}
-	wait := e.Ceiling.GiveTurn(now, t.priority, t.cost, uint64(from.ID)+uint64(f.number))
-	later := note(noteLater, uint64(wait.Milliseconds()))
-	e.count(now, f.kind, from.Cost+e.send(now, from.Contact, frameWorking, f.kind, f.number, later))
+	e.count(now, f.kind, from.Cost+e.send(now, from.Contact, frameWorking, f.kind, f.number, note(noteLater, 0)))
 	return 0, false
 }
 

@@ -19,7 +19,7 @@ const untold = 2 * MaxExchange
 
 // Statement returns the last minute, which ends at the given date, unless the previous Statement will do.
 func (c *Ceiling) Statement(now peer.Time, date time.Time) (s Statement, isNews bool) {
-	calm := c.Room(now, Ring) > perMinute-60*Rate-untold
+	calm := c.Room(now, Ring)+leaves[Ring] > perMinute-60*Rate-untold
 	if calm || c.total-c.told < untold {
 		return s, false
 	}

@@ -42,6 +42,7 @@ const (
 	// Nor have these.
 	CopyNews
 	Notice
+	Arrival
 
 	Kinds // how many there are
 )

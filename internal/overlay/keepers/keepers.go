@@ -24,7 +24,7 @@ const side = peer.WindowSize + 2
 var shape = tman.Shape{
 	Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper },
 	Calm: 2, Sweep: gossip.Trickle{Brisk: 20 * time.Second, Longest: 15 * time.Second},
-	Burst: 2 * side, Meets: 4, Priority: upkeep.Ring, Tries: 8, HearsayTries: 3,
+	Burst: 2 * side, Meets: 4, Priority: upkeep.Ring, Imposes: upkeep.Ring, Trusts: true, Tries: 8, HearsayTries: 3,
 }
 
 // changeTime is the longest that a new keeper waits for its view to fill before it relies on it,
@@ -68,7 +68,7 @@ type ingredients struct {
 
 // New makes the picture of a node that knows no keeper, and does not act as one until Keep.
 // It finds its first keeper through a neighbour on the ring.
-func New(port *gossip.Port, host tman.Host, neighbour func() (peer.Contact, bool), remembered []peer.Info) *Keepers {
+func New(port *gossip.Port, host tman.Host, neighbour func(keeper bool) (peer.Info, bool), remembered []peer.Info) *Keepers {
 	c := copier{port: port, neighbour: neighbour, pollAt: port.Started, pause: minPause, search: firstSearch}
 	return &Keepers{port: port, host: host, copier: c, remembered: remembered}
 }
@@ -97,7 +97,10 @@ func (k *Keepers) change(now peer.Time, keeper bool) {
 	}
 	if k.view == nil {
 		k.view = tman.NewNearest(now, shape, side, k.port, k.host)
-		known := slices.Concat(k.copier.list, k.remembered)
+		for _, info := range k.copier.list {
+			k.view.OfferVouched(now, gossip.Descriptor{Info: info, Heard: now})
+		}
+		known := slices.Clone(k.remembered)
 		k.remembered = nil
 		for _, t := range k.host.Known() {
 			known = append(known, t.Infos()...)

@@ -76,16 +76,22 @@ func (v *View) step(now peer.Time) {
 	if hasNews {
 		v.nextAt = v.restsUntil
 	}
-	v.meetings.Spend(now, min(rank, 1))
+	if !partner.unmet {
+		v.meetings.Spend(now, min(rank, 1))
+	}
+	partner.tapping = rank > 0 && v.port.IsStranger(now, partner.Contact)
 	v.ask(now, partner)
 }
 
 // mayHurry reports whether an exchange can be afforded out of the calm's turn.
 func (v *View) mayHurry(now peer.Time, partner *Entry) bool {
-	if v.Kind == gossip.Finger || now >= v.calmAt {
+	if v.takesOnTrust(now, partner) && !partner.doubted { // without room it costs only a tap
+		return !v.port.Peers.Congested(now)
+	}
+	if v.Kind == gossip.Finger || now >= v.calmAt && partner.doubted {
 		return v.port.Affords(now, upkeep.Ring)
 	}
-	return v.port.GrantHaste(now, !partner.doubted)
+	return v.port.GrantHaste(now, !partner.doubted || partner.unmet)
 }
 
 // likelySuccessor is the first member, unless the ring's view has been told of a nearer peer, and has yet to ask it.
@@ -118,6 +124,11 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	thinned := (e.accused || v.port.Peers.Lagging(now)) && !lossy && !v.leads(e)
 	if thinned && e.tries >= silentTries && e.tries < v.Tries-1 && e.tries != v.Tries-3 {
 		e.tries++
+		return
+	}
+	if e.tapping {
+		e.tries++
+		v.tap(now, e)
 		return
 	}
 	// A member in doubt is asked only for a sign of life.

@@ -51,11 +51,12 @@ type Shape struct {
 	Sweep gossip.Trickle
 	// A new peer costs a handshake. Besides those of rank zero, the view meets Burst of them at once and then
 	// Meets in a round, while the node's ceiling has room at this Priority.
-	// At the highest it does not stop without room, but keeps to the calm pace.
 	Burst, Meets float64
 	Priority     upkeep.Priority
 	// Imposes is the priority for which the other side must have room, for such a meeting or a sweep.
 	Imposes upkeep.Priority
+	// Trusts says that the members are few and well known, so that one's word of another will do while there is no room to meet that.
+	Trusts bool
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
 	Tries, HearsayTries uint8
 }
@@ -84,17 +85,21 @@ type View struct {
 
 	meetings           peer.Allowance
 	calmAt, nextAt     peer.Time // of its next calm exchange, and of its next step
+	startedAt          peer.Time
 	restsUntil         peer.Time // it begins no exchange before, whatever the news
 	stirredAt, sweepAt peer.Time // when it last had news, and when it next asks its stalest member
 }
 
 func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port, host Host) View {
 	meetings := peer.Allowance{Burst: shape.Burst, Rate: shape.Meets / port.Round.Seconds()}
-	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, nextAt: now, restsUntil: now, stirredAt: now}
+	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, startedAt: now, calmAt: now, nextAt: now, restsUntil: now, stirredAt: now}
 }
 
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
 func (v *View) Members() Table { return v.members }
+
+// Hearsay lists the peers that the view has yet to meet, on the same terms.
+func (v *View) Hearsay() Table { return v.hearsay }
 
 // Changes grows whenever the members do.
 func (v *View) Changes() uint64 { return v.changes }
@@ -109,7 +114,17 @@ func (v *View) admits(info *peer.Info) bool { return v.Admits == nil || v.Admits
 
 // Offer ranks a peer that somebody has spoken of.
 func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
-	self, source := v.port.Self.ID, gossip.SourceOf(from)
+	namer := v.members.Find(v.port.Self.ID, from)
+	v.offer(now, d, gossip.SourceOf(from), namer != nil && !namer.unmet)
+}
+
+// OfferVouched is Offer for a peer that has been named by one who could be a member.
+func (v *View) OfferVouched(now peer.Time, d gossip.Descriptor) {
+	v.offer(now, d, gossip.SourceOf(d.ID), true)
+}
+
+func (v *View) offer(now peer.Time, d gossip.Descriptor, source gossip.Source, vouched bool) {
+	self := v.port.Self.ID
 	if e := v.members.Find(self, d.ID); e != nil {
 		if d.Heard > e.Heard && d.Addr != e.Addr && v.port.Affords(now, upkeep.Ring) {
 			// It may have moved. If so it will answer there, and its own word will say so.
@@ -118,9 +133,11 @@ func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 		} else if d.Heard > e.Heard && d.Role != e.Role {
 			v.doubt(now, e)
 		}
-	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) && v.hearsay.Find(self, d.ID) == nil &&
+	} else if e := v.hearsay.Find(self, d.ID); e != nil {
+		e.vouched = e.vouched || vouched && e.Info == d.Info
+	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) &&
 		!v.graves.Refuses(now, &d) && v.hearsay.count(func(e *Entry) bool { return e.source == source }) < v.hearsayShare {
-		v.ranking.insert(&v.hearsay, Entry{Descriptor: d, source: source})
+		v.ranking.insert(&v.hearsay, Entry{Descriptor: d, source: source, vouched: vouched})
 		v.hurry(now)
 	}
 }
@@ -149,9 +166,13 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 		if e.accused && !v.port.Loss.Heavy(now) {
 			v.port.Credit.Charge(now, e.source)
 		}
-		differs := e.Info != heard.Info
+		differs, moved := e.Info != heard.Info, e.Addr != heard.Addr
 		heard.askedAt, heard.doubted, heard.answered = e.askedAt, e.doubted, e.answered || heard.answered
-		if *e = heard; differs {
+		*e = heard
+		if moved {
+			v.passOn(now, heard.Descriptor)
+		}
+		if differs {
 			v.changed(now)
 		}
 		if m.Kind == v.Kind+1 && len(v.hearsay) > 0 { // the hearsay may have waited for this answer
@@ -173,6 +194,7 @@ func (v *View) merge(now peer.Time, e Entry) {
 	}
 	if v.wants(&e.Info) {
 		v.ranking.insert(&v.members, e)
+		v.passOn(now, e.Descriptor)
 		v.changed(now)
 	}
 }
@@ -263,13 +285,20 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	if !placed && slices.ContainsFunc(v.hearsay, func(e Entry) bool { return e.tries == 1 }) {
 		return best, bestRank
 	}
-	mayMeet := placed && now >= v.MeetFrom && v.meetings.Allows(now) && (v.Priority == upkeep.Ring || v.port.Ceiling.Fits(now, v.Priority, 0))
-	for i := range v.hearsay {
-		e := &v.hearsay[i]
-		rank, _ := v.ranking.rank(&e.Info)
-		welcome := v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
-		if e.tries == 0 && (rank == 0 || mayMeet && welcome) {
-			consider(e, rank)
+	mayMeet := placed && now >= v.MeetFrom && v.meetings.Allows(now)
+	for i, t := range [...]Table{v.hearsay, v.members} {
+		for j := range t {
+			e, isMember := &t[j], i == 1
+			if e.tries > 0 || isMember && !e.unmet {
+				continue
+			}
+			rank, _ := v.ranking.rank(&e.Info)
+			if isMember {
+				rank = len(t)
+			}
+			if rank == 0 || mayMeet && v.mayApproach(now, e) {
+				consider(e, rank)
+			}
 		}
 	}
 	return best, bestRank
@@ -287,7 +316,7 @@ func (v *View) stalest(now peer.Time, staleness func(*Entry) peer.Time) (found *
 	}
 	for i := range v.members {
 		e := &v.members[i]
-		idle := e.tries == 0 && v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
+		idle := e.tries == 0 && !e.unmet && v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
 		if idle && (found == nil || staleness(e) > staleness(found)) {
 			found = e
 		}

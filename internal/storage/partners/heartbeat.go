@@ -259,6 +259,8 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	gap := min(max(3*(now-p.absentFrom), budget.Call), longestGap)
 	if p.inView {
 		gap = min(gap, w.gap)
+	} else if view := w.Overlay.Keepers(); view.Arc.Contains(p.ID) && !view.Copied { // the view has missed it too, and will tell of its return
+		gap = max(gap, budget.Refresh)
 	}
 	settled := w.openedAt + budget.Settle // which is when repair begins
 	if p.early = now < settled && p.absentFrom >= w.openedAt; p.early {

@@ -130,6 +130,7 @@ func TestOnlyRoutineWorkWaitsForRoomWithoutEnd(t *testing.T) {
 	for priority, want := range map[upkeep.Priority]time.Duration{upkeep.Vital: 0, upkeep.Puts: 2 * time.Second, upkeep.Absence: 30 * time.Second, upkeep.Routine: time.Hour} {
 		var p patience
 		var ceiling upkeep.Ceiling
+		ceiling.Grant(0, upkeep.Puts, 14_000) // nearly all of its floor
 		const round = peer.WindowSize
 		waited := time.Duration(0)
 		for granted := 0; waited < time.Hour; waited += time.Second {
