@@ -115,13 +115,24 @@ func (o *Overlay) anybody() (peer.Contact, bool) {
 	return o.nextSeed()
 }
 
+// lookUpSelf is a guest's way to its own part of the ring. No client waits for that, so it is upkeep.
+func (o *Overlay) lookUpSelf(now peer.Time, withWindow bool, done func(peer.Time, peer.Found)) {
+	const ownBytes, perKeeper = 200, 18 // about; those on its way count their own
+	o.port.Ceiling.Bill(func() {
+		o.router.Lookup(now, o.port.Self.ID, withWindow, func(now peer.Time, found peer.Found) {
+			o.port.Count(now, gossip.Copy, ownBytes+perKeeper*len(found.Window))
+			done(now, found)
+		})
+	})
+}
+
 // findKeepers gives a guest a keeper to copy from.
 func (o *Overlay) findKeepers(now peer.Time) {
 	if !o.Guest() || o.lonely() || o.lookingUp || !o.keepers.Lost() {
 		return
 	}
 	o.lookingUp = true
-	o.router.Lookup(now, o.port.Self.ID, true, func(now peer.Time, found peer.Found) {
+	o.lookUpSelf(now, true, func(now peer.Time, found peer.Found) {
 		o.lookingUp = false
 		(*wiring)(o).foundSelf(now, found)
 		o.keepers.Suggest(now, found.Window)

@@ -101,7 +101,7 @@ func (w *wiring) StepAside(now peer.Time) { (*Overlay)(w).stand(now, gossip.Gues
 
 func (w *wiring) StepBack(now peer.Time) { w.reach.Retest(now) }
 
-func (w *wiring) LookUpSelf(now peer.Time) { w.router.Lookup(now, w.port.Self.ID, false, w.foundSelf) }
+func (w *wiring) LookUpSelf(now peer.Time) { (*Overlay)(w).lookUpSelf(now, false, w.foundSelf) }
 
 // foundSelf takes the outcome of a guest's lookup of its own id, which only a clone can own.
 func (w *wiring) foundSelf(now peer.Time, found peer.Found) {

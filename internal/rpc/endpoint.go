@@ -42,12 +42,14 @@ type Endpoint struct {
 	open     map[uint32]*outgoing
 	served   served
 	bytes    [classes]int64
+	upkeep   [kinds]int64 // the part of bytes[Maintenance] that each kind has taken
+	handling Kind         // of the frame that is being received, or Query
 }
 
 // NewEndpoint returns one that answers nothing until it is told to Handle something.
 func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{
-		Config: config, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{},
+		Config: config, handling: Query, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{},
 		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}},
 	}
 }
@@ -67,8 +69,12 @@ type Reply struct {
 // Receive takes a frame from a member.
 func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 	f, ok := readFrame(message)
+	if !ok {
+		return
+	}
+	defer func(outer Kind) { e.handling = outer }(e.handling)
+	e.handling = f.kind
 	switch {
-	case !ok:
 	case f.typ == frameReply || f.typ == frameWorking:
 		e.receiveReply(now, from, f)
 	case e.handlers[f.kind] == nil:
@@ -89,6 +95,7 @@ func (e *Endpoint) count(now peer.Time, kind Kind, bytes int) {
 	class := rules[kind].class
 	e.bytes[class] += int64(bytes)
 	if class == Maintenance {
+		e.upkeep[kind] += int64(bytes)
 		e.Ceiling.Charge(now, bytes)
 	}
 }

@@ -79,7 +79,16 @@ func (e *Endpoint) handshake(now peer.Time, with peer.Contact) (bytes int) {
 // delivered nothing, or of a lookup that was made for upkeep.
 func (e *Endpoint) Wasted(now peer.Time, bytes int) {
 	e.bytes[Maintenance] += int64(bytes)
+	e.upkeep[e.handling] += int64(bytes)
 	e.Ceiling.Charge(now, bytes)
+}
+
+// UpkeepOf counts the maintenance that some kinds of call have caused. What was wasted outside any call is put down to Query.
+func (e *Endpoint) UpkeepOf(kinds ...Kind) (bytes int64) {
+	for _, kind := range kinds {
+		bytes += e.upkeep[kind]
+	}
+	return bytes
 }
 
 // Delivered takes back bytes of upkeep that were repair after all, since they brought keys to a node that lacked them.

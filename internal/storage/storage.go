@@ -348,13 +348,25 @@ type Stats struct {
 	RepairedCopies, RepairedBytes int64
 	// MaintenanceBytes and RepairBytes are the IP bytes of messages, sent and received, without the bodies.
 	MaintenanceBytes, RepairBytes int64
+	// Upkeep is the largest parts of MaintenanceBytes.
+	Upkeep Upkeep
 }
+
+// Upkeep is bytes of maintenance, by the work that they went on.
+type Upkeep struct{ Holders, Configurations, Pulls, Relays, Copies int64 }
 
 // Stats takes a snapshot.
 func (n *Node) Stats() Stats {
 	return Stats{
 		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
 		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
+		Upkeep: Upkeep{
+			Holders:        n.env.Calls.UpkeepOf(rpc.Heartbeat, rpc.Compare, rpc.Check, rpc.Share),
+			Configurations: n.env.Calls.UpkeepOf(rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet),
+			Pulls:          n.env.Calls.UpkeepOf(rpc.Split, rpc.List),
+			Relays:         n.env.Calls.UpkeepOf(rpc.Relay, rpc.Publish),
+			Copies:         n.env.Calls.UpkeepOf(rpc.Copy, rpc.Vouch),
+		},
 		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance),
 		RepairBytes:      n.env.Calls.Bytes(rpc.Repair),
 	}
