@@ -22,8 +22,8 @@ const (
 
 type taps struct {
 	charged  peer.Allowance // the bytes of others' taps that take room. More is an attack, or a crowd for which the promise allows
-	knockers peer.Allowance // that a member of a large ring lets in. Hundreds may have missed it, and one is enough
-	labs     []peer.Info    // in the last round's list of keepers
+	knockers peer.Allowance
+	labs     []peer.Info // in the last round's list of keepers
 }
 
 func newTaps() taps {
@@ -139,15 +139,21 @@ func (o *Overlay) judgeTap(now peer.Time, t gossip.Tap) (letIn bool, body []byte
 	switch {
 	case len(t.Body) > 0:
 		return o.answerEnquiry(now, t)
+	case t.Priority == knocking:
+		return o.letsKnock(now), nil
 	case !o.taps.charged.Allows(now): // a flood must not have all the room set aside for it
 		return o.port.Ceiling.FitsAnswer(now, t.Priority, upkeep.FirstContact), nil
-	case t.Priority == knocking && o.Population() > sweepers:
-		if !o.taps.knockers.Allows(now) {
-			return false, nil
-		}
-		o.taps.knockers.Spend(now, 1)
 	}
 	return o.port.Ceiling.LetIn(now, t.Priority), nil
+}
+
+// letsKnock takes no heed of the room, since rings merge by knocks. But in a large one hundreds may have missed this node, and a few are enough.
+func (o *Overlay) letsKnock(now peer.Time) bool {
+	if !o.taps.knockers.Allows(now) {
+		return o.Population() <= sweepers
+	}
+	o.taps.knockers.Spend(now, 1)
+	return true
 }
 
 func (o *Overlay) countTap(now peer.Time, cost int) {
