@@ -299,6 +299,8 @@ func (k *Keepers) Receive(now peer.Time, m *gossip.Message) {
 		k.view.Answer(now, m, 0)
 	case m.Kind == gossip.Keeper:
 		k.port.Reply(now, m, nil) // the header says why it has nothing to offer
+	case m.Kind == gossip.Arrival && k.keeping && m.MayStore:
+		k.view.TakeArrival(now, m)
 	case k.keeping && m.MayStore:
 		k.view.Absorb(now, m)
 	}

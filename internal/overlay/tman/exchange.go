@@ -48,6 +48,7 @@ func (v *View) hurry(now peer.Time) {
 // step is the paper's active thread. It goes at the calm pace, unless selectPeer has a partner and the node can afford more.
 func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
+	v.announce(now)
 	partner, rank := v.selectPeer(now)
 	hasNews := partner != nil
 	hurries := hasNews && v.mayHurry(now, partner)
@@ -79,7 +80,7 @@ func (v *View) step(now peer.Time) {
 	if !partner.unmet {
 		v.meetings.Spend(now, min(rank, 1))
 	}
-	partner.tapping = rank > 0 && v.port.IsStranger(now, partner.Contact)
+	partner.tapping = rank > 0 && v.mustTap(now, partner)
 	v.ask(now, partner)
 }
 

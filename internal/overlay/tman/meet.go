@@ -23,8 +23,8 @@ const stayAway = 15 * time.Second
 // fewFingers may all die at once.
 const fewFingers = 8
 
-// settling is how long a new view takes to learn of the members that its neighbours have already.
-const settling = 3 * time.Second
+// announceAfter is how long a new view takes to find out who has no room for it.
+const announceAfter = time.Second
 
 func (v *View) takesOnTrust(now peer.Time, e *Entry) bool {
 	return v.Trusts && e.vouched && v.port.Arriving(now)
@@ -45,7 +45,7 @@ func (v *View) terms(now peer.Time, e *Entry) (own, theirs upkeep.Priority) {
 func (v *View) haveRoom(now peer.Time, e *Entry) bool {
 	own, theirs := v.terms(now, e)
 	c := v.port.Ceiling
-	return c.Welcomes(now, e.ID, theirs) && (c.Fits(now, own, upkeep.FirstContact) || own == upkeep.Ring && c.Affords(now, own, upkeep.FirstContact))
+	return own == upkeep.Ring || c.Welcomes(now, e.ID, theirs) && c.Fits(now, own, upkeep.FirstContact)
 }
 
 // mayApproach reports whether a peer that the view has yet to meet may be tapped or asked.
@@ -53,23 +53,41 @@ func (v *View) mayApproach(now peer.Time, e *Entry) bool {
 	return now >= e.awayUntil && (!e.unmet && v.takesOnTrust(now, e) || v.haveRoom(now, e))
 }
 
-// passOn names a new member to the neighbour on the other side, which it may not have been let in to tell.
-// An arrival has the body of a reply.
-func (v *View) passOn(now peer.Time, d gossip.Descriptor) {
-	if !v.Trusts || !v.port.Arriving(now) || now-v.startedAt < settling {
+// announce has word of the node passed along both sides of the view, since some have not met it.
+func (v *View) announce(now peer.Time) {
+	if now < v.announceAt || v.announceAt == 0 || len(v.members) == 0 {
 		return
 	}
-	self, next := v.port.Self.ID, &v.members[0]
+	v.announceAt = 0
+	self := gossip.Descriptor{Info: v.port.Self, Heard: now}
+	v.passOn(now, &v.members[0], self)
+	v.passOn(now, &v.members[len(v.members)-1], self)
+}
+
+// TakeArrival takes word of a newcomer from a member, and passes it on away from that.
+func (v *View) TakeArrival(now peer.Time, m *gossip.Message) {
+	self, named := v.port.Self.ID, gossip.ReadDescriptors(&m.Body, now, 1)
+	if !m.Body.OK() || len(named) == 0 || len(v.members) == 0 || !v.wants(&named[0].Info) {
+		return
+	}
+	d, next := named[0], &v.members[0]
 	if self.DistanceTo(d.ID) < d.ID.DistanceTo(self) {
 		next = &v.members[len(v.members)-1]
 	}
-	short := v.port.Ceiling.WasShort(now, next.ID) || !v.port.Affords(now, upkeep.Routine)
-	if short && next.ID != d.ID && !next.unmet {
-		v.port.Send(now, next.Contact, gossip.Arrival, func(w *wire.Writer) {
-			w.U8(0)
-			gossip.WriteDescriptors(w, now, []gossip.Descriptor{d})
-		})
+	if apart(d.ID, next.ID) > apart(d.ID, self) {
+		v.passOn(now, next, d)
 	}
+	v.Offer(now, d, m.From.ID)
+}
+
+func (v *View) passOn(now peer.Time, to *Entry, d gossip.Descriptor) {
+	v.port.Send(now, to.Contact, gossip.Arrival, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, []gossip.Descriptor{d}) })
+}
+
+// mustTap reports whether a peer is asked for leave before it is met.
+func (v *View) mustTap(now peer.Time, e *Entry) bool {
+	_, theirs := v.terms(now, e)
+	return theirs > upkeep.Ring && v.port.IsStranger(now, e.Contact)
 }
 
 func (v *View) tap(now peer.Time, e *Entry) {
@@ -104,6 +122,9 @@ func (v *View) tapped(now peer.Time, id ring.ID, answer gossip.TapAnswer) {
 		v.hearsay.remove(v.port.Self.ID, id)
 	case !e.unmet && v.takesOnTrust(now, e):
 		e.unmet = true
+		if !v.announced {
+			v.announced, v.announceAt = true, now+announceAfter
+		}
 		v.merge(now, *e)
 	}
 }

@@ -85,14 +85,15 @@ type View struct {
 
 	meetings           peer.Allowance
 	calmAt, nextAt     peer.Time // of its next calm exchange, and of its next step
-	startedAt          peer.Time
+	announced          bool
+	announceAt         peer.Time
 	restsUntil         peer.Time // it begins no exchange before, whatever the news
 	stirredAt, sweepAt peer.Time // when it last had news, and when it next asks its stalest member
 }
 
 func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port, host Host) View {
 	meetings := peer.Allowance{Burst: shape.Burst, Rate: shape.Meets / port.Round.Seconds()}
-	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, startedAt: now, calmAt: now, nextAt: now, restsUntil: now, stirredAt: now}
+	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, nextAt: now, restsUntil: now, stirredAt: now}
 }
 
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
@@ -166,13 +167,9 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 		if e.accused && !v.port.Loss.Heavy(now) {
 			v.port.Credit.Charge(now, e.source)
 		}
-		differs, moved := e.Info != heard.Info, e.Addr != heard.Addr
+		differs := e.Info != heard.Info
 		heard.askedAt, heard.doubted, heard.answered = e.askedAt, e.doubted, e.answered || heard.answered
-		*e = heard
-		if moved {
-			v.passOn(now, heard.Descriptor)
-		}
-		if differs {
+		if *e = heard; differs {
 			v.changed(now)
 		}
 		if m.Kind == v.Kind+1 && len(v.hearsay) > 0 { // the hearsay may have waited for this answer
@@ -194,7 +191,6 @@ func (v *View) merge(now peer.Time, e Entry) {
 	}
 	if v.wants(&e.Info) {
 		v.ranking.insert(&v.members, e)
-		v.passOn(now, e.Descriptor)
 		v.changed(now)
 	}
 }
