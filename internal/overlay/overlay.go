@@ -139,7 +139,7 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		if o.samples.Receive(now, &m); m.Kind == gossip.ShuffleReply {
 			o.seeds.takeAssignment(&m)
 		}
-	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews, gossip.Arrival:
+	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply, gossip.CopyNews:
 		if o.keepers.Receive(now, &m); !o.ready {
 			o.findKeepers(now)
 		}
@@ -166,7 +166,7 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 		o.table.Ring.Heard(now, m)
 	}
 	// A peer that answers anything may fill a slot for nothing. But keepers should be fingers no more often than others.
-	ofKeepers := m.Kind >= gossip.Keeper && m.Kind <= gossip.CopyReply || m.Kind >= gossip.CopyNews
+	ofKeepers := m.Kind >= gossip.Keeper && m.Kind <= gossip.CopyReply || m.Kind == gossip.CopyNews || m.Kind == gossip.Notice
 	if m.Kind == gossip.FingerReply || !m.Crowded && !ofKeepers {
 		o.table.Fingers.Heard(now, m)
 	}

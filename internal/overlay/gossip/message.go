@@ -42,7 +42,6 @@ const (
 	// Nor have these.
 	CopyNews
 	Notice
-	Arrival
 
 	Kinds // how many there are
 )

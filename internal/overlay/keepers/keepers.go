@@ -24,7 +24,7 @@ const side = peer.WindowSize + 2
 var shape = tman.Shape{
 	Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper },
 	Calm: 2, Sweep: gossip.Trickle{Brisk: 20 * time.Second, Longest: 15 * time.Second},
-	Burst: 2 * side, Meets: 4, Priority: upkeep.Ring, Imposes: upkeep.Ring, Trusts: true, Tries: 8, HearsayTries: 3,
+	Burst: 2 * side, Meets: 4, Priority: upkeep.Ring, Tries: 8, HearsayTries: 3,
 }
 
 // changeTime is the longest that a new keeper waits for its view to fill before it relies on it,
@@ -97,10 +97,7 @@ func (k *Keepers) change(now peer.Time, keeper bool) {
 	}
 	if k.view == nil {
 		k.view = tman.NewNearest(now, shape, side, k.port, k.host)
-		for _, info := range k.copier.list {
-			k.view.OfferVouched(now, gossip.Descriptor{Info: info, Heard: now})
-		}
-		known := slices.Clone(k.remembered)
+		known := slices.Concat(k.copier.list, k.remembered)
 		k.remembered = nil
 		for _, t := range k.host.Known() {
 			known = append(known, t.Infos()...)
@@ -299,8 +296,6 @@ func (k *Keepers) Receive(now peer.Time, m *gossip.Message) {
 		k.view.Answer(now, m, 0)
 	case m.Kind == gossip.Keeper:
 		k.port.Reply(now, m, nil) // the header says why it has nothing to offer
-	case m.Kind == gossip.Arrival && k.keeping && m.MayStore:
-		k.view.TakeArrival(now, m)
 	case k.keeping && m.MayStore:
 		k.view.Absorb(now, m)
 	}

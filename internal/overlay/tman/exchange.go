@@ -48,7 +48,6 @@ func (v *View) hurry(now peer.Time) {
 // step is the paper's active thread. It goes at the calm pace, unless selectPeer has a partner and the node can afford more.
 func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
-	v.announce(now)
 	partner, rank := v.selectPeer(now)
 	hasNews := partner != nil
 	hurries := hasNews && v.mayHurry(now, partner)
@@ -77,22 +76,17 @@ func (v *View) step(now peer.Time) {
 	if hasNews {
 		v.nextAt = v.restsUntil
 	}
-	if !partner.unmet {
-		v.meetings.Spend(now, min(rank, 1))
-	}
+	v.meetings.Spend(now, min(rank, 1))
 	partner.tapping = rank > 0 && v.mustTap(now, partner)
 	v.ask(now, partner)
 }
 
 // mayHurry reports whether an exchange can be afforded out of the calm's turn.
 func (v *View) mayHurry(now peer.Time, partner *Entry) bool {
-	if v.takesOnTrust(now, partner) && !partner.doubted { // without room it costs only a tap
-		return !v.port.Peers.Congested(now)
-	}
-	if v.Kind == gossip.Finger || now >= v.calmAt && partner.doubted {
+	if v.Kind == gossip.Finger || now >= v.calmAt {
 		return v.port.Affords(now, upkeep.Ring)
 	}
-	return v.port.GrantHaste(now, !partner.doubted || partner.unmet)
+	return v.port.GrantHaste(now, !partner.doubted)
 }
 
 // likelySuccessor is the first member, unless the ring's view has been told of a nearer peer, and has yet to ask it.

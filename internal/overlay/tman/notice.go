@@ -32,7 +32,7 @@ func (n *Nearest) mourn(now peer.Time) {
 		names.U32(uint32(e.ID))
 	}
 	for i := range n.members {
-		if e := &n.members[i]; !e.silent && !e.unmet {
+		if e := &n.members[i]; !e.silent {
 			n.port.Send(now, e.Contact, gossip.Notice, func(w *wire.Writer) { w.Raw(names) })
 		}
 	}

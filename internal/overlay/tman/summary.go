@@ -44,11 +44,9 @@ func (f filter) probe(info *peer.Info, salt uint16, add bool) (has bool) {
 
 func (n *Nearest) summarise(now peer.Time, w *wire.Writer) {
 	has := make(filter, len(n.members)+len(n.hearsay)+filterSlack)
-	wantsVouching := n.Trusts && n.port.Arriving(now) && !n.port.Affords(now, upkeep.Routine)
-	for which, t := range [...]Table{n.members, n.hearsay} {
+	for _, t := range [...]Table{n.members, n.hearsay} {
 		for i := range t {
-			isRumour := which == 1 && !t[i].vouched
-			if !t[i].silent && !(isRumour && wantsVouching) {
+			if !t[i].silent {
 				has.probe(&t[i].Info, gossip.Stamp(now), true)
 			}
 		}
@@ -87,7 +85,7 @@ func (n *Nearest) answer(now peer.Time, m *gossip.Message, known []Table) []goss
 		}
 	}
 	if n.Kind == gossip.Ring && !n.arc.Contains(m.From.ID) { // any peer will do as a step on its way
-		roomy := slices.DeleteFunc(slices.Clone(lacking), func(e *Entry) bool { return e.unmet || n.port.Ceiling.WasShort(now, e.ID) })
+		roomy := slices.DeleteFunc(slices.Clone(lacking), func(e *Entry) bool { return n.port.Ceiling.WasShort(now, e.ID) })
 		if len(roomy) > len(lacking)/3 {
 			lacking = roomy
 		}

@@ -51,12 +51,11 @@ type Shape struct {
 	Sweep gossip.Trickle
 	// A new peer costs a handshake. Besides those of rank zero, the view meets Burst of them at once and then
 	// Meets in a round, while the node's ceiling has room at this Priority.
+	// At the highest it does not stop without room, but keeps to the calm pace.
 	Burst, Meets float64
 	Priority     upkeep.Priority
 	// Imposes is the priority for which the other side must have room, for such a meeting or a sweep.
 	Imposes upkeep.Priority
-	// Trusts says that the members are few and well known, so that one's word of another will do while there is no room to meet that.
-	Trusts bool
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
 	Tries, HearsayTries uint8
 }
@@ -85,8 +84,6 @@ type View struct {
 
 	meetings           peer.Allowance
 	calmAt, nextAt     peer.Time // of its next calm exchange, and of its next step
-	announced          bool
-	announceAt         peer.Time
 	restsUntil         peer.Time // it begins no exchange before, whatever the news
 	stirredAt, sweepAt peer.Time // when it last had news, and when it next asks its stalest member
 }
@@ -115,17 +112,7 @@ func (v *View) admits(info *peer.Info) bool { return v.Admits == nil || v.Admits
 
 // Offer ranks a peer that somebody has spoken of.
 func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
-	namer := v.members.Find(v.port.Self.ID, from)
-	v.offer(now, d, gossip.SourceOf(from), namer != nil && !namer.unmet)
-}
-
-// OfferVouched is Offer for a peer that has been named by one who could be a member.
-func (v *View) OfferVouched(now peer.Time, d gossip.Descriptor) {
-	v.offer(now, d, gossip.SourceOf(d.ID), true)
-}
-
-func (v *View) offer(now peer.Time, d gossip.Descriptor, source gossip.Source, vouched bool) {
-	self := v.port.Self.ID
+	self, source := v.port.Self.ID, gossip.SourceOf(from)
 	if e := v.members.Find(self, d.ID); e != nil {
 		if d.Heard > e.Heard && d.Addr != e.Addr && v.port.Affords(now, upkeep.Ring) {
 			// It may have moved. If so it will answer there, and its own word will say so.
@@ -134,11 +121,9 @@ func (v *View) offer(now peer.Time, d gossip.Descriptor, source gossip.Source, v
 		} else if d.Heard > e.Heard && d.Role != e.Role {
 			v.doubt(now, e)
 		}
-	} else if e := v.hearsay.Find(self, d.ID); e != nil {
-		e.vouched = e.vouched || vouched && e.Info == d.Info
-	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) &&
+	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) && v.hearsay.Find(self, d.ID) == nil &&
 		!v.graves.Refuses(now, &d) && v.hearsay.count(func(e *Entry) bool { return e.source == source }) < v.hearsayShare {
-		v.ranking.insert(&v.hearsay, Entry{Descriptor: d, source: source, vouched: vouched})
+		v.ranking.insert(&v.hearsay, Entry{Descriptor: d, source: source})
 		v.hurry(now)
 	}
 }
@@ -281,20 +266,12 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	if !placed && slices.ContainsFunc(v.hearsay, func(e Entry) bool { return e.tries == 1 }) {
 		return best, bestRank
 	}
-	mayMeet := placed && now >= v.MeetFrom && v.meetings.Allows(now)
-	for i, t := range [...]Table{v.hearsay, v.members} {
-		for j := range t {
-			e, isMember := &t[j], i == 1
-			if e.tries > 0 || isMember && !e.unmet {
-				continue
-			}
-			rank, _ := v.ranking.rank(&e.Info)
-			if isMember {
-				rank = len(t)
-			}
-			if rank == 0 || mayMeet && v.mayApproach(now, e) {
-				consider(e, rank)
-			}
+	hasTurn := placed && now >= v.MeetFrom && v.meetings.Allows(now)
+	for i := range v.hearsay {
+		e := &v.hearsay[i]
+		rank, _ := v.ranking.rank(&e.Info)
+		if e.tries == 0 && (rank == 0 || hasTurn && v.mayMeet(now, e)) {
+			consider(e, rank)
 		}
 	}
 	return best, bestRank
@@ -312,7 +289,7 @@ func (v *View) stalest(now peer.Time, staleness func(*Entry) peer.Time) (found *
 	}
 	for i := range v.members {
 		e := &v.members[i]
-		idle := e.tries == 0 && !e.unmet && v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
+		idle := e.tries == 0 && v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
 		if idle && (found == nil || staleness(e) > staleness(found)) {
 			found = e
 		}
