@@ -17,13 +17,12 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/pool"
 )
 
 const (
 	dir = "spool"
 
-	// blockSize is the unit of pooled memory and of checksums.
+	// blockSize is the unit of checksums.
 	blockSize = blob.BlockSize
 	// maxInMemory covers the chunks that large files are cut into, and keeps a few 64 MiB bodies
 	// from taking all the memory.
@@ -55,8 +54,6 @@ func Passes(err error) bool {
 	return errors.Is(err, ErrBusy) || errors.Is(err, vfs.ErrHung) ||
 		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
-
-var blockPool pool.Of[[blockSize]byte]
 
 // Spool hands out room for bodies. It is safe for concurrent use.
 type Spool struct {
@@ -98,6 +95,11 @@ func (s *Spool) Disk() *vfs.Watchdog { return s.fs }
 // InUse is the bytes that bodies take now.
 func (s *Spool) InUse() (memory, disk int64) { return s.memory.used.Load(), s.disk.used.Load() }
 
+// HasMemoryFor reports whether a body would probably be held in memory now.
+func (s *Spool) HasMemoryFor(size int64) bool {
+	return memoryFor(size) <= min(maxInMemory, s.memory.limit-s.memory.used.Load())
+}
+
 // Short reports that nearly all of the files are taken, which is more than this node's own clients may have.
 func (s *Spool) Short() bool { return s.files.used.Load() > (maxLent+maxFiles)/2 }
 
@@ -109,12 +111,12 @@ func (s *Spool) Create(size int64) (*Writer, error) {
 	if size > blob.MaxSize {
 		return nil, ErrTooLarge
 	}
-	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size}
-	if size == UnknownSize || w.body.claimMemory(size, maxInMemory) {
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size}
+	if size == UnknownSize || w.body.claimWhole(size, maxInMemory) {
 		return w, nil
 	}
 	// A disk that hangs, fails or is full need not stop a body that all of the memory could hold.
-	if err := w.spill(); err != nil && (errors.Is(err, ErrBusy) || !w.body.claimMemory(size, blob.MaxSize)) {
+	if err := w.spill(); err != nil && (errors.Is(err, ErrBusy) || !w.body.claimWhole(size, blob.MaxSize)) {
 		w.Abort()
 		return nil, err
 	}
@@ -135,9 +137,9 @@ func (s *Spool) LoadToSend(source vfs.File, key blob.Key, size int64) (*Body, er
 }
 
 func (s *Spool) load(source vfs.File, key blob.Key, size int64, known *Outline) (*Body, error) {
-	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size, known: known}
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size, known: known}
 	switch {
-	case w.body.claimMemory(size, maxInMemory):
+	case w.body.claimWhole(size, maxInMemory):
 		defer source.Close()
 	case s.files.take(1):
 		w.body.file = &file{source, s.fs} // the bytes stay where they are, and only checksums are kept
@@ -153,13 +155,15 @@ func (s *Spool) load(source vfs.File, key blob.Key, size int64, known *Outline) 
 
 // Adopt makes a body of up to a block of bytes, and keeps them. It returns nil if they are not the key's, or there is no room.
 func (s *Spool) Adopt(key blob.Key, bytes []byte) *Body {
-	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: int64(len(bytes)), block: bytes}
-	if len(bytes) >= blockSize || !w.body.claimMemory(w.expected, maxInMemory) {
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: int64(len(bytes)), page: bytes}
+	if len(bytes) >= blockSize || !w.body.claimWhole(w.expected, maxInMemory) {
 		return nil
 	}
 	body, _ := w.FinishAs(key)
 	return body
 }
+
+func (s *Spool) newBody() *Body { return &Body{spool: s, pageSize: blockSize} }
 
 // createFile gives b a file of its own, with room for size bytes.
 func (s *Spool) createFile(b *Body, size int64) error {

@@ -55,7 +55,7 @@ func fill(s *Spool, stated int64, data []byte) (*Body, error) {
 func TestBodiesReadBackFromMemoryAndFromFiles(t *testing.T) {
 	for _, memory := range []int64{0, 2 * blockSize, 1 << 20} {
 		s, _ := open(t, memory, blob.MaxSize)
-		for _, size := range []int{0, 1, blockSize/4 - 1, blockSize / 4, blockSize, blockSize + 1, 3*blockSize + 7} {
+		for _, size := range []int{0, 1, blockSize/4 - 1, blockSize / 4, blockSize, blockSize + 1, 3*blockSize + 7, leastLarge, leastLarge + 1, leastLarge + blockSize, leastLarge + blockSize + 1} {
 			for _, stated := range []int64{int64(size), UnknownSize} {
 				data := random(size)
 				body, err := fill(s, stated, data)
