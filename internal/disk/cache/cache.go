@@ -116,6 +116,12 @@ func (c *Cache) Peek(key blob.Key) ([]byte, bool) {
 	return nil, false
 }
 
+// OpenCached is vfs.Watchdog.OpenCached for a copy.
+func (c *Cache) OpenCached(key blob.Key, size int64) (io.ReadCloser, bool) {
+	c.touch(key)
+	return vfs.Watch(c.fs).OpenCached(entry{key, size}.fileName())
+}
+
 // Welcomes reports whether a body of that size is worth adding now. It does not touch the disk.
 func (c *Cache) Welcomes(size int64) bool {
 	copies, used := c.Usage()

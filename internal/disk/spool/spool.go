@@ -95,11 +95,6 @@ func (s *Spool) Disk() *vfs.Watchdog { return s.fs }
 // InUse is the bytes that bodies take now.
 func (s *Spool) InUse() (memory, disk int64) { return s.memory.used.Load(), s.disk.used.Load() }
 
-// HasMemoryFor reports whether a body would probably be held in memory now.
-func (s *Spool) HasMemoryFor(size int64) bool {
-	return memoryFor(size) <= min(maxInMemory, s.memory.limit-s.memory.used.Load())
-}
-
 // Short reports that nearly all of the files are taken, which is more than this node's own clients may have.
 func (s *Spool) Short() bool { return s.files.used.Load() > (maxLent+maxFiles)/2 }
 
@@ -151,6 +146,23 @@ func (s *Spool) load(source vfs.File, key blob.Key, size int64, known *Outline) 
 		return nil, err
 	}
 	return w.FinishAs(key)
+}
+
+// Glance is Load, or LoadToSend, for a body that fits in memory. It returns nil if anything is amiss.
+func (s *Spool) Glance(source io.Reader, key blob.Key, size int64, toSend bool) *Body {
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size}
+	defer w.Abort()
+	if toSend {
+		w.known = s.outlines.recall(key, size)
+	}
+	if !w.body.claimWhole(size, maxInMemory) {
+		return nil
+	}
+	if _, err := w.ReadFrom(source); err != nil {
+		return nil
+	}
+	body, _ := w.FinishAs(key)
+	return body
 }
 
 // Adopt makes a body of up to a block of bytes, and keeps them. It returns nil if they are not the key's, or there is no room.

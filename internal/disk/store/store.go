@@ -188,6 +188,11 @@ func (s *Store) Peek(key blob.Key) ([]byte, bool) {
 	return nil, false
 }
 
+// OpenCached is vfs.Watchdog.OpenCached for a copy.
+func (s *Store) OpenCached(key blob.Key, size int64) (io.ReadCloser, bool) {
+	return vfs.Watch(s.fs).OpenCached(fileName(key, size))
+}
+
 // Check is Get without the body. It needs no room in the spool, so a busy node never doubts a sound copy.
 func (s *Store) Check(key blob.Key) error { return s.inspect(key, hashCheck(key)) }
 

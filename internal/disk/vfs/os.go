@@ -60,12 +60,25 @@ const maxPeek = 32 << 10
 // Peek returns the first size bytes of a file if they are few, and can be had without waiting for the disk.
 // So it needs no Await, and may be called under a lock. Its failure says nothing about the file.
 func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
-	folder, isReal := w.FS.(osFS)
-	if !isReal || size > maxPeek {
+	if size > maxPeek {
 		return nil, false
 	}
+	file, ok := w.OpenCached(name)
+	if !ok {
+		return nil, false
+	}
+	defer file.Close()
 	bytes := make([]byte, size)
-	return bytes, folder.peek(name, bytes)
+	_, err := io.ReadFull(file, bytes)
+	return bytes, err == nil
+}
+
+// OpenCached opens a file that fails wherever it would have to wait for the disk. Close it once.
+func (w *Watchdog) OpenCached(name string) (io.ReadCloser, bool) {
+	if folder, isReal := w.FS.(osFS); isReal {
+		return folder.peeker.open(name)
+	}
+	return nil, false
 }
 
 func (o osFS) Create(name string) (File, error) {

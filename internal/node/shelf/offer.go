@@ -126,7 +126,7 @@ func (s *Shelf) UploadRate() int64 { return s.Transport.UploadRate() }
 // Upload is bulk.Config.Open.
 func (s *Shelf) Upload(key blob.Key) (bulk.Body, int64, error) {
 	part := s.arrivingBody(key) // first, for it may become whole and leave the hand at any moment
-	handle, err := s.open(key, s.Spool.LoadToSend)
+	handle, err := s.open(key, toSend)
 	switch {
 	case part == nil && err != nil:
 		return nil, 0, err
