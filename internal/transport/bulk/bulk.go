@@ -62,6 +62,8 @@ type Request struct {
 	Sources <-chan Source
 	// Class decides the fetch's share of the links, here and at its sources.
 	Class traffic.Class
+	// Prompt says that the writer never waits for a disk, so that the goroutine which receives a piece may write it.
+	Prompt bool
 }
 
 // Report says how a fetch went, whether or not it succeeded.

@@ -36,7 +36,7 @@ var runPool pool.Of[run]
 
 func (d *downloads) receive(waited time.Duration, datagrams []byte, size int) {
 	if !d.handOver(waited, datagrams, size) {
-		d.do(func(now peer.Time) { d.reader.Receive(now, waited, datagrams, size) })
+		d.deliver(func(now peer.Time) { d.reader.Receive(now, waited, datagrams, size) })
 	}
 }
 
@@ -46,7 +46,7 @@ func (d *downloads) handOver(waited time.Duration, datagrams []byte, size int) b
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	idle := len(l.queue) == 0
-	if idle && (waited < behindAfter || len(datagrams) < leastRun) {
+	if idle && (waited < behindAfter || len(datagrams) < leastRun || d.calls.Load() < 2) {
 		return false
 	}
 	if len(l.queue) < maxQueued {
@@ -67,7 +67,7 @@ func (d *downloads) work(l *lane, r *run) {
 			d.do(func(peer.Time) { opener = d.reader.Opener(r.datagrams) })
 		}
 		opened := opener.Open(r.datagrams, r.size)
-		d.do(func(now peer.Time) { d.reader.ReceiveOpened(now, now-r.arrived, opened) })
+		d.deliver(func(now peer.Time) { d.reader.ReceiveOpened(now, now-r.arrived, opened) })
 		runPool.Put(r)
 	}
 }

@@ -186,18 +186,18 @@ func (a *assembly) put(s *stream, d data) bool {
 	return true
 }
 
-// ready reports whether the next piece is whole.
-func (a *assembly) ready() bool { return a.taken < a.pieces && a.slots[a.taken].whole != nil }
+// Ready reports whether the next piece is whole.
+func (a *assembly) Ready() bool { return a.taken < a.pieces && a.slots[a.taken].whole != nil }
 
 // backedUp reports whether the caller is slower than the sources, so that more pieces would only wait for it.
 func (a *assembly) backedUp() bool {
 	last := a.taken + mostUntaken
-	return last < a.fresh && a.ready() && a.slots[last].whole != nil
+	return last < a.fresh && a.Ready() && a.slots[last].whole != nil
 }
 
 // Take returns the chain's next piece, or nil if that is not whole yet.
 func (a *assembly) Take() *Piece {
-	if !a.ready() {
+	if !a.Ready() {
 		return nil
 	}
 	piece := a.slots[a.taken].whole

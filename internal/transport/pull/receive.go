@@ -90,14 +90,14 @@ func (r *Reader) heed(s *stream, n note) {
 }
 
 func (r *Reader) accept(now peer.Time, s *stream, d data) {
-	f, ready := s.fetch, s.fetch.ready()
+	f, ready := s.fetch, s.fetch.Ready()
 	r.received += int64(len(d.bytes))
 	if !f.put(s, d) {
 		return
 	}
 	f.movedAt, f.firstByte = now, cmp.Or(f.firstByte, now-f.began)
 	f.behind = max(f.behind-f.patience.dripGap, 0)
-	if !ready && f.ready() {
+	if !ready && f.Ready() {
 		f.wake()
 	}
 }
