@@ -11,13 +11,13 @@ import (
 
 const (
 	// lanes is how many goroutines may decrypt at once.
-	lanes = 4
+	lanes = 8
 	// A run that has waited behindAfter shows that the socket's goroutine cannot decrypt them all.
 	behindAfter = 500 * time.Microsecond
 	// leastRun bytes are worth handing to another goroutine.
 	leastRun = 16 * peer.MaxDatagram
 	// maxQueued is more runs than the reader asks for at once. Beyond it they are lost.
-	maxQueued = 256
+	maxQueued = 128
 )
 
 // A lane takes the runs of some streams, in order, while the socket is being read late.
