@@ -166,6 +166,7 @@ func (r *Reader) Stop(now peer.Time, f *Fetch) {
 		}
 		f.releaseAll(s)
 		f.distrust(s)
+		s.close()
 		delete(r.streams, s.id)
 	}
 	r.fetches = slices.DeleteFunc(r.fetches, func(other *Fetch) bool { return other == f })

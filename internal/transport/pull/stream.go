@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/pool"
 	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
@@ -38,6 +39,11 @@ type ask struct {
 	doubled   bool             // the chunk has been asked for again
 }
 
+// An askList holds all of a usual body's asks. To grow one for each stream would be most of a get's garbage.
+type askList [2048]ask
+
+var askLists pool.Of[askList]
+
 // Source is a node that has granted a ticket.
 type Source struct {
 	ID       ring.ID
@@ -66,10 +72,11 @@ type stream struct {
 	claims  []*claim // in the order in which they will come
 	pending []*claim // those that may have chunks to ask for
 
-	asks        []ask  // from the oldest that is not settled
-	firstAsk    uint32 // the number of asks[0]
-	passed      int    // how many of asks lie at or before the latest answer
-	outstanding int    // how many are not settled
+	asks        []ask    // from the oldest that is not settled
+	askList     *askList // in which asks began, or nil
+	firstAsk    uint32   // the number of asks[0]
+	passed      int      // how many of asks lie at or before the latest answer
+	outstanding int      // how many are not settled
 
 	runs     []run        // the asks of the next pull
 	repeated [repeats]int // how many of runs each pull added, newest first
@@ -192,6 +199,10 @@ func (s *stream) asksTwice() bool {
 }
 
 func (s *stream) ask(now peer.Time, c *claim, r run) {
+	if s.askList == nil && len(s.asks) > MaxBatch {
+		s.askList = askLists.Get()
+		s.asks = append(s.askList[:0], s.asks...)
+	}
 	for i := range r.count {
 		s.asks = append(s.asks, ask{claim: c, chunk: r.chunk + i, at: now})
 	}
@@ -202,6 +213,14 @@ func (s *stream) ask(now peer.Time, c *claim, r run) {
 		s.runs = append(s.runs, r)
 		s.repeated[0]++
 	}
+}
+
+// close gives the stream's memory back.
+func (s *stream) close() {
+	if s.askList != nil {
+		askLists.Put(s.askList)
+	}
+	s.asks, s.askList, s.passed = nil, nil, 0
 }
 
 // askAgain puts a lost chunk before all that have yet to be asked for.
