@@ -152,8 +152,11 @@ func TestAReaderThatIsBehindDecryptsOnOtherGoroutines(t *testing.T) {
 		run[int(d[len(d)-1])%4*len(d)+100]++
 		reader.ReceiveBatch(behindAfter, run, len(d))
 	})
+	reader.calls.Add(1) // a lone fetch stays on the socket's goroutine
 	var got bytes.Buffer
-	_, err = reader.Fetch(t.Context(), request(size, startNode(t, body, size).offer(size, reader)), &got)
+	wanted := request(size, startNode(t, body, size).offer(size, reader))
+	wanted.Prompt = true
+	_, err = reader.Fetch(t.Context(), wanted, &got)
 	if err != nil || !bytes.Equal(got.Bytes(), body) {
 		t.Errorf("got %d bytes, error %v", got.Len(), err)
 	}

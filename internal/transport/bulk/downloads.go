@@ -142,9 +142,25 @@ func (c *call) add(source Source, last bool) {
 func (c *call) writeSome() (over bool) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	more := true
-	for i := 0; i < mostAtOnce && more && !c.over; i++ {
-		more = c.writeOne()
+	if c.over {
+		return true
+	}
+	var taken [mostAtOnce]*pull.Piece
+	pieces := taken[:0]
+	var stalled, last, more bool
+	c.do(func(peer.Time) {
+		for len(pieces) < mostAtOnce && c.fetch.Ready() {
+			pieces = append(pieces, c.fetch.Take())
+		}
+		stalled, last, more = c.fetch.Stalled(), c.fetch.Taken(), c.fetch.Ready()
+	})
+	switch err := c.write(pieces); {
+	case errors.Is(err, blob.ErrWrongPiece):
+		more = true
+	case err != nil || last:
+		c.over, c.err = true, err
+	case stalled && !more:
+		c.over, c.err = true, ErrStalled
 	}
 	if more || c.over {
 		c.wakeCaller()
@@ -152,27 +168,19 @@ func (c *call) writeSome() (over bool) {
 	return c.over
 }
 
-func (c *call) writeOne() (more bool) {
-	var piece *pull.Piece
-	var stalled, last bool
-	c.do(func(peer.Time) {
-		piece = c.fetch.Take()
-		stalled, last, more = c.fetch.Stalled(), c.fetch.Taken(), c.fetch.Ready()
-	})
-	if piece == nil {
-		if stalled {
-			c.over, c.err = true, ErrStalled
+// write releases the pieces, or from a wrong one on gives them back to the reader.
+func (c *call) write(pieces []*pull.Piece) (err error) {
+	for i, piece := range pieces {
+		if err == nil {
+			_, err = c.sink.Write(piece.Bytes())
 		}
-		return false
+		if errors.Is(err, blob.ErrWrongPiece) {
+			c.do(func(now peer.Time) { c.reader.Reject(now, c.fetch, piece, pieces[i+1:]...) })
+			return err
+		}
+		piece.Release()
 	}
-	_, err := c.sink.Write(piece.Bytes())
-	if errors.Is(err, blob.ErrWrongPiece) {
-		c.do(func(now peer.Time) { c.reader.Reject(now, c.fetch, piece) })
-		return true
-	}
-	piece.Release()
-	c.over, c.err = last || err != nil, err
-	return more || stalled
+	return err
 }
 
 func (c *call) finish() (report Report) {

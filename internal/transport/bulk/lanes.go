@@ -23,7 +23,7 @@ const (
 // A lane takes the runs of some streams, in order, while the socket is being read late.
 type lane struct {
 	mu    sync.Mutex
-	queue []*run // the first is being worked on
+	queue []*run // the first few are being worked on
 }
 
 type run struct {
@@ -55,29 +55,36 @@ func (d *downloads) handOver(waited time.Duration, datagrams []byte, size int) b
 		l.queue = append(l.queue, r)
 	}
 	if idle {
-		go d.work(l, l.queue[0])
+		go d.work(l)
 	}
 	return true
 }
 
-func (d *downloads) work(l *lane, r *run) {
+// work takes several runs at a time, or the lanes would spend their time waking each other at the reader's lock.
+func (d *downloads) work(l *lane) {
 	var opener pull.Opener
-	for ; r != nil; r = l.next() {
-		if !opener.Fits(r.datagrams) {
-			d.do(func(peer.Time) { opener = d.reader.Opener(r.datagrams) })
+	var opened [mostAtOnce]pull.Opened
+	for runs := l.next(0); len(runs) > 0; runs = l.next(len(runs)) {
+		for i, r := range runs {
+			if !opener.Fits(r.datagrams) {
+				d.do(func(peer.Time) { opener = d.reader.Opener(r.datagrams) })
+			}
+			opened[i] = opener.Open(r.datagrams, r.size)
 		}
-		opened := opener.Open(r.datagrams, r.size)
-		d.deliver(func(now peer.Time) { d.reader.ReceiveOpened(now, now-r.arrived, opened) })
-		runPool.Put(r)
+		d.deliver(func(now peer.Time) {
+			for i, r := range runs {
+				d.reader.ReceiveOpened(now, now-r.arrived, opened[i])
+				runPool.Put(r)
+			}
+			d.reader.TickIfDue(now)
+		})
 	}
 }
 
-func (l *lane) next() *run {
+// next drops the runs that are done, and returns the next few.
+func (l *lane) next(done int) []*run {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue = l.queue[1:]
-	if len(l.queue) == 0 {
-		return nil
-	}
-	return l.queue[0]
+	l.queue = l.queue[done:]
+	return l.queue[:min(len(l.queue), mostAtOnce)]
 }

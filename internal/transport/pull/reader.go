@@ -174,8 +174,12 @@ func (r *Reader) Stop(now peer.Time, f *Fetch) {
 	r.weigh(now, r.far)
 }
 
-// Reject takes back the piece that was taken last, which has proved wrong, and gives its source up.
-func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece) {
+// Reject takes back a piece that has proved wrong, with all that were taken after it, and gives its source up.
+func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece, later ...*Piece) {
+	for _, piece := range slices.Backward(later) {
+		f.taken--
+		f.slots[f.taken].whole = piece
+	}
 	liar := p.from
 	f.taken--
 	f.slots[f.taken].whole, f.movedAt = p, now

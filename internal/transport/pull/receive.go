@@ -20,9 +20,10 @@ type sample struct {
 // They lie end to end, and all but the last are of one size.
 func (r *Reader) Receive(now peer.Time, waited time.Duration, datagrams []byte, size int) {
 	r.ReceiveOpened(now, waited, Opened{datagrams: datagrams, size: size})
+	r.TickIfDue(now)
 }
 
-// ReceiveOpened is Receive for datagrams that an Opener has had.
+// ReceiveOpened is Receive for datagrams that an Opener has had. TickIfDue must follow.
 func (r *Reader) ReceiveOpened(now peer.Time, waited time.Duration, o Opened) {
 	var last sample
 	var count int
@@ -38,6 +39,10 @@ func (r *Reader) ReceiveOpened(now peer.Time, waited time.Duration, o Opened) {
 		}
 	}
 	r.measure(now-waited, waited, last, count)
+}
+
+// TickIfDue ticks if much has arrived since the last time.
+func (r *Reader) TickIfDue(now peer.Time) {
 	if r.arrivals >= tickArrivals {
 		r.Tick(now)
 	}
