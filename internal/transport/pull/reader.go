@@ -36,9 +36,6 @@ const (
 	campusRTT, distantRTT = 3 * time.Millisecond, 50 * time.Millisecond
 	// maxBacklog is what the socket's buffer holds. A reader that is slower than its link would lose more.
 	maxBacklog = (4 << 20) / peer.MaxDatagram
-	// A reader that lags by busyLag is short of processor, and one stream keeps only one core busy.
-	// So several fetches then share the backlog, with busyLookahead pieces each.
-	busyLag, busyLookahead = 500 * time.Microsecond, 12
 	// ipHeader is what IPv4 and UDP add to a datagram.
 	ipHeader = 28
 )
@@ -58,7 +55,6 @@ type Reader struct {
 	tickedAt   peer.Time
 	lag        time.Duration // how far behind the socket is being read
 	backlog    int           // datagrams that would pile up in the socket if this process were held up
-	shortUntil peer.Time     // the backlog, and no link, has lately held it back
 	arrivals   int           // since the last tick
 	asked      int64         // chunks
 	crossed    int64
@@ -211,14 +207,8 @@ func (r *Reader) Tick(now peer.Time) {
 	r.weigh(now, r.near)
 	r.weigh(now, r.far)
 	if r.backlog < maxBacklog-maxBacklog/8 { // so that one pull asks for several pieces
-		lookahead := min(max(sharedLookahead/max(len(r.fetches), 1), leastLookahead), mostLookahead)
-		if now < r.shortUntil && len(r.fetches) > 1 {
-			r.share(now, 0, min(lookahead, busyLookahead))
-		}
-		r.share(now, elapsed, lookahead)
+		r.share(now, elapsed)
 		r.hedge(now)
-	} else if r.lag > busyLag {
-		r.shortUntil = now + pausedAfter
 	}
 	for _, f := range r.fetches {
 		for _, s := range f.streams {
@@ -293,8 +283,9 @@ func (r *Reader) lineUp(now peer.Time) (lines [traffic.Classes][]turn) {
 
 // share deals out what the downlink has room for, a run at a time, to the class whose turn it is.
 // A fetch that leaves room unused has its sources charged with the time since the last tick.
-func (r *Reader) share(now peer.Time, elapsed time.Duration, lookahead int) {
+func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 	lines := r.lineUp(now)
+	lookahead := min(max(sharedLookahead/max(len(r.fetches), 1), leastLookahead), mostLookahead)
 	for r.hasRoom(now) {
 		var waiting traffic.Set
 		for class, line := range lines {
