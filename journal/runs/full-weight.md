@@ -42,3 +42,5 @@ The smaller side missed 3 gets of 2,000 in the first ten seconds, and about 570 
 ## A third split
 
 **The question.** Behind a shared queue, copies now keep a quarter of a window at most while a client waits. Is that enough on the same links?
+
+It cost 31 core-hours, a third of that idle. **99.7% of the gets in reach were in time** (98.3% of all), and no answer was late. In the calm before it only 99.73% were, with VMs up to 87% busy and the cut falling on its last gets.
