@@ -51,6 +51,7 @@ const (
 	Losses                // name the lost blobs on this arc, for the operator
 	Stop                  // can you be stopped, together with these others?
 	Muster                // which run are you, and do you hold what we share, or these?
+	Sift                  // a few bytes of each key that we share on this arc
 
 	kinds
 )
@@ -163,5 +164,6 @@ var rules = [kinds]rule{
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, vital: true},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief},
 }

@@ -361,7 +361,7 @@ func (n *Node) Stats() Stats {
 		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
 		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
 		Upkeep: Upkeep{
-			Holders:        n.env.Calls.UpkeepOf(rpc.Heartbeat, rpc.Compare, rpc.Check, rpc.Share),
+			Holders:        n.env.Calls.UpkeepOf(rpc.Heartbeat, rpc.Compare, rpc.Sift, rpc.Check, rpc.Share),
 			Configurations: n.env.Calls.UpkeepOf(rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet),
 			Pulls:          n.env.Calls.UpkeepOf(rpc.Split, rpc.List),
 			Relays:         n.env.Calls.UpkeepOf(rpc.Relay, rpc.Publish),

@@ -62,7 +62,7 @@ func TestAHolderThatMissesAPutsRecordIsSentItAgain(t *testing.T) {
 	publisher := s.enrol(1, whole.Spec{})[0]
 	s.Run(30 * time.Second)
 	s.mustPut([]*whole.Machine{publisher}, 30) // so that it has met every keeper
-	for range 20 { // which holder makes the fourth copy is by lot
+	for range 20 {                             // which holder makes the fourth copy is by lot
 		b := s.NewBlob(stockedBlob)
 		heal := s.Sever(func(from, to *whole.Machine) bool { return from == publisher && b.Sound == 3 && to == b.Holders()[2] })
 		publisher.Put(b, func(whole.Answer) { heal() })

@@ -75,6 +75,7 @@ func New(parts Parts) *Table {
 	t.Log.Attach(t)
 	rpc.Handle(t.Calls, rpc.Heartbeat, watcher{t}.serve)
 	rpc.Handle(t.Calls, rpc.Compare, reconciler{t}.serveCompare)
+	rpc.Handle(t.Calls, rpc.Sift, reconciler{t}.serveSift)
 	rpc.Handle(t.Calls, rpc.Share, reconciler{t}.serveShare)
 	rpc.Handle(t.Calls, rpc.Check, reconciler{t}.serveCheck)
 	return t
