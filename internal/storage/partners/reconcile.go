@@ -30,7 +30,7 @@ type books struct {
 	yield     yield
 	waiting   bool      // for a reply
 	compareAt peer.Time // no new comparison begins before
-	overdueAt peer.Time // when the comparison stops waiting for room, or zero
+	overdueAt peer.Time // when a thorough comparison stops waiting for room, since third copies may hang on it
 	newsAt    peer.Time // nor does a page of news go that is not full
 }
 
@@ -54,8 +54,6 @@ const (
 	digestsSize, callSize = 300, 250
 	// creditPerFind is the bytes of searching that count as repair for each copy that is found missing.
 	creditPerFind = 1000
-	// smallShare is as many blobs as may be compared without room, once a restart has waited for that. Third copies may hang on it.
-	smallShare = 1000
 	// sumAtOnce is as many blobs as can be summed up without holding the node up.
 	sumAtOnce = 10_000
 )
@@ -73,16 +71,14 @@ func differAllOver(a, b keyset.Digest) bool {
 func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
 	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= handful
 	p.books = books{news: p.news, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: wholesale, thorough: p.restarted, compareAt: now + leastGap}
-	if p.thorough && mine.Count <= smallShare {
-		p.overdueAt = now + budget.Settle
-	}
+	p.overdueAt = now + budget.Settle
 	if mine.Count > sumAtOnce {
 		p.arcs = keyset.Arc(ring.Whole).Split()
 	}
 }
 
 func (b *books) priority(now peer.Time) upkeep.Priority {
-	if b.thorough && (b.checks.Len() > 0 || b.overdueAt != 0 && now >= b.overdueAt) {
+	if b.thorough && (b.checks.Len() > 0 || now >= b.overdueAt) {
 		return upkeep.Vital
 	}
 	if b.yield == barren && !b.thorough {
