@@ -487,3 +487,12 @@ There some leavers sleep or restart; in the simulator (`--nodes 200 --campuses 8
 
 In the first real run all 11,682 lookups were right, the ring was whole at most 2.5 rounds after each shock, and the busiest node took 4,362 B/s with storage. Of two earlier runs, one failed on that
 figure (5,903 B/s in the minute after the boot), and one was void because the machine was overloaded.
+
+## Faults and full stores, as the page of results had them at b00934b3
+
+| What was run | Commit | Result |
+|---|---|---|
+| [An independent check](an-independent-check-of-reboots.md) of reboots, restores and clones, on four to nine lab machines | 600d999 | **Two of its 14 parts gave false 404s.** With both causes fixed, all 36 further runs held. |
+| Twelve VMs lost power 41 times under load. | fc0aa97 | All 9,521 acknowledged blobs were read back, and none ever got 404. |
+| `BenchmarkLargeCatalogue` in `internal/node`: 500,000 blobs on twelve nodes | 841ec95 | After two deaths every blob had three copies in 16 s, and no get was late. Upkeep reached **8,802 B/s** as the keepers quadrupled. |
+| `driftwood-lab run flood`: 1,600 nodes on four eight-core VMs | c6c247b | **The overload outlasted its cause,** in three runs. The scenario has since passed with 400 nodes, and has not been run again at this size. |
