@@ -24,6 +24,7 @@ The price: nobody can now write a second implementation from the manual alone, a
 
 The lines that a page shows must appear in order, with ids and numbers masked. More lines may appear, so that a new line of output breaks no page.
 Only the four commands that report a changing state are repeated until they match. Commands that need root or the reader's own values are only parsed, which catches a flag that has gone.
+It passed five runs of five under the race detector (36 to 43 s), and eight at once on one core (75 s). A changed line of output and a misspelt flag, planted in a guide, each failed it.
 
 ## What following the guides by hand found
 
