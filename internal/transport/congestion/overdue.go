@@ -14,19 +14,23 @@ const (
 	overdueAfter, lateAge = time.Second, 2 * time.Second
 	// mostOverCarried bounds the queue that this builds on a slow link.
 	mostOverCarried = 3
-	// Homes that begin together overflow the buffer until startTime. If it does so later, they are too many to be helped.
-	startTime = 350 * time.Millisecond
 )
 
-// overdueRate is the least for a trunk whose gets could still be in time. One with Seniority has that instead.
+// canBeInTime reports whether the trunk carries only gets, which could still be in time if it pressed on.
+// Among over ten rivals, that would only fill the buffer.
+func (t *Trunk) canBeInTime(now peer.Time) bool {
+	if !t.demand.Clients || t.demand.Copies || t.carried < usualRate/10 {
+		return false
+	}
+	left := min(lateAge-(now-t.busySince), longTime)
+	return float64(t.demand.Wanted) < min(usualRate, mostOverCarried*t.carried)*left.Seconds()
+}
+
+// overdueRate is the least for such a trunk. One with Seniority has that instead.
 func (t *Trunk) overdueRate(now peer.Time) float64 {
-	age := now - t.busySince
-	mayBeInTime := float64(t.demand.Wanted) < usualRate*(lateAge-age).Seconds()
-	// Among over ten rivals, to press would only fill the buffer.
-	overloaded := t.carried < usualRate/10 || t.overflowedAt >= min(now, t.busySince+startTime)
-	if t.Seniority || !t.demand.Clients || !mayBeInTime || overloaded {
+	if t.Seniority || !t.canBeInTime(now) || now-t.overflowedAt < drainRounds*t.span {
 		return 0
 	}
-	share := min(float64(age)/float64(overdueAfter), 1)
+	share := min(float64(now-t.busySince)/float64(overdueAfter), 1)
 	return min(share*share*usualRate, mostOverCarried*t.carried)
 }

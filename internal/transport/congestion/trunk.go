@@ -154,7 +154,7 @@ func (t *Trunk) troubled(now peer.Time) bool {
 func (t *Trunk) amongOthers() bool { return t.crowded || t.blind || t.yielded }
 
 func (t *Trunk) long() bool {
-	return (t.heardAt-t.busySince).Seconds()+float64(t.demand.Wanted)/t.peak > longTime.Seconds()
+	return (t.heardAt-t.busySince).Seconds()+float64(t.demand.Wanted)/t.peak > longTime.Seconds() && !t.canBeInTime(t.heardAt)
 }
 
 // shallow reports whether the trunk keeps to CUBIC, since no queue warns it of others. A get is over before that would matter.
