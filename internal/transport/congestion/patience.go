@@ -50,11 +50,12 @@ func (t *Trunk) SetDemand(d Demand) {
 
 // Hasten opens a trunk that carries copies for a client's new transfer.
 func (t *Trunk) Hasten(now peer.Time) {
-	if !t.demand.Copies {
+	onlySpares := t.demand.Wanted > 0 && !t.demand.Clients
+	if !t.demand.Copies && !onlySpares {
 		return
 	}
 	if !t.demand.Clients {
-		t.unhastened, t.demand.Clients = t.carried, true
+		t.unhastened, t.demand.Clients, t.busySince = t.carried, true, now
 	}
 	t.unqueuedAt = now // so the queue may well be gets'
 	share := hastenedStart * float64(t.span+t.queue) / float64(t.span)

@@ -359,7 +359,7 @@ func (t *Trunk) cut(now peer.Time, used float64) {
 	if t.shallow() && t.fair < leastShallow*t.peak {
 		t.brim.forget()
 	}
-	if t.queued.two && !t.demand.patient() && !t.demand.pressing() {
+	if t.queued.two && t.demand.Clients && !t.demand.pressing() {
 		t.peak = max(peakFade*t.peak, min(t.peak, used), leastPeak)
 	}
 }

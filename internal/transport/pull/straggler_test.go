@@ -3,6 +3,8 @@ package pull
 import (
 	"testing"
 	"time"
+
+	"driftwood/internal/traffic"
 )
 
 // The bodies and their times are those of a real class. All need 1,030 ms of the trunk.
@@ -36,5 +38,29 @@ func TestNoHomeOfABellIsLeftFarBehind(t *testing.T) {
 	}
 	if stragglers > seeds/8 {
 		t.Errorf("in %d bells, %d bodies took over %v", seeds, stragglers, limit)
+	}
+}
+
+func TestAGetDoesNotInheritTheWindowOfASpareCopyThatHasGivenWay(t *testing.T) {
+	t.Parallel()
+	meanTime := func(copies bool) (mean time.Duration) {
+		const seeds = 8
+		for seed := range uint64(seeds) {
+			n := newNetwork(seed)
+			site, holders := n.campus(laptop), n.holders()
+			reader := site.add(laptop)
+			if copies {
+				reader.start(16*twoMB, traffic.Background, holders[0])
+			}
+			for range 18 {
+				site.add(lab).get(twoMB, n.twoOf(holders)...)
+				n.runFor(150 * ms)
+			}
+			mean += reader.get(twoMB/2, holders[3]).wait().took / seeds
+		}
+		return mean
+	}
+	if with, without := meanTime(true), meanTime(false); with > without*11/10 {
+		t.Errorf("a get takes %v beside a spare copy, and %v with none", with, without)
 	}
 }
