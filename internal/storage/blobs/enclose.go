@@ -22,9 +22,8 @@ const (
 // No congestion control holds a request back, and one that lacks a datagram is sent again whole.
 // So no more is on its way like that than the link has just carried swiftly, and nothing after a body that was slow.
 type enclosures struct {
-	puts            []*put // that are small enough, and are being stored
-	since           peer.Time
-	carried, before int64 // bytes, since then and in the same span before
+	puts    []*put // that are small enough, and are being stored
+	carried meter
 }
 
 // admit reports whether one more request may have a put's body.
@@ -37,26 +36,16 @@ func (e *enclosures) admit(now peer.Time, p *put) bool {
 		}
 	}
 	e.puts = append(e.puts, p)
-	e.age(now)
-	return p.size <= env.MaxEnclosed && others < alwaysEnclosed || bytes <= max(e.carried, e.before)
+	return p.size <= env.MaxEnclosed && others < alwaysEnclosed || bytes <= e.carried.lately(now, swift)
 }
 
 // stored takes another node's word that it has a body, so long after that began to leave.
 func (e *enclosures) stored(now peer.Time, p *put, took time.Duration) {
-	e.age(now)
-	e.carried += min(p.size, largestEnclosed)                                                 // that word may be false
+	e.carried.add(now, swift, min(p.size, largestEnclosed)) // that word may be false
+
 	askedOthers := p.tries > 0 || p.turn.count > 1 || p.stores.Count() > placement.SafeCopies // who may have it from a holder
 	if took > swift || askedOthers {
-		e.carried, e.before = 0, 0
-	}
-}
-
-func (e *enclosures) age(now peer.Time) {
-	switch age := now - e.since; {
-	case age >= 2*swift:
-		e.since, e.carried, e.before = now, 0, 0
-	case age >= swift:
-		e.since, e.carried, e.before = now, 0, e.carried
+		e.carried = meter{}
 	}
 }
 

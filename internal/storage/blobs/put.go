@@ -61,6 +61,7 @@ type put struct {
 	stage int       // counts the steps that have succeeded
 	tries int       // of a step that has failed
 
+	chained  bool // its body leaves this node once, before the other holders are asked
 	crowded  bool // as the uplink last said
 	slow     bool // its body was still on its way after some seconds
 	turn     turn
@@ -124,6 +125,7 @@ func (p *put) joinLine(now peer.Time) {
 // start ends the wait for the uplink.
 func (p *put) start(now peer.Time) {
 	p.followLine(now)
+	p.chained = p.size > chainAbove && !p.uplink.isAmple(now)
 	p.began, p.until = now, now+timeLimit+p.timeAt(crawlRate)-p.inquired
 	p.findKeepers(now)
 }
@@ -329,7 +331,7 @@ func (p *put) width() int {
 		return 0
 	case len(p.stores.Waiting()) >= maxStoring, p.crowded, p.overflowed():
 		return 0
-	case p.size > chainAbove && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
+	case p.chained && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
 		return 0
 	case p.held:
 		return missing - len(p.stores.Waiting()) + len(p.stores.Expected())
