@@ -177,7 +177,7 @@ func (p *put) watch(now peer.Time) {
 			p.followWindow(now)
 		}
 		if p.window.isFull(now) && (p.stores == nil || p.unsent() > 0) {
-			p.due = max(p.due, now+timeLimit)
+			p.due, p.until = max(p.due, now+timeLimit), max(p.until, now+timeLimit) // it still ends if its own bytes stand still
 		}
 	}
 	if p.over {
