@@ -126,12 +126,6 @@ func (c *Ceiling) GrantAnswer(now peer.Time, p Priority, bytes int) bool {
 	return !c.shut && c.others.draw(now, p, bytes) || c.FitsAnswer(now, p, 0)
 }
 
-// MayOverdraw is for work that has waited as long as it can. That may take the room of the seconds to come, so that all else
-// waits afterwards, but not while either end would then pass the limit. A zero peer is none.
-func (c *Ceiling) MayOverdraw(now peer.Time, with ring.ID, bytes int) bool {
-	return c.Fits(now, Ring, bytes-(60*Limit-perMinute)) && c.Welcomes(now, with, Puts)
-}
-
 // Bill has the lookups that begin during a call count as upkeep, at every node on their way. Billing reports whether they do now.
 func (c *Ceiling) Bill(begin func()) {
 	was := c.billing

@@ -77,8 +77,8 @@ const (
 	listBelow = 96
 	// stepBytes is about what one call of a search takes.
 	stepBytes = 1000
-	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
-	freeWaste = 3000
+	// vitalWaste finds a few records, such as those of puts in flight. A longer search waits for room, whatever it is for.
+	vitalWaste = 3 * stepBytes
 	// locateRate is the bytes a second at which locations are searched for. A repair may leave hours of that to do.
 	locateRate = 150
 	// longestTurn is for how long one source is asked about a span before another is. That one must first search
@@ -175,11 +175,11 @@ func (p *Puller) Advance(now peer.Time) {
 	}
 }
 
-// mayCall reports whether both ends have room for a pull's next call. It then goes through, since a pull cannot take "later".
+// mayCall reports whether both ends have room for a pull's next call. One that is flowing needs none.
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.Priority, stepBytes)
 	if next.depth == keyset.KeysAlone {
-		return room || next.wasted < freeWaste
+		return room
 	}
 	return room && now >= max(p.locateAt, next.startAt) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }
@@ -225,8 +225,11 @@ func (p *Puller) ask(began peer.Time, next *pull) {
 	}
 	d := next.take(1)[0]
 	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Count(arc), d.theirs.Count) {
-		rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(arc), next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
-			p.stepped(now, next, now-began, reply.Cost, reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests))
+		p.split(began, next, next.Contact, split{keyset.Arc(arc), next.depth}, func(_ peer.Time, m parts, reply rpc.Reply) bool {
+			if reply.Later {
+				next.todo = append(next.todo, d)
+			}
+			return reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests)
 		})
 		return
 	}
@@ -246,6 +249,15 @@ func (next *pull) take(count int) []difference {
 	taken := slices.Clone(next.todo[rest:])
 	next.todo = next.todo[:rest]
 	return taken
+}
+
+// split asks for digests, and leaves to judge whether the pull goes on. It does if one end had no room.
+func (p *Puller) split(began peer.Time, next *pull, to peer.Contact, s split, judge func(peer.Time, parts, rpc.Reply) bool) {
+	const digestBytes = 300
+	rpc.Attempt(p.Calls, began, to, rpc.Split, next.Priority, s, digestBytes, func(now peer.Time, m parts, reply rpc.Reply) {
+		ok := judge(now, m, reply)
+		p.stepped(now, next, now-began, max(1, reply.Cost), ok || reply.Later)
+	})
 }
 
 // list asks for a page, learns its records, and leaves to judge what is still to do, and whether the pull goes on.
@@ -275,7 +287,7 @@ func (p *Puller) lookAgain(began peer.Time, next *pull) (calling bool) {
 	}
 	whole := keyset.Arc(next.Span.Arc())
 	next.calls, next.freshAt = next.calls+1, began
-	rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{whole, next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
+	p.split(began, next, next.Contact, split{whole, next.depth}, func(_ peer.Time, m parts, reply rpc.Reply) bool {
 		arcs := whole.Split()
 		ok := reply.OK && m.serial == next.Serial && len(m.digests) == len(arcs)
 		for i, arc := range arcs {
@@ -283,7 +295,7 @@ func (p *Puller) lookAgain(began peer.Time, next *pull) (calling bool) {
 				next.todo = slices.DeleteFunc(next.todo, func(d difference) bool { return arc.First <= d.arc().First && d.last <= arc.Last })
 			}
 		}
-		p.stepped(now, next, now-began, reply.Cost, ok)
+		return ok
 	})
 	return true
 }
@@ -301,12 +313,13 @@ func (p *Puller) seekSecond(began peer.Time, next *pull) (calling bool) {
 	}
 	arc := next.Span.Arc()
 	next.calls++
-	rpc.Call(p.Calls, began, list[next.seconds].Contact, rpc.Split, split{keyset.Arc(arc), keyset.KeysAlone}, func(now peer.Time, m parts, reply rpc.Reply) {
+	p.split(began, next, list[next.seconds].Contact, split{keyset.Arc(arc), keyset.KeysAlone}, func(now peer.Time, m parts, reply rpc.Reply) bool {
 		lacking := int(m.count()) - int(p.index.Count(arc))
-		if p.Budget.Charge(now, next.ID, budget.Hearsay, -max(0, lacking)); lacking < lowQuota {
+		p.Budget.Charge(now, next.ID, budget.Hearsay, -max(0, lacking))
+		if lacking < lowQuota && (!reply.Later || p.Ceiling.Affords(now, next.Priority, stepBytes)) {
 			next.seconds++
 		}
-		p.stepped(now, next, now-began, reply.Cost, true)
+		return true
 	})
 	return true
 }
@@ -346,7 +359,11 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 	if next.flowing {
 		took /= flowingTurns * time.Duration(next.calls)
 	}
-	next.calls, next.turn, next.wasted = next.calls-1, next.turn+took, next.wasted+wasted
+	next.calls, next.turn = next.calls-1, next.turn+took
+	next.wasted += wasted
+	if next.wasted > vitalWaste {
+		next.Priority = max(next.Priority, upkeep.Puts)
+	}
 	p.Ceiling.Grant(now, next.Priority, wasted) // only now is the price known
 	if next.depth == keyset.WithValues {
 		p.locateAt = max(p.locateAt, now) + time.Duration(wasted)*time.Second/locateRate

@@ -26,7 +26,6 @@ type member struct {
 	lookAt    peer.Time
 	locating  bool
 	reporting int
-	patience  patience
 
 	advertiseAt   peer.Time
 	advertiseFrom uint64 // it has nothing to post before this revision of the index
@@ -143,8 +142,10 @@ func (m *member) report(now peer.Time) {
 		return // its own view is about to name the leaders, each of whom would now take a lookup
 	}
 	first, dueAt, priority := m.next(now)
-	granted := dueAt <= now && m.patience.ask(now, m.Ceiling, 0, priority, 1)
-	if !granted {
+	if priority == upkeep.Puts && m.spoken.At(first).at <= m.orderedAt { // its first word in this run, or since an order
+		priority = m.haste(now)
+	}
+	if dueAt > now || !m.Ceiling.Affords(now, priority, exchangeBytes+budget.LookupBytes) {
 		m.lookAt = min(max(dueAt, now+budget.Answer), now+budget.Call)
 		return
 	}
@@ -166,9 +167,14 @@ func (m *member) report(now peer.Time) {
 			mine = m.compose(span, m.knownTo(leader.ID, span))
 		}
 		mine.priority = priority
-		isReminder := last.gap != 0 && !last.called && priority >= upkeep.Absence && !m.Role.Draining
+		if last.at < m.orderedAt { // no reminder would follow
+			mine.putOff = func(now peer.Time) {
+				m.reporting, m.lookAt = m.reporting-1, now+budget.Answer
+				m.spoken.Set(mine.span, last)
+			}
+		}
 		m.spoke(now, mine.span, false)
-		if leader.ID != m.Self.ID && (!isReminder || m.Ceiling.Welcomes(now, leader.ID, priority)) {
+		if leader.ID != m.Self.ID {
 			m.reporting++
 			m.exchange(now, leader.Contact, mine, func(now peer.Time, theirs *report) {
 				m.reporting--
@@ -190,11 +196,11 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 	listed := m.Role.Ranges().At(p) != nil
 	ordered := !listed && last.at < m.orderedAt
 	switch {
-	case m.awaited(h) && last.gap == 0:
-		return upkeep.Vital
+	case m.awaited(h):
+		return upkeep.Puts
 	case ordered && !h.Awaits(m.Index.Member) && !m.Role.Draining && !m.Overlay.Keepers().Arc.Contains(p.Start()):
 		return upkeep.Routine // an early keeper has old histories of the whole ring
-	case m.awaited(h), ordered:
+	case ordered:
 		return upkeep.Puts
 	case listed && h.Empty() && m.movedAt < m.readyAt+budget.Refresh: // it may have lost its disk, and its leader not know
 		return upkeep.Puts

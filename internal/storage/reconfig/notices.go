@@ -19,7 +19,7 @@ import (
 // When keepers multiply faster than configurations change, whole preference lists are new, and nobody on them has a history.
 // The few members that have it are then owed to thousands of leaders, and cannot call them all. So each posts a notice
 // (directory/board.go), and a leader that lacks a history fetches it from one of them, by an ordinary exchange.
-// Neither side waits for the ceiling, since puts wait for them, and the work that either starts does not grow with the fleet.
+// The work that either side starts does not grow with the fleet.
 
 // A wait spaces the tries at something ever wider, by a quarter of the time for which it has not moved.
 type wait struct {
@@ -125,7 +125,7 @@ func (l *leader) fetchHistory(now peer.Time) {
 	l.Directory.Posters(now, lacking, l.claim(now, lacking), l.fetching.tries, func(now peer.Time, poster peer.Contact) {
 		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Equal(had) {
 			mine := l.compose(l.span, nil)
-			mine.asLeader, mine.priority = true, upkeep.Vital
+			mine.asLeader, mine.priority = true, l.haste(now)
 			l.exchange(now, poster, mine, func(peer.Time, *report) {})
 		}
 	})
@@ -158,12 +158,11 @@ func (l *leader) hasOutrun(c quorum.Config) bool {
 	return !c.Settled() && !enough
 }
 
-// priorityFor lets a call to a member that its lists have left behind wait for nothing. All their puts wait for it, and there may be
-// more of them than its ceiling would let it answer in an hour.
-func (l *leader) priorityFor(f *follower) upkeep.Priority {
+// priorityFor is that of a call to one follower. All puts wait for a member that its lists have left behind.
+func (l *leader) priorityFor(now peer.Time, f *follower) upkeep.Priority {
 	leftBehind := func(c quorum.Config) bool { return hasID(c.Pending(), f.ID) && len(l.listed(c)) < quorum.MinMembers }
 	if !f.listed && l.mayBeThronged(f) && l.anyHistory(l.span, func(h quorum.History) bool { return slices.ContainsFunc(h.Active, leftBehind) }) {
-		return upkeep.Vital
+		return l.haste(now)
 	}
 	if !f.listed && f.silent && f.tries > 2 { // it reports by itself if it returns
 		return upkeep.Routine

@@ -37,6 +37,8 @@ const (
 	largeConfig, deadMembers = 16, 2
 	// outbidGap spaces the proposals that a liar can bring about.
 	outbidGap = 45 * time.Second
+	// overdueAfter is half of the 40 rounds in which puts, 404s and votes must be back.
+	overdueAfter = 40 * time.Second
 	// longestQuiet is how seldom a leader and a follower that agree compare their records.
 	longestQuiet = 8 * budget.Refresh
 )
@@ -59,7 +61,51 @@ func (s *stir) move(now peer.Time, w Waits) {
 // stillAt is when to stop waiting for its end, unless it goes on.
 func (s stir) stillAt(w Waits) peer.Time { return min(s.movedAt+w.Still, s.stirredAt+w.Stir) }
 
-// urgency is the priority of the leader's calls. It is judged before anybody is asked.
+// haste is the priority of work that cannot wait for room, for as long as the quota for it lasts.
+func (x *exchanger) haste(now peer.Time) upkeep.Priority {
+	if x.Budget.Left(now, x.Self.ID, budget.Haste) > 0 {
+		return upkeep.Vital
+	}
+	return upkeep.Puts
+}
+
+// judgeUrgency sets the priority of the leader's calls, before anybody is asked.
+func (l *leader) judgeUrgency(now peer.Time) {
+	founds := l.isHead() || l.anyHistory(l.span, l.isUnfounded)
+	l.pressed = founds || l.anyHistory(l.span, l.hasRebooted) // a few more reboots would cost a vouch
+	switch {
+	case l.pressed, l.anyHistory(l.span, l.cannotWait):
+		l.priority = l.haste(now)
+	case now < l.busyUntil: // half of a change refuses puts
+		l.priority = min(l.priority, upkeep.Puts)
+	default:
+		l.priority = l.urgency()
+	}
+	l.priority = max(l.priority, l.haste(now))
+	if l.priority == upkeep.Routine || l.shortFrom != 0 && now-l.shortFrom > overdueAfter+budget.Settle {
+		l.shortFrom = 0
+	}
+	if l.shortFrom != 0 && now-l.shortFrom > overdueAfter {
+		l.priority = l.haste(now)
+	}
+}
+
+// cannotWait reports whether a history waits for a member that has rebooted or is written off, or for ones that are far from the list.
+func (l *leader) cannotWait(h quorum.History) bool {
+	hasHeir := func(m quorum.Member) bool { return l.met[m.ID].HeirOf(m) }
+	return l.isSparse(oldest(h)) || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
+		leftBehind := l.hasOutrun(c) && !slices.ContainsFunc(c.Members, l.seemsGone)
+		return !c.Settled() && (leftBehind || l.writeOffs.gone.Among(c) != 0 || slices.ContainsFunc(c.Pending(), hasHeir))
+	})
+}
+
+// isUnfounded reports whether a history is lacking, or has only one of the network's first configurations, far from the list.
+func (l *leader) isUnfounded(h quorum.History) bool {
+	c := h.Current()
+	isFirst := len(c.Members) < quorum.BearsTwoCrashes && l.hasOutrun(c) && c.RetirableBy(slices.DeleteFunc(slices.Clone(c.Members), l.seemsGone))
+	return h.Empty() || isFirst
+}
+
 func (l *leader) urgency() upkeep.Priority {
 	most := upkeep.Routine
 	if l.refusing > 0 {
@@ -67,9 +113,6 @@ func (l *leader) urgency() upkeep.Priority {
 	}
 	for _, mine := range l.Index.In(l.span) {
 		h := mine.Value.History
-		if h.Empty() || l.isHead() || l.hasRebooted(h) { // a few more reboots would cost a vouch
-			return upkeep.Vital
-		}
 		for _, c := range h.Active {
 			if !c.Settled() {
 				most = min(most, l.urgencyOf(c, h))
@@ -85,8 +128,6 @@ func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 	gone, bearable := len(c.Members)-len(present), c.RetirableBy(present)
 	outrun := c.ConfigID == h.Current().ConfigID && (l.hasOutrun(c) || l.isSparse(c))
 	switch {
-	case outrun && len(c.Members) < quorum.BearsTwoCrashes && bearable: // one of the network's first
-		return upkeep.Vital
 	case outrun, l.writeOffs.gone.Among(c) != 0, l.hasHeirless(c), bearable && l.isFrail(c, gone):
 		return upkeep.Puts
 	case h.Unsettled() > 1, l.Role.Stable && slices.ContainsFunc(c.Members, l.mayHaveResigned):
@@ -156,7 +197,7 @@ func (l *leader) waitsForList(now peer.Time) bool {
 		return true
 	}
 	small := func(h quorum.History) bool { return !h.Newest().Open || len(h.Newest().Members) < smallestConfig }
-	pressing := l.priority == upkeep.Vital || l.refusing > 0
+	pressing := l.pressed || l.refusing > 0
 	return now < l.stillAt(l.Waits) && !pressing && !l.anyHistory(l.span, small)
 }
 
@@ -173,11 +214,11 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	harmless := l.doubting+l.refusing == 0
 	restless := l.isRestless(now, soleChange(pieces, next))
 	keepsCampus := l.dropsCampus(pieces[0].history().Newest(), next) && now-l.outgrownAt < l.Waits.Campus
-	if harmless && (restless || keepsCampus && l.priority != upkeep.Vital) || l.waitsForList(now) || l.awaitsHeal(now, pieces) {
+	if harmless && (restless || keepsCampus && !l.pressed) || l.waitsForList(now) || l.awaitsHeal(now, pieces) {
 		return false
 	}
-	begun := l.dueAt != 0 && now < l.busyUntil                                      // or its fresh reports would be wasted
-	return begun || l.patience.ask(now, l.Ceiling, 0, l.priority, len(l.followers)) // the changes that wait become one
+	begun := l.dueAt != 0 && now < l.busyUntil                                         // or its fresh reports would be wasted
+	return begun || l.Ceiling.Affords(now, l.priority, len(l.followers)*exchangeBytes) // the changes that wait become one
 }
 
 // awaitsHeal reports whether lab machines have lost so many that no change would bring the 404s back, while puts go on.
@@ -187,7 +228,7 @@ func (l *leader) awaitsHeal(now peer.Time, pieces []piece) bool {
 		c := p.history().Newest()
 		return len(c.Members) < peer.WindowSize || c.RetirableBy(quorum.Voters(p.votes)) // a small network's changes are cheap
 	}
-	return l.Role.Stable && l.priority == upkeep.Routine && now-l.outgrownAt < l.Waits.Drift && !slices.ContainsFunc(pieces, gains)
+	return l.Role.Stable && !l.pressed && l.urgency() == upkeep.Routine && now-l.outgrownAt < l.Waits.Drift && !slices.ContainsFunc(pieces, gains)
 }
 
 // isRestless reports whether the last proposals were all for one member. A change for each reboot in a crash loop
@@ -303,7 +344,7 @@ func (l *leader) reportsFresh(now peer.Time, oldest time.Duration) bool {
 	l.dueAt = cmp.Or(l.dueAt, now)
 	all := true
 	for _, f := range l.followers {
-		if !f.silent && max(f.heardAt, f.overheardAt) < l.dueAt-oldest {
+		if !f.silent && !l.passesOver(now, f) && max(f.heardAt, f.overheardAt) < l.dueAt-oldest {
 			f.stale, all = true, false
 		}
 	}
