@@ -42,7 +42,7 @@ type Puller struct {
 	locateAt peer.Time // when the search for locations may go on
 
 	// MayList, if set, reports whether a member may be told the keys of a partition.
-	MayList func(id ring.ID, p partition.ID) bool
+	MayList func(now peer.Time, id ring.ID, p partition.ID) bool
 }
 
 type pull struct {
@@ -401,7 +401,7 @@ func (p *Puller) serveList(now peer.Time, from peer.Identity, l listing, respond
 		m = p.answerFingerprints(l)
 	}
 	m.serial = p.index.Serial
-	if p.MayList != nil && slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !p.MayList(from.ID, partition.Of(r.Key)) }) {
+	if p.MayList != nil && slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !p.MayList(now, from.ID, partition.Of(r.Key)) }) {
 		m = page{refused: true}
 	}
 	p.Calls.Wasted(now, max(l.sketchBytes(), rpc.Size(l)+rpc.Size(m)-worth(m.records)))

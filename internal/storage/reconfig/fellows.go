@@ -23,8 +23,8 @@ func (x *exchanger) noteFellow(id ring.ID) {
 	x.fellows[id] = true
 }
 
-func (x *exchanger) mayList(id ring.ID, p partition.ID) bool {
-	if _, inView := x.Directory.InView(id); inView || x.fellows[id] || x.mayHead(id, p) {
+func (x *exchanger) mayList(now peer.Time, id ring.ID, p partition.ID) bool {
+	if _, inView := x.Directory.InView(id); inView || x.fellows[id] || x.mayHead(now, id, p) {
 		return true
 	}
 	// Where its view does not reach, the partition's keepers are nearer to it than this node is.

@@ -374,8 +374,11 @@ func (r *Reconfigurer) reviewHead(now peer.Time) {
 	}
 }
 
-// mayHead reports whether a keeper is near enough before a partition to be the head of its block.
-func (x *exchanger) mayHead(id ring.ID, p partition.ID) bool {
+// mayHead reports whether a keeper is near enough before a partition to be the head of its block, while keepers multiply.
+func (x *exchanger) mayHead(now peer.Time, id ring.ID, p partition.ID) bool {
+	if !x.growth.lately(now, headTime) || len(x.Overlay.Keepers().List) < peer.WindowSize {
+		return false
+	}
 	c := oldest(x.Index.Vote(p).History)
 	least := leastBlock(x.Overlay.Keepers().List, partition.At(x.Self.ID))
 	return hasID(c.Members, x.Self.ID) && int(p-partition.At(id)) < max(least, shareOf(c, p))
