@@ -192,7 +192,7 @@ func (r *Role) patience() time.Duration {
 		least = budget.Settle * 3 / 2
 	} else if r.draft.isNew { // among many that start together, the ring is not yet right enough to lead to one
 		least = 2 * budget.Settle
-	} else if r.draft.firstRun && r.draft.stable > 0 && !r.draft.hadPlenty { // more labs may be starting with it
+	} else if r.draft.firstRun && r.draft.stable > 0 && r.draft.stable < placement.SafeCopies && !r.draft.hadPlenty { // more labs may be starting with it
 		least = min(max(least, time.Duration(r.env.Overlay.Population())*firstPatiencePerNode), 2*budget.Settle)
 	}
 	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, least), mostPatience)
