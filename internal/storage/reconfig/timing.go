@@ -277,6 +277,8 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return true
 	case d.added > 0 && (len(c.Members) < smallestConfig/2 || l.hasOutrun(c) || l.isSparse(c)):
 		return true
+	case d.added > 0 && !hasID(next.Members, proposerOf(c)) && l.growth.lately(now, budget.Refresh) && still >= budget.Settle: // a head's
+		return true
 	case len(next.Members) > len(c.Members) && still >= l.Waits.Still: // but give all the newcomers time to catch up
 		return len(next.Members) >= len(l.list) || still >= l.Waits.Stir
 	}
