@@ -122,13 +122,29 @@ func (l *leader) fetchHistory(now peer.Time) {
 	}
 	lacking := runs[l.Rand.IntN(len(runs))].Roundest()
 	had := l.Index.Vote(lacking).History
-	l.Directory.Posters(now, lacking, l.claim(now, lacking), l.fetching.tries, func(now peer.Time, poster peer.Contact) {
+	fetch := func(now peer.Time, poster peer.Contact) {
 		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Equal(had) {
 			mine := l.compose(l.span, nil)
 			mine.asLeader, mine.priority = true, l.haste(now)
 			l.exchange(now, poster, mine, func(peer.Time, *report) {})
 		}
-	})
+	}
+	l.Directory.Posters(now, lacking, l.claim(now, lacking), l.fetching.tries, fetch)
+	if l.growth.lately(now, headTime) && len(had.Current().Members) < quorum.MinMembers {
+		for _, k := range l.someBefore() {
+			fetch(now, k.Contact)
+		}
+	}
+}
+
+// someBefore draws a few of the keepers just before this one. A block's members may all be there.
+func (l *leader) someBefore() []peer.Info {
+	const few = 3
+	before := slices.DeleteFunc(slices.Clone(l.Overlay.Keepers().List), func(k peer.Info) bool { return placement.Includes(l.list, k.ID) })
+	slices.SortFunc(before, func(a, b peer.Info) int { return cmp.Compare(a.ID.DistanceTo(l.Self.ID), b.ID.DistanceTo(l.Self.ID)) })
+	before = before[:min(len(before), blockKeepers)]
+	l.Rand.Shuffle(len(before), func(i, j int) { before[i], before[j] = before[j], before[i] })
+	return before[:min(len(before), few)]
 }
 
 // isScouting reports whether the first few followers may yet bring a history.

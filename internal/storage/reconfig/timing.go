@@ -74,7 +74,7 @@ func (l *leader) judgeUrgency(now peer.Time) {
 	founds := l.isHead() || l.anyHistory(l.span, l.isUnfounded)
 	l.pressed = founds || l.anyHistory(l.span, l.hasRebooted) // a few more reboots would cost a vouch
 	switch {
-	case l.pressed, l.anyHistory(l.span, l.cannotWait):
+	case l.pressed, l.anyHistory(l.span, l.cannotWait), l.growth.lately(now, budget.Refresh) && l.anyHistory(l.span, l.restsOnLaptops):
 		l.priority = l.haste(now)
 	case now < l.busyUntil: // half of a change refuses puts
 		l.priority = min(l.priority, upkeep.Puts)
@@ -96,6 +96,14 @@ func (l *leader) cannotWait(h quorum.History) bool {
 	return l.isSparse(oldest(h)) || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
 		leftBehind := l.hasOutrun(c) && !slices.ContainsFunc(c.Members, l.seemsGone)
 		return !c.Settled() && (leftBehind || l.writeOffs.gone.Among(c) != 0 || slices.ContainsFunc(c.Pending(), hasHeir))
+	})
+}
+
+// restsOnLaptops reports whether a lab's history waits for laptops that have resigned, and may be switched off at any moment.
+func (l *leader) restsOnLaptops(h quorum.History) bool {
+	return l.Role.Stable && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
+		f := find(l.followers, m.ID)
+		return f != nil && !f.silent && l.Directory.WasLost(m.ID) && l.hasLeftView(m.ID) && !l.Directory.IsLost(m.ID)
 	})
 }
 
