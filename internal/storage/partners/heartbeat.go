@@ -201,6 +201,9 @@ func (w watcher) isLate(now peer.Time, p *partner) bool {
 }
 
 func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool {
+	if w.Role.Current().Keeper && w.Overlay.Keepers().Copied && now-w.openedAt < budget.Settle { // its own view will soon show most
+		return false
+	}
 	if w.Directory.NeedsLookup(now, p.ID) {
 		if !w.Ceiling.Fits(now, priority, budget.LookupBytes) {
 			return false
