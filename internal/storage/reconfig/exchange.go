@@ -36,6 +36,8 @@ type Parts struct {
 // exchanger is both sides of an exchange.
 type exchanger struct {
 	Parts
+	// StartedAt is when this run began.
+	StartedAt peer.Time
 	writeOffs writeOffs
 	growth    growth
 	met       map[ring.ID]quorum.Member // see belief.go

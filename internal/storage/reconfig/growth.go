@@ -40,6 +40,7 @@ const (
 type growth struct {
 	list         []peer.Info
 	level, until peer.Time // each newcomer raises the level, and growth lasts while that is ahead of the clock
+	wasFull      bool      // its own list, at some time
 	small        bool      // the network has less than one list, so changes are cheap
 }
 
@@ -48,7 +49,7 @@ func (g *growth) note(now peer.Time, view peer.Keepers, self ring.ID, isBack fun
 	const perNewcomer, ignored, longest = 4 * time.Second, 3, 2 * turnTime
 	list := view.From(self, peer.WindowSize)
 	for _, k := range list {
-		fillsUp := len(g.list) == peer.WindowSize && self.DistanceTo(k.ID) > self.DistanceTo(g.list[len(g.list)-1].ID)
+		fillsUp := g.wasFull && len(g.list) > 0 && self.DistanceTo(k.ID) > self.DistanceTo(g.list[len(g.list)-1].ID)
 		if !placement.Includes(g.list, k.ID) && !fillsUp && !isBack(k) {
 			g.level = min(max(g.level, now-ignored*perNewcomer)+perNewcomer, now+longest)
 		}
@@ -56,6 +57,7 @@ func (g *growth) note(now peer.Time, view peer.Keepers, self ring.ID, isBack fun
 	if g.level > now {
 		g.until = g.level
 	}
+	g.wasFull = g.wasFull || len(list) == peer.WindowSize && !view.Copied
 	g.list, g.small = slices.Clone(list), view.Arc.IsWhole() && len(list) < peer.WindowSize
 }
 
@@ -75,11 +77,15 @@ func oldest(h quorum.History) quorum.Config {
 // isBack reports whether a keeper in the view has been out of it, as in a split.
 func (x *exchanger) isBack(k peer.Info) bool { return x.Directory.WasLost(k.ID) }
 
+// hasOnlyRestarted reports whether all the growth that this process has seen may be its own view filling.
+func (x *exchanger) hasOnlyRestarted() bool {
+	return x.Index.Start != keyindex.FirstStart && x.growth.until < x.StartedAt+headTime
+}
+
 // isSparse is the first rule. Those who have died have not made way for newcomers, and those who return are none.
 // A node that has just restarted cannot tell.
 func (l *leader) isSparse(c quorum.Config) bool {
-	justBack := l.Index.Start != keyindex.FirstStart && l.growth.until < l.StartedAt+headTime
-	if len(l.list) < peer.WindowSize || len(c.Members) == 0 || justBack {
+	if len(l.list) < peer.WindowSize || len(c.Members) == 0 || l.hasOnlyRestarted() {
 		return false
 	}
 	pushedOut := func(m quorum.Member) bool { return !placement.Includes(l.list, m.ID) && !l.hasLeftView(m.ID) }
@@ -219,6 +225,7 @@ func (l *leader) guessCounts() {
 
 // standBy is all that it does meanwhile. It gets a history, so that clients are led to the members.
 func (l *leader) standBy(now peer.Time) {
+	l.priority = l.haste(now)
 	if l.anyHistory(l.span, quorum.History.Empty) {
 		l.scout(now)
 	} else {
@@ -376,7 +383,7 @@ func (r *Reconfigurer) reviewHead(now peer.Time) {
 
 // mayHead reports whether a keeper is near enough before a partition to be the head of its block, while keepers multiply.
 func (x *exchanger) mayHead(now peer.Time, id ring.ID, p partition.ID) bool {
-	if !x.growth.lately(now, headTime) || len(x.Overlay.Keepers().List) < peer.WindowSize {
+	if !x.growth.lately(now, headTime) || x.hasOnlyRestarted() || len(x.Overlay.Keepers().List) < peer.WindowSize {
 		return false
 	}
 	c := oldest(x.Index.Vote(p).History)

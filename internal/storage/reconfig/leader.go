@@ -103,6 +103,9 @@ func (l *leader) work(now peer.Time) {
 		return
 	}
 	if now >= l.busyUntil && l.waitsForList(now) {
+		if l.guessing {
+			l.standBy(now)
+		}
 		return
 	}
 	l.reviewAt = now + budget.Call
@@ -173,9 +176,9 @@ func (l *leader) enrol(now peer.Time) {
 	}
 	// One that drains will be switched off. If only this node knew that it is needed no more, it would count as
 	// a dead machine if this node's campus were lost.
-	released := func(f *follower) bool { return f.report != nil && f.report.draining && find(l.followers, f.ID) == nil }
+	released := func(f *follower) bool { return f.drains() && find(l.followers, f.ID) == nil }
 	if slices.ContainsFunc(old, released) {
-		l.freshFrom = now
+		l.freshFrom, l.busyUntil = now, now+budget.Call
 	}
 }
 

@@ -69,26 +69,30 @@ func (m *member) advertise(now peer.Time) {
 }
 
 // leftBehind joins two such spans if this node has the history of all between them, which will do for any leader there.
-// It also returns the first partition of each of their runs.
+// It also returns such a partition of each of their runs.
 func (m *member) leftBehind() (spans []partition.Span, starts []partition.ID) {
 	joins := false
 	for _, mine := range m.Index.In(partition.Everything) {
-		switch h := mine.Value.History; {
+		h, far := mine.Value.History, mine.First
+		if h.Awaits(m.Index.Member) && !m.isLeftBehind(far, h.Current()) {
+			far = mine.Last // a head's list is at the start of its block
+		}
+		switch {
 		case h.Empty():
 			joins = false
-		case !h.Awaits(m.Index.Member) || !m.isLeftBehind(mine.Span, h.Current()):
+		case !h.Awaits(m.Index.Member) || !m.isLeftBehind(far, h.Current()):
 		case joins:
-			spans[len(spans)-1].Last, starts = mine.Last, append(starts, mine.First)
+			spans[len(spans)-1].Last, starts = mine.Last, append(starts, far)
 		default:
-			spans, starts, joins = append(spans, mine.Span), append(starts, mine.First), true
+			spans, starts, joins = append(spans, mine.Span), append(starts, far), true
 		}
 	}
 	return spans, starts
 }
 
-// isLeftBehind reports whether some preference list of a span may have no member of its configuration.
+// isLeftBehind reports whether a partition's preference list may have no member of its configuration.
 // How far a list reaches is judged by the keepers around this node.
-func (m *member) isLeftBehind(span partition.Span, c quorum.Config) bool {
+func (m *member) isLeftBehind(p partition.ID, c quorum.Config) bool {
 	view := m.Overlay.Keepers()
 	if !m.Role.Current().Keeper { // the others may have resigned too
 		return c.Includes(m.Index.Member)
@@ -97,9 +101,7 @@ func (m *member) isLeftBehind(span partition.Span, c quorum.Config) bool {
 		return false
 	}
 	reach := view.Arc.Share() * peer.WindowSize / float64(max(1, len(view.List)))
-	far := func(other quorum.Member) bool {
-		return ring.Arc{First: span.First.Start(), Last: other.ID}.Share() > reach
-	}
+	far := func(other quorum.Member) bool { return ring.Arc{First: p.Start(), Last: other.ID}.Share() > reach }
 	return len(slices.DeleteFunc(slices.Clone(c.Members), far)) < quorum.BearsTwoCrashes
 }
 
@@ -130,20 +132,28 @@ func (l *leader) fetchHistory(now peer.Time) {
 		}
 	}
 	l.Directory.Posters(now, lacking, l.claim(now, lacking), l.fetching.tries, fetch)
-	if l.growth.lately(now, headTime) && len(had.Current().Members) < quorum.MinMembers {
+	if len(had.Current().Members) < quorum.MinMembers {
 		for _, k := range l.someBefore() {
 			fetch(now, k.Contact)
 		}
 	}
 }
 
-// someBefore draws a few of the keepers just before this one. A block's members may all be there.
+// someBefore draws a few of the keepers before this one, lab machines first. A block's members may all be there.
 func (l *leader) someBefore() []peer.Info {
-	const few = 3
-	before := slices.DeleteFunc(slices.Clone(l.Overlay.Keepers().List), func(k peer.Info) bool { return placement.Includes(l.list, k.ID) })
-	slices.SortFunc(before, func(a, b peer.Info) int { return cmp.Compare(a.ID.DistanceTo(l.Self.ID), b.ID.DistanceTo(l.Self.ID)) })
-	before = before[:min(len(before), blockKeepers)]
-	l.Rand.Shuffle(len(before), func(i, j int) { before[i], before[j] = before[j], before[i] })
+	const few = 4
+	var labs, laptops []peer.Info
+	view := l.Overlay.Keepers().List
+	for _, i := range l.Rand.Perm(len(view)) {
+		switch k := view[i]; {
+		case placement.Includes(l.list, k.ID):
+		case k.Stable:
+			labs = append(labs, k)
+		default:
+			laptops = append(laptops, k)
+		}
+	}
+	before := append(labs, laptops...)
 	return before[:min(len(before), few)]
 }
 

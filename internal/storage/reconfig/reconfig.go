@@ -32,8 +32,6 @@ type Reconfigurer struct {
 	stats    Stats
 	standing map[int64]bool // see vouch.go
 	searchAt peer.Time      // see maySearch
-	// StartedAt is when this run began.
-	StartedAt peer.Time
 }
 
 // Stats is a snapshot for status pages and metrics.

@@ -74,6 +74,8 @@ func (l *leader) judgeUrgency(now peer.Time) {
 	founds := l.isHead() || l.anyHistory(l.span, l.isUnfounded)
 	l.pressed = founds || l.anyHistory(l.span, l.hasRebooted) // a few more reboots would cost a vouch
 	switch {
+	case l.anyHistory(l.span, quorum.History.Empty) && !l.growth.small && !l.growth.lately(now, budget.Refresh):
+		l.priority = upkeep.Puts // just after a cut, a view can make it the leader of far too much
 	case l.pressed, l.anyHistory(l.span, l.cannotWait), l.growth.lately(now, budget.Refresh) && l.anyHistory(l.span, l.restsOnLaptops):
 		l.priority = l.haste(now)
 	case now < l.busyUntil: // half of a change refuses puts
