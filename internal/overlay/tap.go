@@ -18,12 +18,15 @@ const (
 	fewLabs = 2
 	// knocking is the priority of a knock.
 	knocking = upkeep.Absence
+	// maxTokens is more taps than an outsider is likely to have overheard.
+	maxTokens = 2048
 )
 
 type taps struct {
 	charged  peer.Allowance // the bytes of others' taps that take room. More is an attack, or a crowd for which the promise allows
 	knockers peer.Allowance
-	labs     []peer.Info // in the last round's list of keepers
+	tokens   map[uint32]bool // of the latest taps
+	labs     []peer.Info     // in the last round's list of keepers
 }
 
 func newTaps() taps {
@@ -127,12 +130,21 @@ func (o *Overlay) ReceiveTap(now peer.Time, from netip.AddrPort, datagram []byte
 	switch t, isTap := o.port.OpenTap(now, from, datagram); {
 	case !isTap:
 		o.settle(now)
-	case !t.OfMember: // the link will tell it what is wrong
+	case !t.OfMember, o.taps.tokens[t.Token]: // the link will tell it what is wrong
 		o.port.AnswerTap(t, true, nil)
 	default:
+		o.taps.remember(t.Token)
 		letIn, body := o.judgeTap(now, t)
 		o.countTap(now, o.port.AnswerTap(t, letIn, body))
 	}
+}
+
+// remember has a tap count as a member's only once, since whoever has overheard it can repeat it.
+func (t *taps) remember(token uint32) {
+	if t.tokens == nil || len(t.tokens) == maxTokens {
+		t.tokens = map[uint32]bool{}
+	}
+	t.tokens[token] = true
 }
 
 func (o *Overlay) judgeTap(now peer.Time, t gossip.Tap) (letIn bool, body []byte) {

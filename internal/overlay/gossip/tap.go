@@ -30,9 +30,9 @@ type Tap struct {
 	Priority upkeep.Priority
 	Body     []byte
 	OfMember bool // it has the network's tag
+	Token    uint32
 
-	token uint32
-	cost  int
+	cost int
 }
 
 // A TapAnswer is what somebody at a tap's address says.
@@ -84,7 +84,7 @@ func (p *Port) OpenTap(now peer.Time, from netip.AddrPort, datagram []byte) (t T
 	mark, token := r.U8(), r.U32()
 	if mark == tapMark {
 		priority := min(max(upkeep.Priority(r.U8()), upkeep.Ring), upkeep.Routine)
-		t = Tap{From: from, Priority: priority, token: token, cost: cost}
+		t = Tap{From: from, Priority: priority, Token: token, cost: cost}
 		if end := len(datagram) - tagSize; end >= tapSize && wire.NewReader(datagram[end:]).U32() == p.tag(datagram[:end]) {
 			t.Body, t.OfMember = datagram[tapSize:end], true
 		}
@@ -105,7 +105,7 @@ func (p *Port) OpenTap(now peer.Time, from netip.AddrPort, datagram []byte) (t T
 // AnswerTap returns the IP bytes of both datagrams. The body must be no longer than the tap's, whose address may be forged.
 func (p *Port) AnswerTap(t Tap, letIn bool, body []byte) (cost int) {
 	w := wire.Writer{tapAnswerMark}
-	w.U32(t.token)
+	w.U32(t.Token)
 	w.Flags(letIn, p.Self.Keeper)
 	w.Raw(body)
 	p.SendTap(t.From, w)
