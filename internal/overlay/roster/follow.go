@@ -7,7 +7,6 @@ import (
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
-	"driftwood/internal/upkeep"
 )
 
 // This file is a node's dealings with its parent.
@@ -85,35 +84,6 @@ func (r *Roster) follow(now peer.Time) {
 	}
 	u.tries, u.askedAt = u.tries+1, now
 	u.nextAt = now + min(r.port.Patience(r.port.Self.Campus)<<min(u.failures/silentParents, 8), slowestRetry)
-	if to := u.parent; r.mustTap(now) {
-		u.asking = gossip.Hail // no page is awaited yet
-		r.port.Tap(now, to.Addr, gossip.Roster, upkeep.Routine, nil, func(now peer.Time, a gossip.TapAnswer) { r.tapped(now, to, a.LetIn) })
-	} else {
-		r.request(now)
-	}
-}
-
-// mustTap spares a lab without room the handshakes of a campus's laptops. Homes need no leave: all others get their news through them.
-func (r *Roster) mustTap(now peer.Time) bool {
-	parent := r.upstream.parent
-	isHome := r.port.Self.Stable || r.hasEnoughLabs() && r.list.has(r.port.Self.ID)
-	return !isHome && r.list.wordOn(parent.ID).post == lab && r.port.IsStranger(now, parent)
-}
-
-func (r *Roster) tapped(now peer.Time, to peer.Contact, letIn bool) {
-	switch u := &r.upstream; {
-	case u.parent != to || u.tries == 0 || u.asking != gossip.Hail:
-	case letIn:
-		r.request(now)
-	default:
-		r.endRequest(now, true)
-		r.planRequest(now)
-		r.port.WakeAt(u.nextAt)
-	}
-}
-
-func (r *Roster) request(now peer.Time) {
-	u := &r.upstream
 	if u.comparison.underWay && !u.behind && now < u.dueAt {
 		u.asking = gossip.Compare
 		r.sendExcerpt(now)

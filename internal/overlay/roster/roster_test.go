@@ -32,7 +32,6 @@ func withLabs(t testing.TB, labs int, dice *rand.Rand) *Roster {
 	port := &gossip.Port{
 		Self:     peer.Info{Contact: peer.Contact{ID: 1, Addr: someAddr}, Role: peer.Role{Keeper: true, Stable: true}},
 		Standing: gossip.Member, Round: time.Second, Rand: dice, Sender: sender{t}, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling),
-		SendTap: func(netip.AddrPort, []byte) {},
 	}
 	r := New(0, port, func() []peer.Info { return nil }, false)
 	for range labs {
@@ -117,19 +116,6 @@ func TestALabChecksALaptopsWordThatAnotherIsGone(t *testing.T) {
 	hailed := slices.ContainsFunc(r.suspects, func(s suspect) bool { return s.ID == restarted })
 	if !r.list.has(restarted) || !hailed {
 		t.Errorf("the lab is listed: %v, and hailed: %v", r.list.has(restarted), hailed)
-	}
-}
-
-func TestALaptopPollsAStrangeLabOnlyIfItIsLetIn(t *testing.T) {
-	for _, letIn := range []bool{false, true} {
-		r := withLabs(t, 10, rand.New(rand.NewPCG(1, 2)))
-		r.port.Self.Role, r.port.Standing = peer.Role{}, gossip.Guest
-		r.Tick(0)
-		afterTap := r.port.Traffic[gossip.Roster]
-		r.tapped(0, r.upstream.parent, letIn)
-		if polled := r.port.Traffic[gossip.Roster] > afterTap; polled != letIn {
-			t.Errorf("let in: %v, polled: %v", letIn, polled)
-		}
 	}
 }
 
