@@ -213,3 +213,23 @@ func TestALargeBodyOfUnknownSizeSoonLeavesMemory(t *testing.T) {
 		body.Close()
 	}
 }
+
+func TestAGlanceFindsRotInEveryBlock(t *testing.T) {
+	s, _ := open(t, 1<<20, 0)
+	data := random(leastLarge + 100)
+	key := blob.KeyOf(data)
+	for _, toSend := range []bool{false, true} { // the first leaves an outline for the second
+		sound := s.Glance(bytes.NewReader(data), key, int64(len(data)), toSend)
+		if sound == nil {
+			t.Fatal("a sound body is refused")
+		}
+		sound.Close()
+		for at := len(data) - 1; at >= 0; at -= blockSize / 2 {
+			data[at]++
+			if s.Glance(bytes.NewReader(data), key, int64(len(data)), toSend) != nil {
+				t.Fatalf("rot at %d passes", at)
+			}
+			data[at]--
+		}
+	}
+}
