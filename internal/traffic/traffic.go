@@ -30,6 +30,8 @@ const (
 	// A get needs much for a moment, and then nothing. So clients have a head start, in which their weight is multiplied by headGain.
 	// It runs out only in an overload, when they keep the resource busy for that long.
 	headStart, headGain = 3 * time.Second, 32
+	// longestBusy bounds how long an overload is remembered.
+	longestBusy = 30 * time.Second
 	// A pause of over awayAfter gives them back so many times its length. So they are ahead for three quarters of the time at most.
 	awayAfter, refill = 250 * time.Millisecond, 3
 )
@@ -69,13 +71,13 @@ func (q *Queue) Next(waiting Set) (next Class, found bool) {
 // ClientsFirst reports whether clients have some of their head start left.
 func (q *Queue) ClientsFirst(now peer.Time) bool { return q.spentAt(now) < headStart }
 
-// Busy is how long clients have used the resource without a pause.
+// Busy is how long clients have used the resource of late. Pauses count against that, as for the head start.
 func (q *Queue) Busy(now peer.Time) time.Duration {
 	gap := now - q.clientAt
 	if gap > awayAfter {
-		return 0
+		return max(q.busy-refill*gap, 0)
 	}
-	return q.busy + gap
+	return min(q.busy+gap, longestBusy)
 }
 
 func (q *Queue) spentAt(now peer.Time) time.Duration {
