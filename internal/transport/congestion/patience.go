@@ -16,7 +16,7 @@ const (
 	patientTime, patienceCycle = 20 * time.Second, 80 * time.Second
 	// A client that finds copies there starts at hastenedStart of the peak, and keeps pressingShare of it during its head start.
 	hastenedStart, pressingShare = 0.4, 0.25
-	// copyShare is what copies keep of such a window, and half of it during a head start.
+	// copyShare is what copies keep of such a window, half of it during a head start, and twice when it is swamped.
 	copyShare = 0.25
 )
 
@@ -28,6 +28,7 @@ type Demand struct {
 	Clients  bool    // some are for a get or a put
 	Copies   bool    // some are for blobs at risk
 	Squeezed bool    // see Usage.Low
+	Swamped  bool    // clients have long wanted more than there is, so that to give way to them gains nothing
 	Ahead    bool    // see traffic.Queue.ClientsFirst
 }
 
@@ -65,7 +66,9 @@ func (t *Trunk) Hasten(now peer.Time) {
 }
 
 // Patient reports whether copies should still leave a queue to others.
-func (t *Trunk) Patient(now peer.Time) bool { return (now-t.unqueuedAt)%patienceCycle < patientTime }
+func (t *Trunk) Patient(now peer.Time) bool {
+	return !t.demand.Swamped && (now-t.unqueuedAt)%patienceCycle < patientTime
+}
 
 // AdmitsCopy keeps copies out of a window that was opened for clients, for they would take it from other nodes' clients.
 func (t *Trunk) AdmitsCopy() bool {
@@ -73,6 +76,8 @@ func (t *Trunk) AdmitsCopy() bool {
 	switch {
 	case !d.Clients || !t.Congested():
 		return true
+	case d.Swamped:
+		return !d.Squeezed || d.CopyLoad <= 2*copyShare*d.Load
 	case d.Ahead:
 		return d.CopyLoad <= copyShare/2*d.Load
 	}

@@ -30,6 +30,8 @@ const (
 	pausedAfter = 50 * time.Millisecond
 	// starvedAfter gives a fetch one tick ahead of the others of its class, so that none waits for ever.
 	starvedAfter = 200 * time.Millisecond
+	// Clients that keep the downlink busy for swampedAfter are late whatever repair does.
+	swampedAfter = 8 * time.Second
 	// trickle is the chunks that a repair gets then: 23 KB/s, which keeps it alive.
 	trickle = 4
 	// What a source's round trip is taken to be if nothing is known of it.
@@ -238,7 +240,7 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 
 // weigh tells a trunk what is on the way, and what is still wanted.
 func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
-	d := congestion.Demand{Ahead: r.queue.ClientsFirst(now), Squeezed: r.usage.Low()}
+	d := congestion.Demand{Ahead: r.queue.ClientsFirst(now), Squeezed: r.usage.Low(), Swamped: r.queue.Busy(now) > swampedAfter}
 	for _, f := range r.fetches {
 		var uses bool
 		var load float64
