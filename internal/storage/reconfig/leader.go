@@ -32,7 +32,7 @@ type leader struct {
 	busyUntil  peer.Time // a change that has begun is no routine work until then
 	outgrownAt peer.Time // since when a new configuration has been wanted, or zero
 	dueAt      peer.Time // since when it has waited only for fresh reports, or zero
-	freshFrom  peer.Time // reports from before then must be given again
+	freshFrom  peer.Time // calls that began before then must be made again
 	shortFrom  peer.Time // since when more than routine work has lacked room, or zero
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
 
@@ -239,7 +239,7 @@ func (l *leader) holdRound(now peer.Time) {
 		if f.silent && !f.listed && l.mayBeThronged(f) {
 			f.notUntil = min(f.notUntil, f.heardAt+budget.Call+budget.Beat<<f.tries)
 		}
-		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
+		switch wanted := (f.stale || f.calledAt < l.freshFrom) && !f.silent; {
 		case f.calling, f.spared && l.canvassing, !wanted && now < l.refreshAt(f) && l.agreesWith(f, mine):
 		case l.canvassing && l.isFreshNewcomer(now, f), l.tellsLater(f, mine):
 		case now < f.notUntil && !wanted:
