@@ -175,7 +175,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, pr
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
 	r.inFullList = len(list) == peer.WindowSize
 	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !r.isSound(had, r.present)
-	r.dispensable = !r.needy && !slices.ContainsFunc(had.Active, func(c quorum.Config) bool { return !c.RetirableBy(r.present) })
+	r.dispensable = !r.needy && x.canOutbid(had, r.present, teller)
 	for _, c := range merged.Active {
 		if had.Knows(c.ConfigID) {
 			continue
@@ -212,6 +212,17 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, pr
 		}
 	}
 	return r
+}
+
+// canOutbid reports whether some keepers could replace all of a history without the teller. Heirs can help to retire it,
+// but to open its successor takes votes, and the teller's may be the one that is lacking.
+func (x *exchanger) canOutbid(h quorum.History, keepers []quorum.Member, teller quorum.Member) bool {
+	current := h.Current()
+	_, opens := current.Backers(x.asMembers(current, keepers))
+	if !opens && slices.Contains(current.Members, teller) && x.hasRebooted(h) {
+		return false
+	}
+	return !slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return !c.RetirableBy(keepers) })
 }
 
 // believesGap reports whether a write-off's gap needs no witness. A node that cannot do without the teller asks less of the orders.

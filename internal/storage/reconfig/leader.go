@@ -219,8 +219,8 @@ func (l *leader) chooseBackers() {
 }
 
 // asMembers puts the members of a configuration in the places of their heirs that are vouched for.
-func (l *leader) asMembers(c quorum.Config, voters []quorum.Member) []quorum.Member {
-	members, orders := slices.Clone(voters), l.Index.Orders
+func (x *exchanger) asMembers(c quorum.Config, voters []quorum.Member) []quorum.Member {
+	members, orders := slices.Clone(voters), x.Index.Orders
 	for i, voter := range voters {
 		if place := slices.IndexFunc(c.Members, voter.HeirOf); place >= 0 && (orders.Standing || orders.Vouched[voter.Incarnation]) {
 			members[i] = c.Members[place]
