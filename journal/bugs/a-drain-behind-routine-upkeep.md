@@ -14,3 +14,9 @@ Four of the five leaders had not been let to make even their first call. The sto
 `TestADrainEndsDespiteAProposalThatNobodyBelieves` began to fail after an unrelated change, and proved to fail on 12 seeds of 60. Where the leader is itself named in the proposal it believes it, and its followers then refuse the leader.
 The deputy must outbid it, and for that counts it as silent. The deputy then first waited the 25 s that a silent campus gets.
 It now does not wait for one that it only disbelieves. All 60 seeds pass.
+
+## A leader that never heard of the drain
+
+In storm 52102044 at 5673680b one leader still took its list for routine after 150 s, since none of the draining member's reports had got through. Four nodes were 96 to 157 KB short of routine room.
+A member that has tried often now reports at the priority of puts, which has a floor. Replayed with that, the drain ends in 44 s.
+**It has no scripted test:** a story with one leader's account kept full passed without the fix too.

@@ -198,6 +198,8 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 	switch {
 	case m.awaited(h):
 		return upkeep.Puts
+	case m.Role.Draining && last.gap == budget.Refresh: // it has tried often, and its leader may have had no room to hear
+		return upkeep.Puts
 	case ordered && !h.Awaits(m.Index.Member) && !m.Role.Draining && !m.Overlay.Keepers().Arc.Contains(p.Start()):
 		return upkeep.Routine // an early keeper has old histories of the whole ring
 	case ordered:
