@@ -21,6 +21,7 @@ Still open, and in [the limits of security](../../docs/design/security.md#out-of
 
 | Commit | Change | Judgement |
 |---|---|---|
+| 8bdb9eac | Storms that are late while accounts are full are a new known issue. | A failure that is marked, and not mended. Its test bounds neither how many of its three seeds are late, nor by how much. |
 | 46c87980 | The heal behind busy uplinks has a fixed 57,000 B/s, where its calm would now give about 34,400. | An easier workload, after it failed with 10 to 12 late seeds of 16. The links are those of the last release, with the same bound and seeds, so it still shows a regression. It no longer shows that links which are 70% busy today bear a heal, and they do not. |
 | 71503640 | The unit test of a leader's patience went with that mechanism. It bounded the wait for room by 2 s for puts, and 30 s for 404s. | No test bounds those waits so closely now. `TestListsChangeThoughSomeMembersNeverHaveRoom` allows 80 s. |
 | d93d81aa | The unit test that a source which is catching up is not searched went with its mechanism. | `TestALabThatIsBehindIsNotSearchedByAllItsLists` covers the purpose. |
@@ -33,6 +34,7 @@ Still open, and in [the limits of security](../../docs/design/security.md#out-of
 - The storm's check of records begins where it last stopped, but still passes only if all blobs are right at one instant.
 - The planted deletion of surplus copies follows the code. The account's tests have the same limit, under more callers.
 - The roster's test believes only labs, and a new one covers laptops. The guides' test replaces that of the operators' guide.
+- [The judge of names in a gap](bare-titles-in-a-gap.diff) now takes a gap's refusal for a bare title that was published under its full name only. That is the contract's rule, and full names must still be served.
 - Four marks of known issues are gone. Health's cost is bounded by 5,000 B/s, down from 25,000, and a slow caller's backlog by 6 MiB, down from 33.
 
 ## Read, with nothing found
