@@ -51,3 +51,18 @@ A seventh was the judge going through the same records every second, so it now b
 - **P16.** Forty nodes share one core. In the split they made about 5,000 copies in 26 s, and blobs at risk have as much of a processor as clients. After the restart the core was full for ten seconds.
 
 `a-term-of-power-cuts` held at bb539d7d on seed 5211. It ended with one blob on two machines and 459 of 556 on three, since a dead lab is waited for, and on another seed it later lost one.
+
+## The last check, at 952a1dfb
+
+**`make soak` fails.** The planted bugs were not run again.
+
+| Check | Result |
+|---|---|
+| Two neighbours in crash loops | **23 seeds of 36 fail,** where one did at bd7dda1d. Each ends with 404s in doubt, and none refuses puts. Not traced. |
+| Keepers find each other | **66 seeds of 200 are late,** and the bound is 8. All are right within 40 rounds. |
+| The other sweeps | Pass. |
+| Storms 2,200 to 2,399 | 2390 fails: a keeper has no votes. Not traced. |
+| The promises, seed 5301, 44 scenarios and 657,351 calls, with the copy above | No loss or wrong answer but those counted apart. Broken: P13 in 26 blobs; P16 on busy hosts, 98.4% in a split and 94.4% in a restart; P22 in five scenarios, up to 8,644 B/s; P23, 7,051 B/s; P24 in `cuts`, by four 503s for overload on shared cores. |
+| `a-term-of-power-cuts`, seed 5301, at 8bdb9eac | Holds, with one vouch. |
+
+8bdb9eac had a test that replayed three late storms as a known issue. It bounded nothing, and a change of protocol had already dealt them anew, so it is gone again.

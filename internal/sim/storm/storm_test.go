@@ -2,12 +2,9 @@ package storm
 
 import (
 	"bytes"
-	"fmt"
 	"runtime"
-	"slices"
 	"testing"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -58,24 +55,5 @@ func TestASeedReplaysExactly(t *testing.T) {
 	Run(4, events, &again)
 	if first.Len() == 0 || !bytes.Equal(first.Bytes(), again.Bytes()) {
 		t.Errorf("the stories differ: %d bytes, and then %d", first.Len(), again.Len())
-	}
-}
-
-// These storms have each missed a deadline of the calm while keepers' accounts were full. None may break any other promise.
-func TestAFleetWithFullAccountsMendsInTimeOnEverySeed(t *testing.T) {
-	skipIfShort(t)
-	t.Parallel()
-	for _, seed := range []uint64{52101762, 52101963, 52102064} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			broken := Run(seed, 0, nil).Broken
-			if broken == nil {
-				return
-			}
-			if !slices.Contains([]whole.Promise{SameRecords, NoOperator, PutsWork}, broken.Promise) {
-				t.Fatal(broken)
-			}
-			known.Bounded(t, "known issue", false, []known.Miss{{What: broken.Error(), Figure: 1, Bound: 1}})
-		})
 	}
 }
