@@ -214,6 +214,7 @@
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
+- [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)

@@ -96,6 +96,7 @@
 - [Reading it as a newcomer](shape.md)
 - [Which calls an overloaded node turns away](shedding.md)
 - [Simulating 600,000 real nodes](simulator.md)
+- [Small puts, small files and wake-ups, a second time](small-files-on-a-used-disk.md)
 - [A small get, from 3,000 a second to 20,000](small-gets.md)
 - [Small puts](small-puts.md)
 - [Storms: simulating the whole node](storm.md)
