@@ -46,7 +46,7 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 	}
 	c := newCall[M, P](e, peer.Info{Contact: to}, kind, request, done)
 	t := terms{priority, min(onTheWire(len(c.request))+onTheWire(processSize+replyBytes), upkeep.MaxExchange)}
-	granted := to.ID == e.Self.ID || e.Ceiling.Grant(now, priority, t.cost+e.handshake(now, to))
+	granted := to.ID == e.Self.ID || e.Ceiling.Grant(now, priority, t.cost)
 	if !granted {
 		return false
 	}

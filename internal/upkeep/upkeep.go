@@ -55,7 +55,7 @@ var leaves = [priorities]int{Ring: 5000, Holders: 20_000, Puts: 35_000, Absence:
 type floor struct{ rate, burst time.Duration } // bytes a second, and bytes
 
 // Third copies hang on the first two, whose bursts meet a whole view of keepers and ask sixty partners.
-var floorOf = [priorities]floor{Ring: {400, 45_000}, Holders: {200, 12_000}, Puts: {100, 15_000}, Absence: {25, 1000}}
+var floorOf = [priorities]floor{Ring: {400, 45_000}, Holders: {300, 12_000}, Puts: {100, 15_000}, Absence: {25, 1000}}
 
 // floors is until when each has been used.
 type floors [priorities]peer.Time
