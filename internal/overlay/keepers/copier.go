@@ -28,7 +28,7 @@ const (
 
 // pleas are the priorities with which a node taps one keeper after another, so that those with most room get the followers.
 // After the last it calls unasked, for it can do nothing without a list.
-var pleas = [...]upkeep.Priority{upkeep.Routine, upkeep.Puts, upkeep.Holders}
+var pleas = [...]upkeep.Priority{upkeep.Routine, upkeep.Puts, upkeep.Ring}
 
 // copier keeps the list of a node that is no keeper, by polling a source: one of the keepers after it.
 // Without a source it polls a ring neighbour, which names one.
@@ -125,7 +125,7 @@ func (c *copier) ask(now peer.Time, to peer.Contact, taps bool) {
 	c.asked, c.had, c.tapping = to.ID, c.list, taps
 	c.pollAt = now + c.port.Patience(c.port.Self.Campus)*time.Duration(1+c.misses/copySize)
 	if taps {
-		c.port.Tap(now, to.Addr, gossip.Copy, pleas[c.refusals], nil, func(now peer.Time, a gossip.TapAnswer) { c.tapped(now, to, a.LetIn || !a.Keeper) })
+		c.port.Tap(now, to.Addr, gossip.Copy, pleas[c.refusals], nil, func(now peer.Time, a gossip.TapAnswer) { c.tapped(now, to, a) })
 		return
 	}
 	c.port.Send(now, to, gossip.Copy, func(w *wire.Writer) {
@@ -137,10 +137,14 @@ func (c *copier) ask(now peer.Time, to peer.Contact, taps bool) {
 	})
 }
 
-func (c *copier) tapped(now peer.Time, to peer.Contact, letIn bool) {
+func (c *copier) tapped(now peer.Time, to peer.Contact, answer gossip.TapAnswer) {
+	at := c.index(to.ID)
 	switch {
 	case c.asked != to.ID || !c.tapping:
-	case letIn:
+	case !answer.Keeper && at >= 0 && !c.list[at].Stable && len(c.list) > 1: // a lab must say whether it has drained
+		c.set(c.without(to.ID), c.whole)
+		c.asked, c.source, c.pollAt = 0, Source(c.list, c.port.Self.ID, c.lot).Contact, now
+	case answer.LetIn || !answer.Keeper:
 		c.ask(now, to, false)
 	default:
 		c.asked, c.source, c.lot, c.pollAt = 0, peer.Contact{}, c.lot+1, now
@@ -218,6 +222,8 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 			c.source = Source(c.list, c.port.Self.ID, c.lot).Contact
 		}
 	case wasSource && l.busy && (len(c.list) > 0 || c.search != firstSearch): // only a newcomer will not wait
+	case wasSource && !m.Role.Keeper && len(c.list) > 0: // many may have resigned, and the neighbours' lists are as old
+		c.source, c.pollAt = Source(c.list, c.port.Self.ID, c.lot).Contact, now+firstSearch
 	case wasSource: // a new source costs a handshake, so only the first is sought at once
 		c.source, c.lot, c.pollAt, c.search = peer.Contact{}, c.lot+1, now+c.search, minPause
 	case len(l.list) > 0 && l.list[0].ID != c.port.Self.ID:

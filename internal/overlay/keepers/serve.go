@@ -124,7 +124,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 	// which would make a laptop think that stable machines are scarce. But one that has no room may be learning for a minute.
 	sees := picture.Arc.IsWhole() || slices.Contains(list, k.port.Self)
 	switch covers := k.keeping && from == m.From.ID && sees; {
-	case k.keeping && k.changing, covers && !l.unchanged && k.view.Learning() && (len(theirs) == 0 || !m.Refused):
+	case k.keeping && k.changing, covers && !l.unchanged && k.view.Learning() && (len(theirs) == 0 || k.port.Ceiling.Fits(now, upkeep.Routine, 0)):
 		l = listing{busy: true, pause: k.followers.join(now, m.From.ID)}
 	case covers:
 		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list
