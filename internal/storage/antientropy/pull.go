@@ -145,6 +145,15 @@ func (p *Puller) Pulling(from peer.Contact, span partition.Span) bool {
 	})
 }
 
+// Hasten gives the pulls that Pulling finds the priority of a later call from their source, which waits for them.
+func (p *Puller) Hasten(from Source) {
+	for _, other := range p.pulls {
+		if other.depth == keyset.KeysAlone && other.ID == from.ID && other.Span.Overlaps(from.Span) && from.Priority < other.Priority {
+			other.Priority, other.wasted = from.Priority, 0
+		}
+	}
+}
+
 func (next *pull) overlaps(other *pull) bool { return next.Span.Overlaps(other.Span) }
 
 func (p *Puller) has(test func(*pull) bool) bool { return slices.ContainsFunc(p.pulls, test) }

@@ -108,6 +108,9 @@ func (l *leader) writeOff() {
 
 // count notes how many partitions fall short.
 func (l *leader) count(pieces []piece) {
+	if l.guessing && slices.ContainsFunc(l.followers, (*follower).hasOnlyBeenScouted) {
+		return
+	}
 	l.refusing, l.doubting, l.unvouched, l.guessing = 0, 0, 0, false
 	for _, p := range pieces {
 		p = l.withBusy(p)

@@ -287,6 +287,7 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 			}
 		})
 	}
+	x.Puller.Hasten(theirs.source(from.Contact))
 	// An old pull may still be searching, on its budget, for a difference that is gone.
 	differs := theirs.keys != x.Index.Digest(theirs.span.Arc(), keyset.KeysAlone)
 	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(now, theirs) {

@@ -252,6 +252,11 @@ func (l *leader) scout(now peer.Time) {
 	}
 }
 
+// hasOnlyBeenScouted reports whether a follower's report is from before the leader had a history to give it. A head may have since.
+func (f *follower) hasOnlyBeenScouted() bool {
+	return f.listed && f.report != nil && !f.report.catchingUp && slices.ContainsFunc(f.report.runs, func(theirs run) bool { return theirs.Value.History.Empty() })
+}
+
 // briefSuccessors gives the history to those who would lead if the laptops resigned, as they may at any moment.
 func (l *leader) briefSuccessors(now peer.Time) {
 	for i, k := range l.list[:min(len(l.list), blockKeepers)] {
