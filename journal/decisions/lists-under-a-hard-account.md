@@ -26,6 +26,9 @@ The second has a price: a further failure within those three minutes can stop a 
 | With that, any change goes once it has waited 40 s | The same tests failed, and two storms of sixteen. Relays were routine work in that run. |
 | **Heads, first histories, heirs, write-offs, lists that were left behind and overdue changes share a quota** of 120 KB and 1,000 B/s | Chosen. Votes were back 3 s after the vouch. The same five events took 4,682, 5,007, 4,870, 5,924 and 7,462, with gossip that had become dearer meanwhile. |
 
+That rate was then raised to 2,500 B/s. With one reboot every ten seconds beside two crash loops, labs were without their votes for 15 to 42 s, and four seeds of five needed a vouch.
+At 2,500 it is 9 to 17 s, and none did. 4,000 gained little more. The price is that such work may take 270 KB of a minute. The events above were not measured again.
+
 The quota bounds what a node begins, and not what it answers. Calls to boards, and the first 3 KB of a hasty exchange's pull, do not wait either.
 
 ## What is left

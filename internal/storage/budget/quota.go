@@ -68,7 +68,7 @@ var quotaRules = [quotas]struct {
 	Errands:       {peer.Allowance{Rate: 32 << 20, Burst: 1 << 30}, ""},
 	Holdings:      {peer.Allowance{Rate: 64, Burst: 8192}, ""},
 	Meetings:      {peer.Allowance{Rate: 0.2, Burst: 256}, ""},
-	Haste:         {peer.Allowance{Rate: 1000, Burst: 120_000}, ""},
+	Haste:         {peer.Allowance{Rate: 2500, Burst: 120_000}, ""},
 	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
 	Scans:         {peer.Allowance{Rate: 100_000, Burst: 4_000_000}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
