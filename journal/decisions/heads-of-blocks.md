@@ -36,6 +36,7 @@ It also added some 600 lines, where fewer were wanted.
 | Keepers that had found only a few others proposed overlapping lists. One history had 17 | In a crowd, a new keeper first waits for its view |
 | A heal and a restart looked like growth. One head spent 857 KB | Those who return are no newcomers, and a block has at most eight runs |
 | **Any member that may store could list a small network's keys,** as a possible head | Only while keepers multiply, and in a network of a full list or more |
+| A pilot of eleven labs was replaced as soon as the list was full, and then again. `roll-out` with 70 labs took 6,021 to 9,707 B/s on five seeds | It stays while most of it is on the list: 5,338 to 6,306. Only among labs: in `young` one seed of three rose from 5,674 to 9,282, which was not traced. And only if it bears three deaths: a pilot of eight that stayed lost its 404s on three seeds of three |
 | New laptops waited longer for labs, and so were drafted just as the first puts came | Only while they see fewer than three labs |
 | Keepers that had not yet been told a history believed a forged one | [A witness can veto it](../bugs/two-empty-witnesses.md) |
 

@@ -91,6 +91,10 @@ func (l *leader) isSparse(c quorum.Config) bool {
 	pushedOut := func(m quorum.Member) bool { return !placement.Includes(l.list, m.ID) && !l.hasLeftView(m.ID) }
 	isNew := func(k peer.Info) bool { return hasID(c.Members, k.ID) || !l.isBack(k) }
 	left := len(slices.DeleteFunc(slices.Clone(c.Members), pushedOut))
+	bearsThreeDeaths := c.Quorum() > 3                                // as half a list does
+	if l.Role.Stable && bearsThreeDeaths && 2*left > len(c.Members) { // a pilot's still works, and a change now would soon need another
+		return false
+	}
 	return left < peer.WindowSize/2 && left+len(slices.DeleteFunc(slices.Clone(l.list), isNew)) < peer.WindowSize/2
 }
 
