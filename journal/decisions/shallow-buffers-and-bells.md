@@ -50,3 +50,7 @@ A wired node could take any loss over a tenth for overflow. That gained 1 in 100
 **Less loss did not make the bell faster,** as we had assumed. The slowest of eight blobs took 1,043 ms before and 1,052 after (mean of 64), and the worst of all rose from 1,331 to 1,576.
 Starts by size, growth by age, a queue allowed by age, and faster growth into an emptied link each moved the mean by 3% at most.
 Measured with eleven labs at 77781110, the first bell's p99 was 1,088 and **1,152** ms, and one second bell had a late get. Commit 4de7a3b0 went after those stragglers.
+
+## One slow holder of two
+
+Of 24 simulated cases, with a link at a tenth or a slow disk, 21 take the same time as at b00934b3. Three are **slower,** all at a reader of 100 Mbit/s with a holder on a slow link: 87 to 90 ms and 281 to 300 at 10 ms, and 402 to 511 at 150 ms. The cause was not found.
