@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
 // Bounds on datagrams that calls met before there were homes and enclosed bodies.
 
 func TestATinyPutAmongBusyKeepersTakesTwentyDatagrams(t *testing.T) {
-	known.Issue(t, `a put took 2\d datagrams`)
 	putAllAtOnce(t, 1000, 20)
 }
 

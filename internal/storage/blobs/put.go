@@ -329,7 +329,7 @@ func (p *put) width() int {
 	switch {
 	case len(p.candidates) < placement.SafeCopies: // it would only leave copies of a blob that was refused
 		return 0
-	case len(p.stores.Waiting()) >= maxStoring, p.crowded, p.overflowed():
+	case len(p.stores.Waiting()) >= maxStoring, p.crowded, p.overflowed(), p.metACrowd():
 		return 0
 	case p.chained && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
 		return 0
@@ -337,6 +337,12 @@ func (p *put) width() int {
 		return missing - len(p.stores.Waiting()) + len(p.stores.Expected())
 	}
 	return missing
+}
+
+// metACrowd reports whether a tiny put, which has waited in no line, had better pause than go round busy keepers.
+// It does so only once, since a few keepers may always say that they are busy.
+func (p *put) metACrowd() bool {
+	return p.size <= tinySize && p.tries == 0 && p.refusals[intake.Busy] > 1
 }
 
 // ranked puts the nearest first among the keepers that will all be asked in the end. Those that are overdue still take
