@@ -65,7 +65,6 @@ type publication struct {
 }
 
 func (c publishCommand) Run(ctx context.Context) error {
-	ctx = explainingWaits(ctx)
 	what, err := c.prepare(ctx)
 	if err != nil {
 		return err

@@ -130,13 +130,9 @@ func (n *Node) end(now peer.Time, key blob.Key, got blobs.Got) {
 // The search goes on, and may serve a retry.
 func (n *Node) limit(r *Reader, at peer.Time) {
 	n.alarms.SetUnless(at, r.gone, func(now peer.Time) {
-		wireTime := r.search.WireTime()
-		switch end := r.Deadline + wireTime; {
-		case now < end:
+		if end := r.Deadline + r.search.WireTime(); now < end {
 			n.limit(r, min(end, now+overtimeStep))
-		case wireTime > 0 && r.Class == admission.Stream: // its answer has begun, and could only be broken off
-			n.limit(r, now+overtimeStep)
-		default:
+		} else {
 			r.answer(now, blobs.Got{Err: ErrTooSlow})
 		}
 	})

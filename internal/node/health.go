@@ -46,10 +46,7 @@ func (n *Node) judge(now peer.Time, sum health.Sum) client.Health {
 	if shunned || n.isLost(now) { // a keeper still has its own figures
 		h.Verdict, h.Findings = alone.Verdict, slices.Concat(alone.Findings, h.Findings)
 	}
-	for _, campus := range h.Campuses {
-		h.Population += int(campus.Keepers)
-	}
-	h.Population = max(h.Population, int(math.Round(n.core.Overlay.Population()))) // which is an estimate
+	h.Population = int(math.Round(n.core.Overlay.Population()))
 	return h
 }
 

@@ -26,8 +26,7 @@ type Body struct {
 	borrowers int
 	sharers   int // those of them that may be anybody
 
-	pages    [][]byte
-	pageSize int64
+	blocks   [][]byte
 	inMemory int64 // taken from the spool's budget
 
 	file    *file  // nil if the body is in memory
@@ -135,7 +134,7 @@ func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	var scratch *[blockSize]byte
 	if b.file != nil {
-		scratch = blockPool.Get()
+		scratch = blockPool.Get().(*[blockSize]byte)
 		defer blockPool.Put(scratch)
 	}
 	for n < len(p) {
@@ -143,25 +142,25 @@ func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
 		if at >= b.size {
 			return n, io.EOF
 		}
-		bytes, err := b.bytesAt(at, scratch)
+		block, err := b.block(at/blockSize, scratch)
 		if err != nil {
 			return n, err
 		}
-		n += copy(p[n:], bytes)
+		n += copy(p[n:], block[at%blockSize:])
 	}
 	return n, nil
 }
 
-// WriteTo writes the whole body, straight from its pages.
+// WriteTo writes the whole body, straight from its blocks.
 func (b *Body) WriteTo(w io.Writer) (total int64, err error) {
-	scratch := blockPool.Get()
+	scratch := blockPool.Get().(*[blockSize]byte)
 	defer blockPool.Put(scratch)
 	for total < b.size {
-		bytes, err := b.bytesAt(total, scratch)
+		block, err := b.block(total/blockSize, scratch)
 		if err != nil {
 			return total, err
 		}
-		n, err := w.Write(bytes)
+		n, err := w.Write(block)
 		if total += int64(n); err != nil {
 			return total, err
 		}
@@ -171,20 +170,15 @@ func (b *Body) WriteTo(w io.Writer) (total int64, err error) {
 
 // Save is WriteTo for a file.
 func (b *Body) Save(w io.Writer) (int64, error) {
-	if b.InMemory() {
-		return b.WriteTo(w)
-	}
 	buffer := disk.NewBuffer()
 	defer buffer.Release()
 	return io.CopyBuffer(w, io.NewSectionReader(b, 0, b.size), buffer[:])
 }
 
-// bytesAt returns those from an offset to the end of their page or block.
-func (b *Body) bytesAt(offset int64, scratch *[blockSize]byte) ([]byte, error) {
+func (b *Body) block(index int64, scratch *[blockSize]byte) ([]byte, error) {
 	if b.file == nil {
-		return b.View(offset), nil
+		return b.blocks[index], nil
 	}
-	index := offset / blockSize
 	block := scratch[:min(blockSize, b.size-index*blockSize)]
 	if err := b.file.read(block, index*blockSize); err != nil {
 		return nil, err
@@ -192,19 +186,13 @@ func (b *Body) bytesAt(offset int64, scratch *[blockSize]byte) ([]byte, error) {
 	if crc32.Checksum(block, castagnoli) != b.checksums[index] {
 		return nil, ErrCorrupt
 	}
-	return block[offset%blockSize:], nil
-}
-
-// claimWhole is claimMemory for all of a body.
-func (b *Body) claimWhole(size, most int64) bool {
-	claimed := b.claimMemory(memoryFor(size), most)
-	if claimed {
-		b.pageSize = pageSizeFor(size)
-	}
-	return claimed
+	return block, nil
 }
 
 func (b *Body) claimMemory(bytes, most int64) bool {
+	if bytes >= blockSize/4 { // from here up, blocks come whole from the pool
+		bytes = (bytes + blockSize - 1) / blockSize * blockSize
+	}
 	if b.inMemory+bytes > most || !b.spool.memory.take(bytes) {
 		return false
 	}
@@ -213,9 +201,9 @@ func (b *Body) claimMemory(bytes, most int64) bool {
 }
 
 func (b *Body) freeMemory() {
-	for _, page := range b.pages {
-		recycle(page)
+	for _, block := range b.blocks {
+		recycle(block)
 	}
 	b.spool.memory.give(b.inMemory)
-	b.pages, b.inMemory = nil, 0
+	b.blocks, b.inMemory = nil, 0
 }

@@ -2,14 +2,11 @@
 
 package vfs
 
-import (
-	"io"
-	"os"
-)
+import "os"
 
 // A peeker never succeeds here, since the system cannot promise not to wait.
 type peeker struct{}
 
 func newPeeker(*os.Root) peeker { return peeker{} }
 
-func (peeker) open(string) (io.ReadCloser, bool) { return nil, false }
+func (peeker) peek(string, []byte) bool { return false }

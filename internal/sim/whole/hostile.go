@@ -44,11 +44,10 @@ func (s *bodies) serve(b *Blob) []byte {
 	case Denies:
 		return nil
 	}
-	s.dropIfRotten(b.Key)
 	return s.read(b.Key)
 }
 
-// Where the fields lie that a hostile member tampers with.
+// Where the fields lie that a hostile member tampers with (docs/reference/protocol.md).
 const (
 	frameHeader = 7
 	queryTarget = frameHeader + 2

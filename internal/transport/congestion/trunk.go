@@ -1,7 +1,6 @@
 package congestion
 
 import (
-	"math"
 	"time"
 
 	"driftwood/internal/peer"
@@ -19,17 +18,7 @@ const (
 	// crowdedStart is the part of its peak that it starts at, if there seems to be a queue already.
 	crowdedStart = 0.2
 	// blindWindow bounds a new node's first, since it cannot tell a queue from distance yet.
-	blindWindow = 128
-	// newTime is how long its further transfers share that start. Those who fill the trunk have all backed off by then.
-	newTime = 500 * time.Millisecond
-	// A download is long if it keeps the trunk busy for over longTime, which a get of a usual blob does not.
-	longTime = 1200 * time.Millisecond
-	// leastGrowth is that of the first round after a cut beside others. It doubles in each round that loses little.
-	leastGrowth = 1.0 / 16
-	// Once others' queue has gone, a round adds up to vacatedShare of the peak, but at most mostGrowth times the rate.
-	vacatedShare, mostGrowth = 1.0 / 3, 4
-	// If cuts down to leastShallow of the peak have not ended the losses, a shallow buffer must be shown anew.
-	leastShallow = 1.0 / 10
+	blindWindow = 160
 	// pacedBeta cuts deeper than CUBIC, for a paced flow meets fewer of a buffer's overflows than TCP's bursts do.
 	pacedBeta = 0.6
 	// rivalTime is longer than TCP takes from one loss to the next.
@@ -57,34 +46,20 @@ type Trunk struct {
 	rate, load float64
 	fair       float64 // CUBIC's rate. What is above that was idle, and is given back when a queue forms
 	cubic      cubic
-	lostAt     float64       // the least rate at which a long download has had a loss that it did not cut for
 	peak       float64       // what it has carried
-	growth     float64       // in a round, up to the peak
-	headroom   float64       // the same beyond it
+	headroom   float64       // its growth in a round, beyond the peak
 	span       time.Duration // the mean round trip with the allowed queue, which turns rates into windows
 	queue      time.Duration // just now
 	trough     time.Duration // the least above the floors since it was idle, which is a queue of others' or an old floor
-	deepest    time.Duration // of the queue since it was idle
-	brim       brim
-	dip        dip
-
-	demand     Demand
-	carried    float64   // in the last round
-	unhastened float64   // the rate to go back to when the clients have left, or zero
-	unqueuedAt peer.Time // when a round last ended near the floors, or a client came
 
 	queued, losers witnesses // since a datagram last met no queue; in this round
 	round          tally
 	roundLeast     time.Duration
 	crowded        bool      // others had a queue there first, which is as good as a second witness
-	blind          bool      // it was idle until it met a campus with no floor, so a queue may pass for distance
-	yielded        bool      // it has given way to others since it was idle
-	wasShallow     bool      // in the last round
 	fullBuffer     bool      // this round has had a loss in a queue that all met
 	floor          *Floor    // of the latest transfer
 	metAt          peer.Time // when that began
 	heardAt        peer.Time
-	newUntil       peer.Time
 	filledAt       peer.Time // when it last held something back
 	cutAt          peer.Time // what was asked for before is no reason for another cut
 	drainUntil     peer.Time // it lets a queue that it shares with others run down, which shows the true floors
@@ -106,7 +81,7 @@ func (w *witnesses) add(transfer uint32) {
 // NewTrunk starts at a rate.
 func NewTrunk(rate float64) *Trunk {
 	return &Trunk{
-		rate: rate, fair: rate, lostAt: math.Inf(1), peak: rate, growth: mostHeadroom, headroom: mostHeadroom, span: leastRound,
+		rate: rate, fair: rate, peak: rate, headroom: mostHeadroom, span: leastRound,
 		heardAt: -forgetTime, filledAt: -forgetTime, cutAt: -forgetTime, drainUntil: -rivalTime,
 	}
 }
@@ -121,44 +96,26 @@ func (t *Trunk) Rate() float64 { return t.rate }
 
 // Meet notes a new transfer, and the round trip of its offer if that is known. It tells an idle trunk whether others fill it.
 func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
-	unknown := floor.least == peer.Never
+	blind := floor.least == peer.Never && t.heardAt < 0
 	crowded := rtt > 0 && floor.Queue(now, rtt, t.Standing(now)) > allowedQueue
-	if rtt > 0 && !crowded && (floor.foundAt < t.busySince || rtt < t.queue) { // this offer has surely met no queue
-		t.blind, t.yielded = false, false
-	}
-	if floor != t.floor && !crowded && !t.troubled(now) { // one path's trouble may not be this one's
+	if floor != t.floor && !crowded && !t.queued.two { // one path's trouble may not be this one's
 		t.rate = max(t.rate, t.peak)
 	}
 	t.crowded, t.floor, t.metAt = crowded, floor, now
 	if t.load > 0 || now-t.heardAt < forgetTime {
 		return
 	}
-	t.rate, t.growth, t.busySince = t.peak, mostHeadroom, now
+	t.rate, t.busySince = t.peak, now
 	if crowded {
-		t.rate, t.growth = crowdedStart*t.peak, 2*leastGrowth
-	} else if t.heardAt < 0 {
-		t.rate, t.newUntil = min(t.rate, Load(blindWindow, rtt)), now+newTime
+		t.rate *= crowdedStart
+	} else if blind {
+		t.rate = min(t.rate, Load(blindWindow, rtt))
 	}
 	t.fair, t.queued, t.cubic, t.trough = min(t.rate, crowdedStart*t.peak), witnesses{}, cubic{0, now}, peer.Never
-	t.unqueuedAt = now
-	t.blind = unknown && rtt > 2*allowedQueue
-	t.yielded, t.deepest, t.dip, t.lostAt = false, 0, dip{}, math.Inf(1)
 }
 
-// troubled reports whether what holds the trunk back may be on all of its paths.
-func (t *Trunk) troubled(now peer.Time) bool {
-	return t.queued.two || t.shallow() || now < t.newUntil
-}
-
-// amongOthers reports whether other nodes may be filling the trunk.
-func (t *Trunk) amongOthers() bool { return t.crowded || t.blind || t.yielded }
-
-func (t *Trunk) long() bool {
-	return (t.heardAt-t.busySince).Seconds()+float64(t.demand.Wanted)/t.peak > longTime.Seconds() && !t.canBeInTime(t.heardAt)
-}
-
-// shallow reports whether the trunk keeps to CUBIC, since no queue warns it of others. A get is over before that would matter.
-func (t *Trunk) shallow() bool { return t.brim.shallow && t.long() }
+// SetLoad takes the sum over all transfers.
+func (t *Trunk) SetLoad(load float64) { t.load = load }
 
 // HasRoom reports whether more may be asked for now.
 func (t *Trunk) HasRoom(now peer.Time) bool { return t.load < t.rate && t.Ready(now) }
@@ -175,7 +132,7 @@ func (t *Trunk) Admits(now peer.Time) bool {
 // Take pays for n datagrams.
 func (t *Trunk) Take(now peer.Time, n int, base time.Duration) {
 	t.load += Load(float64(n), base)
-	t.Spend(now, n, t.dip.limit(now, paceGain*t.rate))
+	t.Spend(now, n, paceGain*t.rate)
 }
 
 // Congested reports whether all transfers meet a queue, and there is more than a short one's word for that.
@@ -191,16 +148,12 @@ func (t *Trunk) Standing(now peer.Time) time.Duration {
 	return t.queue
 }
 
-// Level is that of the latest datagrams.
-func (t *Trunk) Level() Level { return t.brim.level }
-
-// Lost notes the loss of a datagram, with the time of its ask and the Level just before it was due.
-func (t *Trunk) Lost(transfer uint32, askedAt peer.Time, level Level) {
-	t.brim.lost(t.heardAt, level)
+// Lost notes the loss of a datagram that was asked for at some time.
+func (t *Trunk) Lost(transfer uint32, askedAt peer.Time) {
 	if askedAt >= t.cutAt {
 		t.round.lost++
 		t.losers.add(transfer)
-		t.fullBuffer = t.fullBuffer || t.Congested() || t.long() && t.brim.full(level)
+		t.fullBuffer = t.fullBuffer || t.Congested()
 	}
 }
 
@@ -219,8 +172,7 @@ func (t *Trunk) Arrived(now peer.Time, transfer uint32, count int, rtt, above ti
 		t.beginRound(now)
 		t.queue, t.span = queue, base+allowedQueue
 	}
-	elsewhere := t.queue > 2*allowedQueue && !t.amongOthers() && !t.demand.patient()
-	if above < allowedQueue/2 && (elsewhere || first) { // the queue is on other paths, or the offer was just slow
+	if above < allowedQueue/2 && (t.queue > 2*allowedQueue || first) { // the queue is on other paths, or the offer was just slow
 		t.rate = max(t.rate, t.peak)
 	}
 	if queue < allowedQueue {
@@ -233,44 +185,25 @@ func (t *Trunk) Arrived(now peer.Time, transfer uint32, count int, rtt, above ti
 	t.span += (base + allowedQueue - t.span) * n / (queueMemory + n)
 	t.heardAt, t.roundLeast = now, min(t.roundLeast, queue)
 	t.round.arrived += count
-	t.deepest = max(t.deepest, t.queue)
-	t.brim.arrived(count, above)
 	t.takeIdle(now, count, base, queue)
-	if t.roundIsOver(now) {
+	if now-t.round.began >= max(t.span-allowedQueue+t.queue, leastRound) {
 		t.endRound(now)
 		t.beginRound(now)
 	}
 }
 
 func (t *Trunk) takeIdle(now peer.Time, count int, base, queue time.Duration) {
-	if now-t.drainUntil < rivalTime && t.long() { // a queue that is harmless alone is a larger share beside TCP
+	if now-t.drainUntil < rivalTime { // a queue that is harmless alone is a larger share beside TCP
 		queue *= 2
 	}
-	draining := now < max(t.drainUntil, t.dip.until+t.span)
-	if queue >= allowedQueue || draining || now-t.filledAt > t.span || t.shallow() {
+	if queue >= allowedQueue || now < t.drainUntil || now-t.filledAt > t.span {
 		return
 	}
-	t.rate += Load(float64(count)*t.idleGrowth(queue)*(1-float64(queue)/float64(allowedQueue)), base)
-}
-
-func (t *Trunk) idleGrowth(queue time.Duration) float64 {
-	vacated := t.deepest > 2*allowedQueue && queue < allowedQueue/2
-	switch {
-	case t.rate >= t.peak:
-		return t.headroom
-	case vacated && t.growth == mostHeadroom && !t.long():
-		return min(max(vacatedShare*t.peak/t.rate, t.growth), mostGrowth)
+	growth := t.headroom
+	if t.rate < t.peak {
+		growth = mostHeadroom
 	}
-	return t.growth
-}
-
-// roundIsOver does not wait out the round trip, once that has shown an overflow which no radio explains.
-func (t *Trunk) roundIsOver(now peer.Time) bool {
-	age := now - t.round.began
-	if age >= max(t.span-allowedQueue+t.queue, leastRound) {
-		return true
-	}
-	return age >= 2*leastRound && t.overflowed() && (t.blind || t.queue+t.trough > allowedQueue)
+	t.rate += Load(float64(count)*growth*(1-float64(queue)/float64(allowedQueue)), base)
 }
 
 func (t *Trunk) beginRound(now peer.Time) {
@@ -284,44 +217,21 @@ func (t *Trunk) endRound(now peer.Time) {
 		t.queue, t.span, t.trough = t.queue+t.trough, max(t.span-t.trough, allowedQueue), 0
 	}
 	carried, span := t.round.rate(now), t.span.Seconds()
-	t.carried = carried
 	t.learnPeak(carried)
 	used := min(t.rate, carried*(t.span+max(t.queue-allowedQueue, 0)).Seconds()/span)
-	if t.round.lost > 0 && t.long() && t.filledAt >= t.round.began {
-		t.lostAt = min(t.lostAt, used)
-	}
-	if overflowed || t.fullBuffer && !t.demand.pressing() {
+	if overflowed || t.fullBuffer {
 		t.cut(now, used)
 	} else if t.filledAt >= t.round.began {
 		t.fair += t.cubic.growth(now, t.fair*span) / span
 	}
-	if t.cutAt == now && (overflowed || t.shallow() || carried < peakFade*t.peak) {
-		t.yield(now)
-	} else if now > t.drainUntil && (t.round.lost <= t.round.arrived/16 || t.queue < allowedQueue/2) {
-		t.growth = min(2*t.growth, mostHeadroom)
-	}
-	if t.round.lost > 0 && t.cutAt != now && t.long() && t.brim.needsDip() {
-		t.dip.beginIfDue(now, t.span, carried)
+	if t.cutAt == now && (overflowed || carried < peakFade*t.peak) {
+		t.rate, t.drainUntil = t.fair, now+drainRounds*t.span
 	}
 	stands := t.roundLeast > allowedQueue || t.queue > 2*allowedQueue
 	if stands && t.Congested() || t.cutAt == now {
 		t.rate = min(t.rate, carried)
 	}
-	t.giveWay(now, stands && t.Congested())
-	t.rate = max(t.rate, t.fair, t.seniorRate(now), t.overdueRate(now), t.pressingRate())
-	if t.wasShallow && !t.brim.shallow { // so its cuts were for nothing
-		t.rate, t.drainUntil = max(t.rate, t.peak), -rivalTime
-	}
-	t.wasShallow = t.shallow()
-}
-
-// yield gives up what was taken as idle. Others that have met the same overflow do so too, and so none may take it back at once.
-func (t *Trunk) yield(now peer.Time) {
-	t.rate, t.drainUntil = t.fair, now+drainRounds*t.span
-	t.yielded = t.blind || t.crowded || t.queued.two
-	if t.yielded {
-		t.growth = leastGrowth
-	}
+	t.rate = max(t.rate, t.fair, t.seniorRate(now))
 }
 
 func (t *Trunk) seniorRate(now peer.Time) float64 {
@@ -334,7 +244,7 @@ func (t *Trunk) seniorRate(now peer.Time) float64 {
 
 // overflowed reports heavy loss in this round. With no sign of a queue it must be a third, or one bad link would hold all transfers to a crawl.
 func (t *Trunk) overflowed() bool {
-	heavy := t.round.overflowed() && (t.losers.two || t.crowded || t.blind)
+	heavy := t.round.overflowed() && (t.losers.two || t.crowded)
 	return heavy && (t.queue+t.trough > allowedQueue || t.round.lost > t.round.arrived/2+leastWindow)
 }
 
@@ -349,17 +259,10 @@ func (t *Trunk) learnPeak(carried float64) {
 }
 
 func (t *Trunk) cut(now peer.Time, used float64) {
-	if t.shallow() { // those losses were the buffer's too, and TCP has cut for each
-		used = min(used, t.lostAt)
-		t.lostAt = math.Inf(1)
-	}
 	span := t.span.Seconds()
 	t.fair, t.cutAt = max(pacedBeta*used, leastWindow/span), now
 	t.cubic.cut(now, used*span, t.fair*span)
-	if t.shallow() && t.fair < leastShallow*t.peak {
-		t.brim.forget()
-	}
-	if t.queued.two && t.demand.Clients && !t.demand.pressing() {
+	if t.queued.two {
 		t.peak = max(peakFade*t.peak, min(t.peak, used), leastPeak)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/traffic"
 )
 
 const (
@@ -32,13 +31,11 @@ const (
 
 // Window bounds what is asked of one source and has not yet arrived. It changes once a round trip.
 type Window struct {
-	Patient bool // see Trunk.Patient
-
-	size     float64
-	base     time.Duration // the least round trip seen; until one is, a guess
-	measured bool
-	queue    time.Duration // the least of the last round
-	class    traffic.Class
+	size      float64
+	base      time.Duration // the least round trip seen; until one is, a guess
+	measured  bool
+	queue     time.Duration // the least of the last round
+	scavenger bool
 
 	round      tally
 	roundLeast time.Duration
@@ -67,9 +64,9 @@ func (c *cubic) growth(now peer.Time, size float64) float64 {
 	return min(max(curve-size, renoGrowth), size/2)
 }
 
-// NewWindow starts at a rate that both ends' links are known to carry. A background copy never competes for a queue, and one at risk is patient.
-func NewWindow(rate float64, rtt time.Duration, class traffic.Class) Window {
-	w := Window{base: rtt, class: class}
+// NewWindow starts at a rate that both ends' links are known to carry. A scavenger never competes for a queue.
+func NewWindow(rate float64, rtt time.Duration, scavenger bool) Window {
+	w := Window{base: rtt, scavenger: scavenger}
 	w.resize(rate * (rtt + allowedQueue).Seconds())
 	return w
 }
@@ -138,14 +135,12 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 			w.resize(min(max(enough, idleShrink*w.size), gain*w.size))
 		}
 		w.cubic = cubic{w.size, now}
-	case w.class == traffic.Background:
+	case w.scavenger:
 		w.resize(min(w.size, harmless+1))
 	case w.round.lost > 0 && w.doubtful && queue > allowedQueue:
 		w.cut(now, cubicBeta*w.size)
 	case w.round.lost > 0:
 		w.cut(now, min(w.size, max(cubicBeta*w.size, harmless)))
-	case w.class.AtRisk() && w.Patient:
-		w.resize(min(w.size+renoGrowth, harmless+patientQueue/2))
 	case w.filled:
 		w.resize(w.size + w.cubic.growth(now, w.size))
 	}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package vfs
-
-import "os"
-
-func mkdirApart(*os.Root, string) {}
