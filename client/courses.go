@@ -16,10 +16,10 @@ const ConfirmedHeader = "Driftwood-Confirmed"
 // Edition is what a course's name stood for from some time on.
 type Edition struct {
 	Name      string    `json:"name"`
-	Publisher string    `json:"publisher"` // the id of the member that owns the course
-	Number    uint32    `json:"number"`    // it only ever rises, but may jump
-	Key       string    `json:"key"`
-	Time      time.Time `json:"time"` // as its publisher says
+	Publisher string    `json:"publisher"`     // the id of the member that owns the course
+	Number    uint32    `json:"number"`        // it only ever rises, but may jump
+	Key       string    `json:"key,omitempty"` // a list of courses may lack it: Course has it
+	Time      time.Time `json:"time"`          // as its publisher says
 	// Confirmed says that no newer edition was acknowledged before the call. Otherwise too few machines
 	// answered to be sure, and this is the newest edition in reach.
 	Confirmed bool `json:"confirmed"`

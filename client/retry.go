@@ -14,16 +14,28 @@ const shortestPause = 250 * time.Millisecond
 // spanned a sleep of this machine, which must not use up the patience.
 const longestAttempt = 10 * time.Second
 
+type waitNoticeKey struct{}
+
+// WithWaitNotice has each [Retry] under ctx report every refusal that it goes on from, once it has tried for ten seconds.
+func WithWaitNotice(ctx context.Context, notice func(refusal error)) context.Context {
+	return context.WithValue(ctx, waitNoticeKey{}, notice)
+}
+
 // Retry calls attempt again while it fails with [ErrRetryLater], pausing as the node asks. It starts no
 // attempt after patience has run out, and then returns the last one's outcome. An [ErrGap] ends it at once.
 func Retry[T any](ctx context.Context, patience time.Duration, attempt func() (T, error)) (T, error) {
+	notice, _ := ctx.Value(waitNoticeKey{}).(func(error))
+	var spent time.Duration
 	for {
 		began := time.Now()
 		result, err := attempt()
 		pause := pauseAfter(err)
-		patience -= min(time.Since(began), longestAttempt) + pause
-		if !errors.Is(err, ErrRetryLater) || errors.Is(err, ErrGap) || patience < 0 {
+		spent += min(time.Since(began), longestAttempt) + pause
+		if !errors.Is(err, ErrRetryLater) || errors.Is(err, ErrGap) || spent > patience {
 			return result, err
+		}
+		if notice != nil && spent > longestAttempt {
+			notice(err)
 		}
 		select {
 		case <-time.After(pause):

@@ -1,5 +1,5 @@
 // Driftwood-capacity simulates days of a fleet's storage, to see whether a catalogue fits and survives.
-// It exits with 1 if it does not. See docs/guide/capacity.md.
+// It exits with 1 if it does not. See docs/capacity.md.
 package main
 
 import (
@@ -18,7 +18,7 @@ func main() {
 		LabTB    float64 `default:"1" name:"lab-tb" help:"The store of a lab machine."`
 		// These three choose another world, and gain only an answer about it; there is no gain to measure. They are off so that runs compare with
 		// the usual one. Turn one on to study that case, as journal/decisions/placement.md does with Unequal and journal/decisions/capacity.md with Nights.
-		// No journal entry covers Calm.
+		// See journal/decisions/switches.md.
 		Unequal     bool    `help:"Make the stores from a quarter of that to twice as much."`
 		Nights      bool    `help:"Switch half the campuses off for 13 hours every night."`
 		Calm        bool    `help:"Have no machine fail by itself, so that all that moves is the event's doing."`

@@ -1,5 +1,5 @@
 // Driftwood-lab puts real node processes under load and faults, records every
-// answer, and checks the record against docs/promises.md. See docs/reference/lab.md.
+// answer, and checks the record against docs/promises.md. See docs/testing.md.
 package main
 
 import (

@@ -38,7 +38,11 @@ func (c checkCommand) Run(ctx context.Context) error {
 	case c.JSON:
 		err = printJSON(report)
 	case len(report.Damaged) == 0:
-		fmt.Printf("It is sound: each of its %d blobs has three copies or more. Those of %d were hashed just now.\n", report.Blobs, report.Hashed)
+		basis := "by their holders' word"
+		if report.Hashed == report.Blobs {
+			basis = "which were read and checked just now"
+		}
+		fmt.Printf("It is sound: every blob of it (%d in all) has three copies or more, %s.\n", report.Blobs, basis)
 	default:
 		for _, path := range slices.Sorted(maps.Keys(report.Damaged)) {
 			fmt.Printf("%-18s  %s\n", report.Damaged[path], path)

@@ -136,7 +136,7 @@ func (c courseEditionsCommand) Run(ctx context.Context) error {
 		return printJSON(list)
 	}
 	for _, e := range list.Editions {
-		fmt.Printf("%-4d  %s  %s  %s\n", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
+		fmt.Printf("%-4d  %s  by %s  %s\n", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
 	}
 	return nil
 }
@@ -182,7 +182,8 @@ func (c courseRevertCommand) Run(ctx context.Context) error {
 type courseWithdrawCommand struct {
 	namedCourse
 	Edition uint32 `xor:"what" required:"" placeholder:"NUMBER" help:"Withdraw this edition, and any other with the same files."`
-	// All says that the course itself is meant; there is no gain to measure. It is off so that a forgotten --edition ends no course. No journal entry covers it.
+	// All says that the course itself is meant; there is no gain to measure. It is off so that a forgotten --edition ends no course.
+	// Turn it on when a course is over. See journal/decisions/switches.md.
 	All bool `xor:"what" required:"" help:"Withdraw the whole course."`
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -91,4 +92,18 @@ func TestALecturerLooksAfterACourseAndAStudentFindsIt(t *testing.T) {
 	awaitFound(fullName)
 	at(lecturer, "authority", "takedown", network.AuthorityDir(), unlawful)
 	awaitFound("")
+}
+
+func TestAFileFetchedByALinkGetsItsOwnName(t *testing.T) {
+	t.Parallel()
+	network, folder := localtest.Start(t, 3), t.TempDir()
+	api := network.Nodes()[0].API
+	os.WriteFile(filepath.Join(folder, "week 1.txt"), []byte("ebb"), 0o666)
+	succeed(t, network.Program, "", "publish", folder, "--name", "tides", "--api", api, patient)
+	fetch := exec.Command(string(network.Program), "fetch", "https://courses.example.edu/files/Tides/week%201.txt?download", "--api", api)
+	fetch.Dir = t.TempDir()
+	said, _ := fetch.CombinedOutput()
+	if got, err := os.ReadFile(filepath.Join(fetch.Dir, "week 1.txt")); string(got) != "ebb" {
+		t.Errorf("%v: %s", err, said)
+	}
 }

@@ -28,6 +28,7 @@ func (f courseFlags) store(node *client.Client) course.Store {
 // source is KEY-OR-NAME[/PATH], resolved.
 type source struct {
 	library *course.Library
+	ref     string
 	key     blob.Key
 	path    string
 	name    names.Name
@@ -46,11 +47,12 @@ func (f courseFlags) open(ctx context.Context, text string) (s source, err error
 	node := f.client()
 	text, _ = names.InLink(text)
 	ref, path, _ := strings.Cut(text, "/")
+	ref = strings.TrimSpace(ref)
 	steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
 	if slices.Contains(steps, "..") {
 		return s, usageError{fmt.Errorf(`%q: give the path without ".."`, text)}
 	}
-	s = source{library: course.NewLibrary(f.store(node)), path: strings.Join(steps, "/")}
+	s = source{library: course.NewLibrary(f.store(node)), ref: ref, path: strings.Join(steps, "/")}
 	if s.key, err = blob.ParseKey(ref); err == nil {
 		_, err = node.Status(ctx) // a node that was never there is not worth waiting for
 		return s, err
@@ -59,6 +61,9 @@ func (f courseFlags) open(ctx context.Context, text string) (s source, err error
 		return s, err
 	}
 	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, ref) })
+	if errors.Is(err, client.ErrNotFound) {
+		return s, fmt.Errorf("%w: try `driftwood search %s`", err, s.name.Title)
+	}
 	if err != nil {
 		return s, err
 	}

@@ -15,7 +15,7 @@ import (
 type doctorCommand struct {
 	nodeSettings
 	// JSON gives scripts a form that they can parse; there is no gain to measure. It is off because people read the plain one.
-	// Turn it on in scripts. No journal entry covers it.
+	// Turn it on in scripts. See journal/decisions/switches.md.
 	JSON bool `help:"Print JSON, for scripts."`
 }
 

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/time/rate"
 
 	"driftwood/client"
 	"driftwood/internal/member/authority"
@@ -58,4 +62,12 @@ func explain(err error) string {
 		return line + " (start one with `driftwood dev` or `driftwood node`, or name another with --api)"
 	}
 	return line
+}
+
+// explainingWaits has a command say why it is held up, once a minute.
+func explainingWaits(ctx context.Context) context.Context {
+	seldom := rate.Sometimes{Interval: time.Minute}
+	return client.WithWaitNotice(ctx, func(refusal error) {
+		seldom.Do(func() { fmt.Fprintln(os.Stderr, "driftwood: still trying:", explain(refusal)) })
+	})
 }

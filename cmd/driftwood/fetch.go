@@ -44,12 +44,13 @@ func (c fetchCommand) Validate() error {
 }
 
 func (c fetchCommand) Run(ctx context.Context) error {
+	ctx = explainingWaits(ctx)
 	from, err := c.open(ctx, c.Source)
 	if err != nil {
 		return err
 	}
 	if c.Output == "" {
-		c.Output = path.Base(path.Clean(c.Source))
+		c.Output = path.Base(path.Join(from.ref, from.path))
 	} else if c.Output, err = withoutDotDot(c.Output); err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (c fetchCommand) Run(ctx context.Context) error {
 	}
 	err = c.report(from, result, bar)
 	if err == nil && result.Missing > 0 {
-		return fmt.Errorf("the copy is whole but for %d of its names: fetch to another disk, or each of those by itself with `driftwood fetch %s/PATH -o NEW-NAME`", result.Missing, path.Clean(c.Source))
+		return fmt.Errorf("the copy is whole but for %d of its names: fetch to another disk, or each of those by itself with `driftwood fetch %s/PATH -o NEW-NAME`", result.Missing, path.Join(from.ref, from.path))
 	}
 	return err
 }

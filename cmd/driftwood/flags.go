@@ -26,7 +26,7 @@ type apiFlags struct {
 	API   string `default:"${default_api}" env:"DRIFTWOOD_API" type:"pasted" placeholder:"IP:PORT" help:"The node to ask (default ${default_api})."`
 	Token string `env:"DRIFTWOOD_TOKEN" type:"pasted" placeholder:"TOKEN" help:"The node's token, if it is on another machine or is another user's."`
 	// JSON gives scripts a form that they can parse; there is no gain to measure. It is off because people read the plain one.
-	// Turn it on in scripts. No journal entry covers it.
+	// Turn it on in scripts. See journal/decisions/switches.md.
 	JSON bool `help:"Print JSON, for scripts."`
 }
 

@@ -16,7 +16,6 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/localnet"
-	"driftwood/internal/localnet/localtest"
 )
 
 var fleetSize = flag.Int("labs", 0, "run TestALargeFleetKnowsItself with so many real nodes, such as 200")
@@ -110,17 +109,10 @@ func (l labs) askAboutSets() {
 }
 
 func (l labs) rebootUnderLoad(campuses int) {
-	// Until the wiped machines have their votes back, they and one campus can be a quorum.
-	var waves []string
-	began := time.Now()
-	localtest.Eventually(l.t, func() error {
-		waves = strings.Fields(l.run("ok-to-stop", "--waves", "--retry=1m").Stdout)
-		if len(waves) != campuses {
-			return fmt.Errorf("the waves are %q", waves)
-		}
-		return nil
-	})
-	l.t.Log("each campus is one wave after", time.Since(began).Round(time.Second))
+	waves, began := strings.Fields(l.run("ok-to-stop", "--waves", "--retry=1m").Stdout), time.Now()
+	if len(waves) != campuses {
+		l.t.Fatalf("the waves are %q", waves)
+	}
 	var calls, failed atomic.Int64
 	var over atomic.Bool
 	var load sync.WaitGroup
@@ -150,6 +142,7 @@ func (l labs) rebootUnderLoad(campuses int) {
 			l.add(n.Spec)
 		}
 	}
+	l.await(0, []string{"It is safe"}, "ok-to-stop", waves[campuses-1]) // it has its votes back
 	over.Store(true)
 	load.Wait()
 	l.t.Logf("%d of %d gets and puts failed during %d waves", failed.Load(), calls.Load(), len(waves))

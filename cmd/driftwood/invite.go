@@ -88,7 +88,7 @@ func (c reopenCommand) Run() error {
 	for _, dir := range reopened {
 		fmt.Println(dir)
 	}
-	_, err = fmt.Fprintf(os.Stderr, "%d invitation(s) were on hold, and work again.\n", len(reopened))
+	_, err = fmt.Fprintf(os.Stderr, "Invitations that were on hold, and work again: %d.\n", len(reopened))
 	return err
 }
 

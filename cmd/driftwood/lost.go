@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/course/damage"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
@@ -53,11 +54,25 @@ func (c lostCommand) Run(ctx context.Context) error {
 		for _, use := range loss.Uses {
 			fmt.Println("   ", use)
 		}
+		if len(loss.Uses) == 0 {
+			fmt.Println("   ", originOf(loss.Key))
+		}
 	}
 	if len(losses) == 0 {
 		fmt.Fprintln(os.Stderr, "No blob is lost.")
+	} else {
+		fmt.Fprintln(os.Stderr, "Have each of these courses published again. What is still lost after that counts until you take its key down: `driftwood authority takedown DIR KEY`.")
 	}
 	return ctx.Err()
+}
+
+// originOf says what can be said of a blob that no listed course needs.
+func originOf(text string) string {
+	key, _ := blob.ParseKey(text) // the node has written it
+	if key.IsNote() {
+		return fmt.Sprintf("a note of the member %v, for the catalogue or a course that is not listed: have that member publish again", key.Author())
+	}
+	return "in no listed course"
 }
 
 func (c lostCommand) list(ctx context.Context) ([]damage.Loss, error) {

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
+	"driftwood/internal/ring"
 )
 
 // await repeats a command until it ends with a code, and has said all of some things.
@@ -34,10 +38,23 @@ func TestALostBlobIsNamedWithItsCourseAndMendedByPublishing(t *testing.T) {
 	}
 	key := client.KeyOf([]byte("ebb.txt"))
 	l.await(0, []string{""}, "publish", folder, "--name", "tides")
-	l.await(0, []string{"each of its 3 blobs"}, "check", "tides")
+	l.await(0, []string{"(3 in all)"}, "check", "tides")
 	l.await(0, []string{"No blob is lost"}, "authority", "lost", l.AuthorityDir())
 
-	holders := l.awaitHolders(key)
+	l.erase(key, l.awaitHolders(key))
+	l.await(0, []string{key + "  lost\n    tides@" + l.reader.ID, `"ebb.txt"`}, "authority", "lost", l.AuthorityDir())
+	l.await(exitFailed, []string{"lost                ebb.txt\ndriftwood:"}, "check", "tides")
+	l.await(exitRetryLater, []string{"has lost it", "publish"}, "get", key, "--retry", "0")
+	if _, err := l.reader.Client.Lost(t.Context(), client.LossQuery{First: key[:16], Last: key[:16]}); !errors.Is(err, client.ErrForbidden) {
+		t.Errorf("with no warrant: %v", err)
+	}
+
+	l.await(0, []string{""}, "publish", folder, "--name", "tides")
+	l.await(0, []string{"sound"}, "check", "tides")
+	l.awaitHealth(func(h client.Health) bool { return h.Verdict == client.Well })
+}
+
+func (l labs) erase(key string, holders []*localnet.Node) {
 	for _, n := range holders {
 		l.Kill(n)
 	}
@@ -50,14 +67,17 @@ func TestALostBlobIsNamedWithItsCourseAndMendedByPublishing(t *testing.T) {
 		})
 		l.add(n.Spec)
 	}
-	l.await(0, []string{key + "  lost\n    tides@" + l.reader.ID, `"ebb.txt"`}, "authority", "lost", l.AuthorityDir())
-	l.await(exitFailed, []string{"lost                ebb.txt\ndriftwood:"}, "check", "tides")
-	l.await(exitRetryLater, []string{"has lost it", "publish"}, "get", key, "--retry", "0")
-	if _, err := l.reader.Client.Lost(t.Context(), client.LossQuery{First: key[:16], Last: key[:16]}); !errors.Is(err, client.ErrForbidden) {
-		t.Errorf("with no warrant: %v", err)
-	}
+}
 
+func TestALostClaimIsNamedWithItsCourseAndAWarning(t *testing.T) {
+	t.Parallel()
+	l, folder := startLabs(t, 4, 4), t.TempDir()
+	os.WriteFile(filepath.Join(folder, "ebb.txt"), nil, 0o666)
+	l.await(0, []string{""}, "publish", folder, "--name", "Tides")
+	author, _ := ring.ParseID(l.reader.ID)
+	claim := blob.NoteKey(blob.NewNote(blob.LabelFor("claim/course/tides"), author, 0, nil)).String()
+	l.erase(claim, slices.DeleteFunc(l.Nodes(), func(n *localnet.Node) bool { return n == l.reader }))
+	l.await(0, []string{claim + "  lost\n    tides@" + l.reader.ID, "do not take that down"}, "authority", "lost", l.AuthorityDir())
 	l.await(0, []string{""}, "publish", folder, "--name", "tides")
-	l.await(0, []string{"sound"}, "check", "tides")
-	l.awaitHealth(func(h client.Health) bool { return h.Verdict == client.Well })
+	l.await(0, []string{"No blob is lost"}, "authority", "lost", l.AuthorityDir())
 }

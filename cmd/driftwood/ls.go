@@ -19,7 +19,7 @@ import (
 type lsCommand struct {
 	Source string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A key or a course's name, and perhaps a path inside."`
 	// These two list a whole tree. Turn one on to browse it, or to check a copy of it; there is no gain to measure.
-	// They are off because they fetch every folder's manifest. No journal entry covers them.
+	// They are off because they fetch every folder's manifest. See journal/decisions/switches.md.
 	Recursive bool `short:"r" help:"List the folders inside too."`
 	Sums      bool `help:"List every file as sha256sum does, for sha256sum --check."`
 	courseFlags
@@ -36,6 +36,7 @@ Examples:
 }
 
 func (c lsCommand) Run(ctx context.Context) error {
+	ctx = explainingWaits(ctx)
 	from, err := c.open(ctx, c.Source)
 	if err != nil {
 		return err

@@ -38,11 +38,11 @@ import (
 type nodeCommand struct {
 	nodeSettings
 	// JSON tells a script which ports the node took; there is no gain to measure. It is off because the log tells people.
-	// Turn it on in a script that gives port 0. No journal entry covers it.
+	// Turn it on in a script that gives port 0. See journal/decisions/switches.md.
 	JSON bool `help:"Once listening, print the id and addresses as JSON."`
 
 	// These two are turned on by programs that start nodes, such as `driftwood dev`: its page can then kill nodes, and none outlives it.
-	// There is no gain to measure. They are off because a real node has no such page, and a service has no standard input. No journal entry covers them.
+	// There is no gain to measure. They are off because a real node has no such page, and a service has no standard input. See journal/decisions/switches.md.
 	DevControl    *url.URL `hidden:"" env:"DRIFTWOOD_DEV_CONTROL" help:"Where to forward /v1/dev/, for the page of \"driftwood dev\"."`
 	ExitWithStdin bool     `hidden:"" help:"Stop when standard input ends, as it does when the parent process dies."`
 }

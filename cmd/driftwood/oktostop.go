@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,10 +22,11 @@ var (
 
 type okToStopCommand struct {
 	Machines []string `arg:"" optional:"" name:"id" help:"The machines' ids, as \"driftwood status\" shows them."`
-	Campus   string   `placeholder:"NAME" help:"All the machines of this campus."`
-	// ForGood asks another question; there is no gain to measure. Turn it on before disks are wiped (journal/decisions/ok-to-stop.md).
+	Campus   string   `type:"pasted" placeholder:"NAME" help:"All the machines of this campus."`
+	// ForGood also allows for the loss of their disks; there is no gain to measure. It is off because most machines that stop come back.
+	// Turn it on before disks are wiped (journal/decisions/ok-to-stop.md).
 	ForGood bool `xor:"waves" help:"Their disks will be wiped too."`
-	// Waves asks another question too. Turn it on to plan a patch night (journal/decisions/ok-to-stop.md).
+	// Waves plans reboots that need no vouch. It is off because it gives no verdict. Turn it on to plan a patch night (journal/decisions/ok-to-stop.md).
 	Waves bool `xor:"waves" help:"Divide all lab machines into waves that can reboot together, and print each on a line, as an argument for this command."`
 	apiFlags
 	retryFlag
@@ -54,7 +56,22 @@ func (c okToStopCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if hasCampus && ruling.Asked == 0 {
+		c.nameCampuses(ctx)
+	}
 	return c.report(ruling)
+}
+
+// nameCampuses helps whoever has misspelt one.
+func (c okToStopCommand) nameCampuses(ctx context.Context) {
+	health, _ := c.client().Health(ctx) // or else there is no hint
+	var known []string
+	for _, campus := range health.Campuses {
+		known = append(known, campus.Name)
+	}
+	if len(known) > 0 && !slices.Contains(known, c.Campus) {
+		fmt.Fprintf(os.Stderr, "driftwood: no campus is called %q: there are %s\n", c.Campus, strings.Join(known, ", "))
+	}
 }
 
 // askingGap is longer than a full keeper's quota takes to allow one more question. With less, some machine of a campus would always refuse.
@@ -65,7 +82,8 @@ func (c okToStopCommand) ask(ctx context.Context, outage client.Outage) (client.
 	var doubt error = &client.Error{Status: http.StatusServiceUnavailable, Message: errCannotTell.Error(), RetryAfter: askingGap}
 	ruling, err := client.Retry(ctx, c.Retry, func() (client.Ruling, error) {
 		ruling, err := c.client().OkToStop(ctx, outage)
-		if ruling.Safety == client.Unknown {
+		willDo := c.Waves && verdict.SoonSafe(ruling)
+		if ruling.Safety == client.Unknown && !willDo {
 			err = doubt
 		}
 		return ruling, err

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"driftwood/client"
 	"driftwood/internal/localnet"
+	"driftwood/internal/localnet/localtest"
 )
 
 func TestOkToStopRefusesABlobsLastHolders(t *testing.T) {
@@ -57,4 +59,30 @@ func TestARebootInTheWavesNeedsNoVouch(t *testing.T) {
 			l.awaitHealth(func(h client.Health) bool { return h.Verdict == client.Well })
 		})
 	}
+}
+
+func TestThePlanDoesNotCountMachinesThatAreJustBackAsGone(t *testing.T) {
+	t.Parallel()
+	l := startLabs(t, 12, 4)
+	for campus := range 4 {
+		l.await(0, []string{"It is safe"}, "ok-to-stop", fmt.Sprint("--campus=campus-", campus))
+	}
+	l.wipe(l.onCampus("campus-3"))
+	localtest.Eventually(t, func() error {
+		keepers, err := l.reader.Client.Keepers(t.Context())
+		if len(keepers) < 12 {
+			return fmt.Errorf("%d keepers: %v", len(keepers), err)
+		}
+		return nil
+	})
+	if plan := l.run("ok-to-stop", "--waves", "--retry=1m"); len(strings.Fields(plan.Stdout)) != 4 {
+		t.Errorf("the plan is %+v", plan)
+	}
+}
+
+func TestOkToStopSaysWhenPutsWillWait(t *testing.T) {
+	t.Parallel()
+	l := startLabs(t, 3, 3)
+	l.await(0, []string{"It is safe", "Puts will be refused"}, "ok-to-stop", "--campus=campus-1\r")
+	l.await(exitRetryLater, []string{"there are campus-0, campus-1, campus-2"}, "ok-to-stop", "--campus=Campus-1", "--retry=0")
 }

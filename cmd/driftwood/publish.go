@@ -65,6 +65,7 @@ type publication struct {
 }
 
 func (c publishCommand) Run(ctx context.Context) error {
+	ctx = explainingWaits(ctx)
 	what, err := c.prepare(ctx)
 	if err != nil {
 		return err

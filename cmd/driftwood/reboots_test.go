@@ -187,5 +187,5 @@ func TestAWriteOffFirstListsWhoIsOutOfReach(t *testing.T) {
 	if status, err := desk.Client.Status(t.Context()); err != nil || !status.LastWriteOff.IsZero() {
 		t.Errorf("it has signed without --they-are-gone (%v)", err)
 	}
-	m.expect(0, "campus south: none of its 1", append(writeOff, "--they-are-gone")...)
+	m.expect(0, "campus south: no machine answered as a keeper, of 1", append(writeOff, "--they-are-gone")...)
 }

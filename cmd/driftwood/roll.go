@@ -45,7 +45,7 @@ func listOutOfReach(out io.Writer, issuer *authority.Authority, roll client.Roll
 		}
 		switch unheard := without(ids, roll.Present, roll.Replaced); {
 		case len(unheard) == len(ids):
-			lines = append(lines, fmt.Sprintf("campus %s: none of its %d machines that may store answered as a keeper", campus, len(ids)))
+			lines = append(lines, fmt.Sprintf("campus %s: no machine answered as a keeper, of %d that may store", campus, len(ids)))
 		case len(unheard) > 0:
 			lines = append(lines, fmt.Sprintf("campus %s: %d of its %d machines that may store did not answer as keepers, among them %s",
 				campus, len(unheard), len(ids), strings.Join(unheard[:min(len(unheard), mostNamed)], " ")))
@@ -56,6 +56,8 @@ func listOutOfReach(out io.Writer, issuer *authority.Authority, roll client.Roll
 	}
 	if len(lines) > 0 {
 		fmt.Fprintf(out, "Out of reach:\n  %s\n", strings.Join(lines, "\n  "))
+	} else if err == nil {
+		fmt.Fprintln(out, "Every machine that may store is in reach.")
 	}
 }
 

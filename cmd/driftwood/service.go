@@ -18,7 +18,7 @@ import (
 )
 
 type serviceCommand struct {
-	Install   serviceInstallCommand   `cmd:"" help:"Start the node now, and whenever the machine starts."`
+	Install   serviceInstallCommand   `cmd:"" help:"Start the node now, and at each login, or with sudo at each boot."`
 	Uninstall serviceUninstallCommand `cmd:"" help:"Stop the node for good. Its credential and its data stay."`
 }
 

@@ -23,7 +23,9 @@ type nodeSettings struct {
 	// AlwaysOn has a lab machine keep copies at once, before its uptime has shown what it is. Copies on such machines need little repair:
 	// 100 TB a day, against 6,150 on any three successors (modelled, journal/decisions/placement.md). The gain of the hint itself was not measured.
 	// It is off because most machines are laptops. Turn it on for a machine that stays on.
-	AlwaysOn  bool      `help:"This is a lab machine, so it should keep durable copies from the start."`
+	AlwaysOn bool `help:"This is a lab machine, so it should keep durable copies from the start."`
+	// OpenHours spares a lab the two nights in which it learns them, and whose closings look like failures. It is off because
+	// only the operator knows them. Set it on every lab machine that is switched off at night (journal/decisions/labs-that-close.md).
 	OpenHours openHours `placeholder:"HOURS" help:"When this lab machine is on, such as 'Mon-Fri 08:00-20:00, Sat 10:00-16:00 Europe/Berlin' (default: it learns them)."`
 	StoreSize byteSize  `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
 	CacheSize cacheSize `default:"auto" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default}: 2GiB, or a lab machine's spare disk)."`
@@ -40,7 +42,7 @@ type nodeSettings struct {
 	OnMetered bool `help:"Store and serve for others on a metered link too."`
 	// Private keeps other readers from learning what is read here. It is off because readers that pass a popular blob on spare its holders,
 	// and some courses need their scripts.
-	// Neither effect was measured. Turn it on where what one reads is sensitive. No journal entry covers it; docs/design/security.md does.
+	// Neither effect was measured. Turn it on where what one reads is sensitive. See journal/decisions/switches.md.
 	Private bool   `help:"Pass nothing that is read here on to other readers, never be named to them, and run no script of a published page."`
 	Config  string `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
 	publicSettings

@@ -20,7 +20,7 @@ type vouchCommand struct {
 	// Standing spares the operator every later vouch. It is off because a restore could then turn acknowledged blobs into 404s.
 	// Turn it on where all keepers close at night, and no disk is ever restored (journal/decisions/the-run-note.md).
 	Standing bool `xor:"span" help:"Vouch for all later reboots too. Only for a network whose disks are never restored or cloned."`
-	// Withdraw is the undoing of Standing, and gains nothing else. Give it before a restore.
+	// Withdraw is the undoing of Standing, and gains nothing else. It is off because the command is there to vouch. Give it before a restore (the same entry).
 	Withdraw bool `required:"" xor:"word,span" help:"End every standing vouch, and vouch for nothing."`
 	apiFlags
 }

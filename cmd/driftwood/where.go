@@ -33,7 +33,7 @@ func (c whereCommand) Run(ctx context.Context) error {
 		return printJSON(placement)
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tCAMPUS\tADDRESS\tSTABLE")
+	fmt.Fprintln(table, "NODE\tCAMPUS\tADDRESS\tALWAYS ON")
 	for _, holder := range placement.Holders {
 		stable := "no"
 		if holder.Stable {

@@ -18,7 +18,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Over 1% of the ring cannot take a put.
-          action: Look for a campus that is cut off or down. See docs/guide/operators.md.
+          action: Look for a campus that is cut off or down. See docs/guide/recovery.md.
       - alert: DriftwoodNeedsAVouch
         expr: sum(driftwood_partitions_awaiting_vouch) > 0
         for: 2m
@@ -74,7 +74,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Over a fifth of the always-on machines do not answer.
-          action: Look for a campus outage. See docs/guide/operators.md.
+          action: Look for a campus outage. See docs/guide/recovery.md.
 
   - name: driftwood-machines
     rules:

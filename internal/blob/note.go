@@ -138,3 +138,16 @@ func NoteText(body []byte) ([]byte, bool) {
 func isNote(body []byte) bool {
 	return len(body) >= noteHeaderSize && bytes.HasPrefix(body, []byte(noteMagic))
 }
+
+// StubSize is how much of a blob's key tells it from all others, and NoteStubSize how much of a note's.
+const StubSize, NoteStubSize = 8, sumAt + 2
+
+// Stub is the key with zeros in place of the rest. It shows whether the key has been taken down, and opens nothing.
+func (k Key) Stub() Key {
+	if k.IsNote() {
+		clear(k[NoteStubSize:])
+	} else {
+		clear(k[StubSize:])
+	}
+	return k
+}

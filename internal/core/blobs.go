@@ -130,9 +130,13 @@ func (n *Node) end(now peer.Time, key blob.Key, got blobs.Got) {
 // The search goes on, and may serve a retry.
 func (n *Node) limit(r *Reader, at peer.Time) {
 	n.alarms.SetUnless(at, r.gone, func(now peer.Time) {
-		if end := r.Deadline + r.search.WireTime(); now < end {
+		wireTime := r.search.WireTime()
+		switch end := r.Deadline + wireTime; {
+		case now < end:
 			n.limit(r, min(end, now+overtimeStep))
-		} else {
+		case wireTime > 0 && r.Class == admission.Stream: // its answer has begun, and could only be broken off
+			n.limit(r, now+overtimeStep)
+		default:
 			r.answer(now, blobs.Got{Err: ErrTooSlow})
 		}
 	})

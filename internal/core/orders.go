@@ -26,6 +26,7 @@ const (
 	// round trip, and with no network the node gives up sooner than this.
 	catchUpPatience = 4 * time.Second
 	catchUpPoll     = 10 * time.Millisecond
+	longestPoll     = catchUpPatience / 2
 	// putsPatience is a few round trips, which a put's deadline can spare.
 	putsPatience = 200 * time.Millisecond
 )
@@ -76,7 +77,7 @@ func (n *Node) CatchUpOn(now peer.Time, key blob.Key, done func(peer.Time, error
 	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.InformedOf(now, key) }, done)
 }
 
-// awaitOrders spends its patience by the poll and not by the clock, so that a sleep does not use it up.
+// awaitOrders counts no gap between two polls as over longestPoll, so that a sleep does not use its patience up.
 func (n *Node) awaitOrders(now peer.Time, patience time.Duration, knows func(peer.Time) bool, done func(peer.Time, error)) {
 	switch {
 	case knows(now) || n.Orders.Offline(now):
@@ -85,6 +86,6 @@ func (n *Node) awaitOrders(now peer.Time, patience time.Duration, knows func(pee
 		done(now, ErrCatchingUp)
 	default:
 		n.Orders.Hasten(now)
-		n.alarms.Set(now+catchUpPoll, func(now peer.Time) { n.awaitOrders(now, patience-catchUpPoll, knows, done) })
+		n.alarms.Set(now+catchUpPoll, func(later peer.Time) { n.awaitOrders(later, patience-min(later-now, longestPoll), knows, done) })
 	}
 }

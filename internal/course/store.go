@@ -2,7 +2,7 @@
 // rest of Driftwood knows nothing of: all that it asks of the network is Store.
 //
 // Subpackage manifest is the format, publish writes trees, fetch copies them to disk, and names gives
-// them names. The guides in docs/guide, and docs/design/names.md, say what each promises.
+// them names. The guides in docs/guide, and docs/design/courses.md, say what each promises.
 package course
 
 import (

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -197,7 +198,7 @@ func checkRing(ctx context.Context, node *client.Client, status client.Status) F
 	if err != nil {
 		return finding(check, Bad, "a lookup failed (%v): if that lasts, check whether this campus is cut off", err)
 	}
-	return finding(check, Good, "about %d members; a lookup took %d hops and %v", status.Population, route.Hops, time.Since(began).Round(time.Millisecond))
+	return finding(check, Good, "about %d members; a lookup took %s and %d ms", status.Population, english.Plural(route.Hops, "hop", ""), time.Since(began).Milliseconds())
 }
 
 // checkQuorum asks for a key that nobody has put. Whatever stops puts until a write-off stops its 404 too.
@@ -206,7 +207,7 @@ func checkQuorum(ctx context.Context, node *client.Client, status client.Status)
 	if !status.Ready || isAlone(status) {
 		return finding(check, Unknown, "it knows no other node yet")
 	}
-	const price = "absent keys get 503 in place of 404 and course names are not confirmed, while gets, puts and publishing go on"
+	const price = "absent keys get 503 in place of 404 and course names are not confirmed, while gets go on, and puts wherever a quorum is left"
 	switch _, err := node.Get(ctx, client.KeyOf([]byte(rand.Text()))); {
 	case errors.Is(err, client.ErrGapAfterWriteOff):
 		return finding(check, Notice, "a write-off has left a gap, which nothing ends: %s", price)

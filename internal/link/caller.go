@@ -43,7 +43,8 @@ type call struct {
 	detour     int // the IP bytes of those, and of the hellos that went again
 	welcomes   int // whose signatures were checked
 
-	sent         []numbered // went in hellos, and go again if we are challenged
+	sent         []numbered // went in hellos
+	challenged   int        // so many of the first of them go again after the welcome, since one hello is enough to answer a challenge
 	waiting      [][]byte   // for the welcome
 	waitingBytes int
 	bare         int // hellos sent without a message
@@ -150,15 +151,14 @@ func (l *Link) sendHello(now peer.Time, c *call, m numbered, port Port) int {
 func (l *Link) receiveChallenge(in arrival, r *wire.Reader) bool {
 	cookie := r.Raw(cookieSize)
 	c := l.callByID(in.now, in.session)
-	if !r.OK() || c == nil || c.challenges == maxChallenges || bytes.Equal(cookie, c.cookie) {
+	if !r.OK() || c == nil || len(c.sent) == 0 || c.challenges == maxChallenges || bytes.Equal(cookie, c.cookie) {
 		return false
 	}
 	c.challenges++
 	c.detour += Cost(in.from, in.datagram)
 	c.cookie = bytes.Clone(cookie)
-	for _, m := range c.sent {
-		c.detour += l.sendHello(in.now, c, m, in.port)
-	}
+	c.detour += l.sendHello(in.now, c, c.sent[len(c.sent)-1], in.port)
+	c.challenged = len(c.sent) - 1
 	return true
 }
 
@@ -203,6 +203,14 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	l.seen(s, v.seenAt, slices.Contains(l.Trusted, c.to.Addr))
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	l.stats.Refusals, l.stats.Refusal = 0, 0
+	for _, m := range c.sent[:c.challenged] {
+		if len(m.message) > 0 {
+			s.next = m.counter
+			cost, _ := l.seal(in.now, s, c.to.Addr, nil, m.message, in.port)
+			s.owed += int32(cost)
+		}
+	}
+	s.next = c.next
 	for _, message := range c.waiting {
 		if s.mayHear(message, in.port) {
 			l.sendSealed(in.now, s, c.to.Addr, message, in.port)

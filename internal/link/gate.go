@@ -47,6 +47,12 @@ func (l *Link) memberTag(text []byte) memberTag {
 	return memberTag(mac[:])
 }
 
+// Tag lets a datagram that goes round the link show that it comes from a member, or from somebody who has overheard one.
+func (l *Link) Tag(text []byte) uint32 {
+	tag := l.memberTag(append([]byte("driftwood tap 1\x00"), text...))
+	return binary.BigEndian.Uint32(tag[:])
+}
+
 // gate decides, cheaply, which hellos are new and worth a signature check.
 //
 // A hello is new if its stamp is near our clock and above a floor, or if it has our cookie. While its

@@ -85,10 +85,10 @@ func (m *Mux) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
 	m.link.Receive(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram, port{m})
 }
 
-// Tick ticks the layers whose deadlines have come, from the bottom up.
+// Tick ticks the layers from the bottom up. Those that are not due get their turn too, which may save them a wake-up of their own.
 func (m *Mux) Tick(now peer.Time) {
 	for _, layer := range m.layers {
-		if layer != nil && layer.Deadline() <= now {
+		if layer != nil {
 			layer.Tick(now)
 		}
 	}

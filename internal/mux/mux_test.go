@@ -20,7 +20,12 @@ type recorder struct {
 func (r *recorder) Receive(_ peer.Time, _ peer.Identity, message []byte) {
 	r.inbox = append(r.inbox, string(message))
 }
-func (r *recorder) Tick(peer.Time)      { r.deadline = peer.Never }
+func (r *recorder) Tick(now peer.Time) {
+	if now >= r.deadline {
+		r.deadline = peer.Never
+	}
+}
+
 func (r *recorder) Deadline() peer.Time { return r.deadline }
 
 func TestEachLayerGetsAndPaysForItsOwnMessages(t *testing.T) {

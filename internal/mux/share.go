@@ -16,9 +16,9 @@ import (
 var (
 	// upkeepShare is of the ceiling on maintenance, on which a keeper's heartbeats and reports depend. It holds only
 	// while the ceiling is short, for in a network of two or three all of a node's gossip may be with one reader.
-	upkeepShare = share{rate: upkeep.Rate / 4, burst: 20 * time.Second}
+	upkeepShare = share{rate: upkeep.Limit / 8, burst: 20 * time.Second}
 	// crowdShare is all readers' share of the ceiling while that is short. It is above what the ring's calm gossip takes.
-	crowdShare = share{rate: upkeep.Rate * 3 / 4, burst: 5 * time.Second}
+	crowdShare = share{rate: upkeep.Rate * 9 / 10, burst: 5 * time.Second}
 	// replyShare is of the uplink, for replies that are far larger than what drew them. It is some thousands
 	// of ballots a second. Bodies do not pass here, and are shared out by package pull.
 	replyShare = share{rate: 2 << 20, burst: 2 * time.Second}
@@ -79,7 +79,7 @@ func (m *Mux) deliverWithinShares(now peer.Time, id LayerID, from peer.Identity,
 		return
 	}
 	if greedy { // it may only be answering this node
-		m.Ceiling.NoteTurn(now, from.ID, upkeep.Puts, upkeep.MaxExchange/upkeep.Rate*time.Second)
+		m.Ceiling.HoldBack(now, from.ID, upkeep.Puts)
 	}
 	sent, spent := m.meters[id].Sent, m.Ceiling.Total()
 	// Nothing tells a crowd of modest rogues from the node's neighbours, who must be heard.

@@ -53,7 +53,7 @@ func (n *Node) Local(ctx context.Context, key blob.Key) (io.ReadSeekCloser, erro
 }
 
 // serveAs lets a client read a body only if it hashes to the key, which a note does not.
-func (n *Node) serveAs(ctx context.Context, key blob.Key, body *spool.Body, reader io.ReaderAt, closer io.Closer) (io.ReadSeekCloser, error) {
+func (n *Node) serveAs(ctx context.Context, key blob.Key, body *spool.Body, reader source, closer io.Closer) (io.ReadSeekCloser, error) {
 	if body.Sum() != key {
 		return nil, errors.Join(errNotABlob, closer.Close())
 	}
@@ -64,14 +64,30 @@ func (n *Node) serveAs(ctx context.Context, key blob.Key, body *spool.Body, read
 	if err != nil {
 		return nil, explain(errors.Join(err, closer.Close()))
 	}
-	return loan{io.NewSectionReader(reader, 0, body.Size()), closer, sync.OnceFunc(giveBack)}, nil
+	return loan{io.NewSectionReader(reader, 0, body.Size()), reader, closer, sync.OnceFunc(giveBack)}, nil
+}
+
+// A source is how a loan reads its body.
+type source interface {
+	io.ReaderAt
+	View(offset int64) []byte
 }
 
 // A loan is a body that a client is reading.
 type loan struct {
-	io.ReadSeeker
+	*io.SectionReader
+	source   source
 	body     io.Closer
 	giveBack func()
+}
+
+// Next implements api.Buffered.
+func (l loan) Next(most int64) []byte {
+	offset, _ := l.Seek(0, io.SeekCurrent) // which fails only before the start
+	bytes := l.source.View(offset)
+	bytes = bytes[:min(int64(len(bytes)), most)]
+	_, _ = l.Seek(int64(len(bytes)), io.SeekCurrent)
+	return bytes
 }
 
 func (l loan) Close() error {

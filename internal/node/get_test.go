@@ -1,12 +1,15 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
 	"driftwood/internal/gateway/api"
 )
 
@@ -45,5 +48,22 @@ func TestAnotherLoginsDownloadsLeaveRoomForTheOwners(t *testing.T) {
 	}
 	if !hold(256, "sesame") {
 		t.Error("the owner is refused")
+	}
+}
+
+func TestRangesCrossThePagesOfABodyInMemory(t *testing.T) {
+	const page, size = disk.WriteSize, 3*disk.WriteSize + 70_000
+	f, data := newFleet(t).grow(3), randomBlob(size)
+	f.put(f.nodes[0], data)
+	for _, path := range []string{"/v1/blobs/", "/v1/local/blobs/"} {
+		for from, to := range map[int]int{0: size, 1: page, page - 1: page + 1, page: 3*page + 1, size - 1: size} {
+			request, answer := httptest.NewRequest("GET", "http://localhost"+path+blob.KeyOf(data).String(), nil), httptest.NewRecorder()
+			request.RemoteAddr = "127.0.0.1:1"
+			request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", from, to-1))
+			api.New(f.nodes[1], "").ServeHTTP(answer, request)
+			if !bytes.Equal(answer.Body.Bytes(), data[from:to]) {
+				t.Errorf("%s from %d to %d: status %d, and %d bytes", path, from, to, answer.Code, answer.Body.Len())
+			}
+		}
 	}
 }

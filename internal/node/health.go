@@ -46,7 +46,10 @@ func (n *Node) judge(now peer.Time, sum health.Sum) client.Health {
 	if shunned || n.isLost(now) { // a keeper still has its own figures
 		h.Verdict, h.Findings = alone.Verdict, slices.Concat(alone.Findings, h.Findings)
 	}
-	h.Population = int(math.Round(n.core.Overlay.Population()))
+	for _, campus := range h.Campuses {
+		h.Population += int(campus.Keepers)
+	}
+	h.Population = max(h.Population, int(math.Round(n.core.Overlay.Population()))) // which is an estimate
 	return h
 }
 

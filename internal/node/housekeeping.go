@@ -19,6 +19,7 @@ const (
 	// sleepGap is longer than any delay of a busy machine. A gap beyond it was sleep, and not uptime.
 	sleepGap = 15 * time.Second
 	// Memory is saved as soon as there is somebody to remember, and then ever more rarely, up to this.
+	// The early saves are left out while there is nobody new in it.
 	maxSavePeriod = 5 * time.Minute
 	// refusalsToGiveUp is more than one stray answer could account for.
 	refusalsToGiveUp = 3
@@ -30,6 +31,8 @@ type housekeeper struct {
 	memory     memory
 	last       peer.Time
 	nextSave   peer.Time
+	savedAt    peer.Time
+	saved      []acquaintance
 	savePeriod time.Duration
 	logged     map[string]bool // the troubles of last time
 	addresses  []netip.Addr
@@ -93,7 +96,7 @@ func (h *housekeeper) doChores() {
 		h.savePeriod = min(2*h.savePeriod, maxSavePeriod)
 		h.nextSave = h.last + h.savePeriod
 	}
-	if due || busy {
+	if due && h.memoryIsStale() || busy {
 		h.save()
 	}
 	if ready && !h.wasReady {
@@ -164,6 +167,11 @@ func (h *housekeeper) countUptime(now peer.Time) {
 	h.tellHours(&h.memory.Uptime, time.Now())
 }
 
+func (h *housekeeper) memoryIsStale() bool {
+	isNew := func(a acquaintance) bool { return !slices.Contains(h.saved, a) }
+	return h.saved == nil || h.last-h.savedAt >= maxSavePeriod/2 || slices.ContainsFunc(h.memory.Members, isNew)
+}
+
 func (h *housekeeper) save() {
 	if h.folder.fs.Hangs() {
 		return
@@ -171,7 +179,9 @@ func (h *housekeeper) save() {
 	memory := h.memory // the save may outlast this call
 	if err := h.folder.fs.Do(func() error { return memory.save(h.folder.fs, time.Now()) }); err != nil {
 		h.log.Error("cannot write to the data folder", "err", err)
+		return
 	}
+	h.saved, h.savedAt = memory.Members, h.last
 }
 
 // logChanges says once when a trouble begins, and once when it ends.

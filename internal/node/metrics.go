@@ -76,6 +76,13 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 	p.value(int64(ring.UpkeepLookups), "part", "lookups")
 	p.value(n.core.Storage.Stats().MaintenanceBytes, "part", "storage")
 	p.value(int64(orders.Sent+orders.Received)-n.core.Orders.ClientBytes(), "part", "orders")
+	upkeep := n.core.Storage.Stats().Upkeep
+	p.metric("storage_upkeep_bytes_total", "The largest parts of storage's maintenance.")
+	p.value(upkeep.Holders, "work", "holders")
+	p.value(upkeep.Configurations, "work", "configurations")
+	p.value(upkeep.Pulls, "work", "pulls")
+	p.value(upkeep.Relays, "work", "relays")
+	p.value(upkeep.Copies, "work", "copies")
 
 	bodies, link := n.sockets.bulk.Stats(), n.core.Link.Stats()
 	p.metric("body_bytes_total", "Bytes of blobs moved between nodes.")

@@ -95,9 +95,11 @@ type Node struct {
 	// The rest is only touched inside loop.enter.
 	core     *core.Node
 	campuses campusNames
-	heard    peer.Time // when gossip last came, if ever
-	resting  string    // why
-	started  peer.Time
+
+	bannedStubs map[blob.Key]bool
+	heard       peer.Time // when gossip last came, if ever
+	resting     string    // why
+	started     peer.Time
 }
 
 // Start opens the data folder and the sockets, and begins to join. It does not wait for that: see Ready.
@@ -107,7 +109,7 @@ func Start(config Config) (_ *Node, err error) {
 		log:      cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		loop:     new(loop),
 		refused:  make(chan error, 1),
-		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus},
+		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus}, bannedStubs: map[blob.Key]bool{},
 	}
 	for _, timer := range []**host.Timer{&n.loop.timer, &n.chores} {
 		if *timer, err = host.NewTimer(); err != nil {

@@ -63,6 +63,14 @@ func (n *Node) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
 	return n.shelf.IsBanned(key), err
 }
 
+// HasTakedownOf implements names.Node.
+func (n *Node) HasTakedownOf(stub blob.Key) (has, isSure bool) {
+	n.loop.enter(func(now peer.Time) {
+		has, isSure = n.bannedStubs[stub], n.core.Orders.HasAll(now) || n.core.Orders.Offline(now)
+	})
+	return has, isSure
+}
+
 // RevokedAt is when the authority first expelled a member, or the zero time.
 func (n *Node) RevokedAt(id ring.ID) (at time.Time) {
 	n.loop.enter(func(peer.Time) {

@@ -80,6 +80,7 @@ func (h orderHost) KeepSheet(sheet member.Sheet) { h.orderFile.keep(sheet) }
 func (h orderHost) Ban(keys []blob.Key) {
 	for _, key := range keys {
 		h.shelf.Ban(key)
+		h.bannedStubs[key.Stub()] = true
 	}
 	h.sockets.bulk.Withdraw(func(key blob.Key, _ ring.ID) bool { return slices.Contains(keys, key) })
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
 	"driftwood/internal/node/shelf"
@@ -57,8 +58,21 @@ func (r *resumer) ReadAt(p []byte, offset int64) (int, error) {
 	return r.body.ReadAt(p, offset)
 }
 
+func (r *resumer) View(offset int64) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.body == nil {
+		return nil
+	}
+	bytes := r.body.View(offset)
+	r.asked += int64(len(bytes))
+	return bytes
+}
+
 // patient reads a body that has no other source. Its disk may hang only for a while.
-type patient struct{ body io.ReaderAt }
+type patient struct{ body *spool.Body }
+
+func (r patient) View(offset int64) []byte { return r.body.View(offset) }
 
 func (r patient) ReadAt(p []byte, offset int64) (int, error) {
 	return readPatiently(r.body, p, offset, time.Now())

@@ -54,7 +54,8 @@ func (g *Gossip) hasRoom(now peer.Time, s span) bool {
 func (g *Gossip) mayHurry(now peer.Time) bool { return g.maySearch(now, span{bottom, top}) }
 
 func (g *Gossip) maySearch(now peer.Time, s span) bool {
-	return g.hasRoom(now, s) || g.haste.Allows(now)
+	forNews := !g.book.isOld(s) && g.config.Ceiling.Fits(now, upkeep.Ring, peer.MaxDatagram) // answers leave room for that
+	return forNews || g.hasRoom(now, s) || g.haste.Allows(now)
 }
 
 // charge counts bytes. Those that another node has caused cannot overdraw the ceiling.

@@ -61,13 +61,16 @@ func (t *tally) enough(now peer.Time) bool {
 // Briefed reports whether the node has caught up with all orders but takedowns.
 func (g *Gossip) Briefed(now peer.Time) bool { return g.Informed(now) || g.briefed }
 
+// HasAll reports whether the node is informed, and has every list of takedowns too.
+func (g *Gossip) HasAll(now peer.Time) bool { return g.Informed(now) && !g.lists.isBehind(now) }
+
 // InformedOf reports whether the node would have a key's takedown, if there were one. If not, it tries to find out,
 // so the caller should soon call again.
 func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 	if !g.Briefed(now) {
 		return false
 	}
-	if g.Informed(now) && !g.lists.isBehind(now) {
+	if g.HasAll(now) {
 		return true
 	}
 	q := g.inquiries[tagOf(key)]

@@ -32,6 +32,8 @@ type Config struct {
 	Advertise netip.AddrPort
 	// Owns, if set, is link.Link.Owns. The node takes no other address for its own.
 	Owns func(netip.AddrPort) bool
+	// Tag, if set, is link.Link.Tag. Without it the node names other members to anybody.
+	Tag func(text []byte) uint32
 	// Young, if set, is told of each message from a member that has just started. A keeper sends one to all of its view.
 	Young func(ring.ID)
 

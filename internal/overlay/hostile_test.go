@@ -141,9 +141,13 @@ func (b *bare) run(d time.Duration) {
 			o.Tick(b.now)
 			o.Router().Tick(b.now)
 		}
-		for ; len(b.queue) > 0; b.queue = b.queue[1:] {
-			b.queue[0]()
-		}
+		b.deliver()
+	}
+}
+
+func (b *bare) deliver() {
+	for ; len(b.queue) > 0; b.queue = b.queue[1:] {
+		b.queue[0]()
 	}
 }
 
@@ -244,10 +248,10 @@ func TestAStrangersTapsDrawNoMoreThanTheyAreAndTakeLittleRoom(t *testing.T) {
 		ID: 1, Rand: rand.New(rand.NewPCG(1, 2)), Ceiling: ceiling, Peers: new(rpc.Peers),
 		SendTap: func(_ netip.AddrPort, datagram []byte) { returned += len(datagram) },
 	})
-	const taps, tap = 10_000, "\x7cabcd"
+	const taps, tap = 10_000, "\x7cabcd\x01"
 	for range taps {
 		o.ReceiveTap(0, bareAddr(9), []byte(tap))
-		o.ReceiveTap(0, bareAddr(9), []byte("\x7babcd"))
+		o.ReceiveTap(0, bareAddr(9), []byte("\x7babcd\x01"))
 	}
 	if returned != taps*len(tap) || ceiling.Total() > 6000 {
 		t.Errorf("it has returned %d bytes, and charged %d", returned, ceiling.Total())

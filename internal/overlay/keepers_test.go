@@ -95,7 +95,7 @@ func TestTheVersionChangesWithThePictureAlone(t *testing.T) {
 	w.within(15*time.Second, "every version changes", w.all(func(n *fleet.Node) bool { return n.Overlay.KeepersVersion() != versions[n] }))
 }
 
-// A guest that has just come knows hardly anybody but keepers. Two fleets in five used to have one that went on calling the dead.
+// A guest that has just come knows hardly anybody but keepers. It must not go on calling the dead.
 // In one of ten, some guest's seeds die too.
 func TestGuestsWhoseFingersHaveAllDiedGoBackToTheirSeeds(t *testing.T) {
 	if testing.Short() {

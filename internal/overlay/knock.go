@@ -16,18 +16,17 @@ const (
 	// sweepRounds is how long a node takes to knock at all its join addresses, since it may be the only one
 	// that knows the right one. The promised 40 rounds allow for two sweeps, in case a knock is lost, and a merge.
 	sweepRounds = 16
-	// The nodes of a ring of more than sweepers have lost much the same campuses. They keep to knockPace while bytes are at all short,
-	// and for mergeRounds after a stranger has answered, or a heal would have them all meet all that they had lost.
-	sweepers, mergeRounds = 128, 8
+	// The nodes of a ring of more than sweepers have lost much the same peers. They keep to knockPace, or a heal would have them all
+	// meet all that they had lost.
+	sweepers = 128
 )
 
 func (o *Overlay) knock(now peer.Time) {
 	if !o.Guest() {
 		o.knockAtJoin(now)
 	}
-	shares := o.Population() > sweepers && (o.round < o.merging || !o.port.Affords(now, upkeep.Routine))
 	switch {
-	case !shares && o.port.Affords(now, upkeep.Absence):
+	case o.Population() <= sweepers && !o.port.Restarting(now) && o.port.Affords(now, upkeep.Absence):
 		o.knocks = mostKnocks
 	case o.knocks > 0 || o.round%knockPace == knockPace/2 || !o.Guest() && len(o.table.Ring.Members()) <= fewSamples:
 		o.knocks = 1
@@ -49,13 +48,13 @@ func (o *Overlay) knockAtJoin(now peer.Time) {
 	}
 	for range atJoin {
 		o.seeds.turn++
-		o.samples.Knock(now, o.seeds.join[o.seeds.turn%len(o.seeds.join)], o.seeds.doors()...)
+		o.enquire(now, o.seeds.join[o.seeds.turn%len(o.seeds.join)])
 	}
 	if untried := o.seeds.untried; o.seeds.joined && o.port.Affords(now, upkeep.Holders) {
 		for range o.shareOfSweep(min(2*len(untried), sweepRounds)) { // twice, for one knock in 25 is lost
 			next := untried[0]
 			untried = append(slices.Delete(untried, 0, 1), next)
-			o.samples.Knock(now, next, o.seeds.doors()...)
+			o.enquire(now, next)
 		}
 	}
 }
@@ -98,7 +97,6 @@ func (o *Overlay) isListed(p peer.Contact) bool {
 func (o *Overlay) greet(now peer.Time, m *gossip.Message) {
 	if o.samples.Knocked(m) && !o.Guest() && !o.table.Ring.Arc().Contains(m.From.ID) {
 		o.table.Ring.Introduce(now, m.ReplyTo)
-		o.merging = o.round + mergeRounds
 	}
 }
 

@@ -160,7 +160,7 @@ func lossy(t *testing.T, seed uint64, share float64) world {
 	return w
 }
 
-// Here the gauge of loss used to read about what counts as heavy, and so to go on and off.
+// Here the loss is about what counts as heavy, where the gauge must not go on and off.
 func TestARingHoldsWhileNearlyHalfOfAllDatagramsAreLost(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {

@@ -57,12 +57,12 @@ type Overlay struct {
 	young     func(ring.ID)
 	seeds     seeds
 	taps      taps
+	door      door
 
 	round     uint64
 	roundAt   peer.Time
 	seekAt    peer.Time // when a node that knows nobody next looks
 	now       peer.Time // of the latest call
-	merging   uint64    // the round until which an answered knock may be at work
 	knocks    int       // that it may still make in this round
 	routable  bool
 	readyBy   peer.Time
@@ -77,18 +77,18 @@ func New(now peer.Time, config Config) *Overlay {
 	o.port = gossip.Port{
 		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
 		Advertise: config.Advertise, Started: now, RanBefore: len(config.Remembered) > 0, Alarm: now,
-		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender, Peers: config.Peers,
+		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender, SendTap: config.SendTap, Tag: config.Tag, Peers: config.Peers,
 		Ceiling: config.Ceiling, Answered: now,
 	}
 	o.seeds = newSeeds(&config)
-	o.taps = taps{send: config.SendTap, counted: peer.Allowance{Rate: tapsCounted, Burst: 20 * tapsCounted}}
+	o.taps, o.door = newTaps(), newDoor()
 	if o.seeds.none() {
 		o.port.Standing = gossip.Member
 	}
 	wiring := (*wiring)(o)
 	o.samples = sampling.New(&o.port, wiring, &o.reservoir)
 	o.table = chord.New(now, &o.port, wiring)
-	o.keepers = keepers.New(&o.port, wiring, wiring.neighbour, config.Remembered)
+	o.keepers = keepers.New(&o.port, wiring, wiring.guide, config.Remembered)
 	o.roster = roster.New(now, &o.port, wiring.everybody, config.Private)
 	o.router = lookup.New(lookup.Config{
 		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
@@ -112,6 +112,9 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		return
 	}
 	o.noteTime(now)
+	if m.Answers() { // or the node would wake for the request's timeout all the same
+		defer o.advance(now)
+	}
 	if m.Kind.OfRoster() { // the other views do not hear of it, or homes would be everybody's fingers
 		o.roster.Receive(now, &m)
 		return
@@ -220,6 +223,11 @@ func (o *Overlay) Tick(now peer.Time) {
 		return
 	}
 	o.noteTime(now)
+	o.advance(now)
+}
+
+// advance does what is due, and finds the next deadline anew.
+func (o *Overlay) advance(now peer.Time) {
 	o.port.Alarm = peer.Never
 	o.clones.Tick(now)
 	o.reach.Tick(now)

@@ -83,7 +83,7 @@ func TestTinyRingsFindTheOthersThroughAJoinAddress(t *testing.T) {
 	w.within(40*w.Round, "there is one ring", w.ringRight)
 }
 
-// Storm 3374. The newcomer has never been in reach of anybody but its host, which then dies.
+// The newcomer has never been in reach of anybody but its host, which then dies.
 func TestANewcomerOnAnIslandLearnsWhomItsHostHasLost(t *testing.T) {
 	w := grown(t, 12, 1, 0)
 	host, born := w.Running()[5], w.NewMember()
@@ -209,7 +209,7 @@ func TestANewcomerTriesItsReferralsAgain(t *testing.T) {
 	w.Engine.Network.Loss = 0
 	door, n := w.Running()[0], w.NewMember()
 	sent := 0
-	w.Blocked = func(from, _ *engine.Host) bool { // but for its hello, and that again with a cookie
+	w.Blocked = func(from, _ *engine.Host) bool { // but for its first two datagrams
 		if from == n.Host {
 			sent++
 		}

@@ -1,9 +1,11 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 )
 
@@ -19,7 +21,6 @@ func (o *Overlay) doRound(now peer.Time) {
 	o.round++
 	// A little jitter keeps nodes that started together from staying in step. It only ever shortens a round.
 	o.roundAt = now + o.port.Round - time.Duration(o.port.Rand.Int64N(int64(o.port.Round/32)))
-	o.taps.expire(o.round)
 	if !o.routable && o.round > 1 { // most nodes are in by then
 		o.tapRemembered(now)
 	}
@@ -49,7 +50,7 @@ func (o *Overlay) doRound(now peer.Time) {
 // lonely reports whether the node knows no live peer.
 func (o *Overlay) lonely() bool {
 	if o.Guest() {
-		return len(o.table.Fingers.Members()) == 0
+		return !slices.ContainsFunc(o.table.Fingers.Members(), func(e tman.Entry) bool { return !e.Missed() })
 	}
 	return len(o.table.Ring.Members()) == 0
 }
@@ -114,13 +115,24 @@ func (o *Overlay) anybody() (peer.Contact, bool) {
 	return o.nextSeed()
 }
 
+// lookUpSelf is a guest's way to its own part of the ring. No client waits for that, so it is upkeep.
+func (o *Overlay) lookUpSelf(now peer.Time, withWindow bool, done func(peer.Time, peer.Found)) {
+	const ownBytes, perKeeper = 200, 18 // about; those on its way count their own
+	o.port.Ceiling.Bill(func() {
+		o.router.Lookup(now, o.port.Self.ID, withWindow, func(now peer.Time, found peer.Found) {
+			o.port.Count(now, gossip.Copy, ownBytes+perKeeper*len(found.Window))
+			done(now, found)
+		})
+	})
+}
+
 // findKeepers gives a guest a keeper to copy from.
 func (o *Overlay) findKeepers(now peer.Time) {
 	if !o.Guest() || o.lonely() || o.lookingUp || !o.keepers.Lost() {
 		return
 	}
 	o.lookingUp = true
-	o.router.Lookup(now, o.port.Self.ID, true, func(now peer.Time, found peer.Found) {
+	o.lookUpSelf(now, true, func(now peer.Time, found peer.Found) {
 		o.lookingUp = false
 		(*wiring)(o).foundSelf(now, found)
 		o.keepers.Suggest(now, found.Window)

@@ -30,6 +30,9 @@ type seeds struct {
 	// referrals stand in for the join addresses, until each has been tried. The first are the enrolment's sample.
 	referrals []peer.Contact
 	enquiring bool // a join address has been asked for some
+	enquiries int
+	crowded   netip.AddrPort // the join address that has told the node to wait, until turnAt
+	turnAt    peer.Time
 	// tried stay among the seeds until the node can route. A call by address alone crosses the network four times
 	// where one by name does twice, so under heavy loss a join address may not answer again for minutes.
 	tried []peer.Contact
@@ -90,9 +93,13 @@ func (s *seeds) doors() []netip.AddrPort {
 
 // takeAssignment is given the reply to a shuffle, once its samples have been read.
 func (s *seeds) takeAssignment(m *gossip.Message) {
-	if own, told := sampling.Assigned(m, s.join); told && slices.Contains(s.join, m.ReplyTo.Addr) {
-		s.untried = slices.DeleteFunc(s.untried, func(addr netip.AddrPort) bool { return !slices.Contains(own, addr) })
+	if toTry, told := sampling.Assigned(m); told && slices.Contains(s.join, m.ReplyTo.Addr) {
+		s.assign(toTry)
 	}
+}
+
+func (s *seeds) assign(toTry sampling.Doors) {
+	s.untried = slices.DeleteFunc(s.untried, func(addr netip.AddrPort) bool { return !toTry.Has(slices.Index(s.join, addr)) })
 }
 
 // SetJoin replaces Config.Join.
@@ -136,8 +143,7 @@ func (s *seeds) nextReferral() peer.Contact {
 func (o *Overlay) nextSeed() (peer.Contact, bool) {
 	seed, ok := o.seeds.next()
 	if ok && seed.ID == 0 && !o.routable && slices.Contains(o.seeds.join, seed.Addr) {
-		o.seeds.enquiring = true
-		o.samples.Enquire(o.now, seed, o.seeds.doors()...)
+		o.enquire(o.now, seed.Addr)
 		return peer.Contact{}, false
 	}
 	return seed, ok
@@ -149,18 +155,22 @@ func (o *Overlay) takeReferrals(now peer.Time, m *gossip.Message) {
 	if !ok || !o.seeds.enquiring {
 		return
 	}
-	o.seeds.enquiring, o.seeds.referrals = false, nil
+	var members []peer.Contact
 	for _, d := range named {
 		if d.ID != o.port.Self.ID {
-			o.seeds.referrals = append(o.seeds.referrals, d.Contact)
+			members = append(members, d.Contact)
 		}
 	}
-	o.seeds.referrals = append(o.seeds.referrals, m.ReplyTo)
-	o.seeds.tried = o.seeds.referrals
+	members = append(members, m.ReplyTo)
 	if slices.Contains(o.seeds.join, m.ReplyTo.Addr) { // else it is the reply to an ordinary shuffle
-		o.seeds.named, o.seeds.namer = o.seeds.referrals, m.ReplyTo.Addr
+		o.seeds.named, o.seeds.namer = members, m.ReplyTo.Addr
 		o.seeds.takeAssignment(m)
 	}
+	o.tryReferrals(now, members)
+}
+
+func (o *Overlay) tryReferrals(now peer.Time, members []peer.Contact) {
+	o.seeds.enquiring, o.seeds.referrals, o.seeds.tried = false, members, members
 	o.seeds.turn += (3 - o.seeds.turn%3) % 3 // they are next
 	o.seekAt = now
 	o.reach.Hurry(now)

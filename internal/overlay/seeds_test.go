@@ -41,7 +41,7 @@ func TestAFleetThatJoinsInAnyOrderSettlesInTimeOnEverySeed(t *testing.T) {
 	})
 }
 
-// The limits are those of TestMostKeepersResignAfterABoot. One fleet in seven used to miss them.
+// The limits are those of TestMostKeepersResignAfterABoot.
 func TestKeepersFindEachOtherInTimeOnEverySeed(t *testing.T) {
 	if testing.Short() { // as known.Issue does
 		t.Skip("known issue, not tried")

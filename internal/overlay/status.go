@@ -48,6 +48,9 @@ func (o *Overlay) Successor() ring.ID { return o.table.Successor() }
 // It is a neighbour or a finger, so news spreads over the ring in O(log N) steps.
 func (o *Overlay) RandomMember() (peer.Info, bool) {
 	d, ok := o.table.Random()
+	if ok && o.port.Ceiling.WasShort(o.now, d.ID) {
+		d, ok = o.table.Random()
+	}
 	return d.Info, ok
 }
 

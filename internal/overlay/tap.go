@@ -1,42 +1,36 @@
 package overlay
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"slices"
 
-	"driftwood/internal/link"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/upkeep"
 )
 
-// A knock takes a hello of over 300 bytes, and nearly all silent peers are dead. So a node first taps at the address,
-// with five bytes that go round the link and that any node returns. The answer proves nothing, and only earns a knock.
+// Nearly all silent peers are dead. So a node taps at their addresses, and knocks only where it is let in.
 const (
-	tapMark, tapAnswerMark = 0x7c, 0x7b
-	tapSize                = 5
-
 	// tapRounds is how long a node takes to tap at all its doors, with or without room, since it may be the only one
 	// that knows the right one. The promised 40 rounds allow for three tries and a merge.
 	tapRounds = 10
 	// fewLabs cannot keep a key by themselves.
 	fewLabs = 2
-	// tapsCounted is the bytes a second of others' taps that count as upkeep. Any stranger can send more.
-	tapsCounted = 250
+	// knocking is the priority of a knock.
+	knocking = upkeep.Absence
+	// maxTokens is more taps than an outsider is likely to have overheard.
+	maxTokens = 2048
 )
 
 type taps struct {
-	send    func(netip.AddrPort, []byte)
-	sent    []tap // in this round and the last
-	counted peer.Allowance
-	labs    []peer.Info // in the last round's list of keepers
+	charged  peer.Allowance // the bytes of others' taps that take room. More is an attack, or a crowd for which the promise allows
+	knockers peer.Allowance
+	tokens   map[uint32]bool // of the latest taps
+	labs     []peer.Info     // in the last round's list of keepers
 }
 
-type tap struct {
-	peer.Contact
-	token uint32
-	round uint64
+func newTaps() taps {
+	return taps{charged: peer.Allowance{Burst: 50_000, Rate: upkeep.Rate / 2}, knockers: peer.Allowance{Burst: 3, Rate: 0.1}}
 }
 
 // tapDoors taps at this round's share of the reservoir.
@@ -90,15 +84,20 @@ func (o *Overlay) seekAtStirring(now peer.Time, door netip.AddrPort) {
 }
 
 func (o *Overlay) tapAt(now peer.Time, door peer.Contact) {
-	t := tap{door, o.port.Rand.Uint32(), o.round}
-	o.taps.sent = append(o.taps.sent, t)
-	datagram := binary.BigEndian.AppendUint32([]byte{tapMark}, t.token)
-	o.taps.send(door.Addr, datagram)
-	o.port.Count(now, gossip.Shuffle, link.Cost(door.Addr, datagram))
-}
-
-func (ts *taps) expire(round uint64) {
-	ts.sent = slices.DeleteFunc(ts.sent, func(t tap) bool { return t.round+1 < round })
+	priority := knocking
+	if !o.routable {
+		priority = upkeep.Ring
+	}
+	o.port.Tap(now, door.Addr, gossip.Shuffle, priority, nil, func(now peer.Time, answer gossip.TapAnswer) {
+		switch {
+		case !answer.LetIn:
+		case o.routable:
+			o.reservoir.Stirred(door.ID)
+			o.knockAtStirring(now)
+		default:
+			o.seekAtStirring(now, door.Addr)
+		}
+	})
 }
 
 // missLabs has a guest count the labs that have left its list as silent. It has no neighbours, and so no other word of that.
@@ -120,9 +119,7 @@ func labsAmong(peers []peer.Info) []peer.Info {
 }
 
 // IsTap picks out the datagrams that go to ReceiveTap, and not to the link.
-func IsTap(datagram []byte) bool {
-	return len(datagram) == tapSize && (datagram[0] == tapMark || datagram[0] == tapAnswerMark)
-}
+func IsTap(datagram []byte) bool { return gossip.IsTap(datagram) }
 
 // ReceiveTap handles a tap or its answer, from anybody.
 func (o *Overlay) ReceiveTap(now peer.Time, from netip.AddrPort, datagram []byte) {
@@ -130,24 +127,52 @@ func (o *Overlay) ReceiveTap(now peer.Time, from netip.AddrPort, datagram []byte
 		return
 	}
 	o.noteTime(now)
-	cost := link.Cost(from, datagram)
-	if datagram[0] == tapMark {
-		o.taps.send(from, append([]byte{tapAnswerMark}, datagram[1:]...))
-		if o.taps.counted.Allows(now) {
-			o.taps.counted.Spend(now, 2*cost)
-			o.port.Count(now, gossip.Shuffle, 2*cost)
-		}
+	switch t, isTap := o.port.OpenTap(now, from, datagram); {
+	case !isTap:
+		o.settle(now)
+	case !t.OfMember, o.taps.tokens[t.Token]: // the link will tell it what is wrong
+		o.port.AnswerTap(t, true, nil)
+	default:
+		o.taps.remember(t.Token)
+		letIn, body := o.judgeTap(now, t)
+		o.countTap(now, o.port.AnswerTap(t, letIn, body))
+	}
+}
+
+// remember has a tap count as a member's only once, since whoever has overheard it can repeat it.
+func (t *taps) remember(token uint32) {
+	if t.tokens == nil || len(t.tokens) == maxTokens {
+		t.tokens = map[uint32]bool{}
+	}
+	t.tokens[token] = true
+}
+
+func (o *Overlay) judgeTap(now peer.Time, t gossip.Tap) (letIn bool, body []byte) {
+	switch {
+	case len(t.Body) > 0:
+		return o.answerEnquiry(now, t)
+	case t.Priority == knocking:
+		return o.letsKnock(now), nil
+	case !o.taps.charged.Allows(now): // a flood must not have all the room set aside for it
+		return o.port.Ceiling.FitsAnswer(now, t.Priority, upkeep.FirstContact), nil
+	}
+	return o.port.Ceiling.LetIn(now, t.Priority), nil
+}
+
+// letsKnock takes no heed of the room, since rings merge by knocks. But in a large one hundreds may have missed this node, and a few are enough.
+func (o *Overlay) letsKnock(now peer.Time) bool {
+	if !o.taps.knockers.Allows(now) {
+		return o.Population() <= sweepers
+	}
+	o.taps.knockers.Spend(now, 1)
+	return true
+}
+
+func (o *Overlay) countTap(now peer.Time, cost int) {
+	if !o.taps.charged.Allows(now) {
+		o.port.Traffic[gossip.Shuffle] += uint64(cost)
 		return
 	}
-	token := binary.BigEndian.Uint32(datagram[1:])
-	if i := slices.IndexFunc(o.taps.sent, func(t tap) bool { return t.token == token }); i >= 0 {
-		o.port.Count(now, gossip.Shuffle, cost)
-		door := o.taps.sent[i].Contact
-		if o.taps.sent = slices.Delete(o.taps.sent, i, i+1); o.routable {
-			o.reservoir.Stirred(door.ID)
-			o.knockAtStirring(now)
-		} else {
-			o.seekAtStirring(now, door.Addr)
-		}
-	}
+	o.taps.charged.Spend(now, cost)
+	o.port.Count(now, gossip.Shuffle, cost)
 }

@@ -48,12 +48,22 @@ func (w *wiring) everybody() []peer.Info {
 	return known
 }
 
-func (w *wiring) neighbour() (peer.Contact, bool) {
+// guide picks a neighbour on the ring, and if it can a keeper among the successors, which the node must meet anyway.
+func (w *wiring) guide(keeper bool) (peer.Info, bool) {
 	near := w.table.Ring.Members()
-	if len(near) == 0 {
-		return peer.Contact{}, false
+	if keeper {
+		self := w.port.Self.ID
+		ahead := slices.DeleteFunc(slices.Concat(near, w.table.Ring.Hearsay()), func(e tman.Entry) bool {
+			return !e.Keeper || e.Missed() || self.DistanceTo(e.ID) > e.ID.DistanceTo(self)
+		})
+		if len(ahead) > 0 {
+			near = ahead
+		}
 	}
-	return near[w.port.Rand.IntN(len(near))].Contact, true
+	if len(near) == 0 {
+		return peer.Info{}, false
+	}
+	return near[w.port.Rand.IntN(len(near))].Info, true
 }
 
 func (w *wiring) Helper() (peer.Contact, bool) { return (*Overlay)(w).anybody() }
@@ -69,7 +79,7 @@ func (w *wiring) Keeper() (peer.Contact, bool) {
 func (w *wiring) Owns(addr netip.AddrPort) bool { return w.owns == nil || w.owns(addr) }
 
 func (w *wiring) Third() (peer.Contact, bool) {
-	d, ok := w.table.Random()
+	d, ok := (*Overlay)(w).RandomMember()
 	return d.Contact, ok
 }
 
@@ -91,7 +101,7 @@ func (w *wiring) StepAside(now peer.Time) { (*Overlay)(w).stand(now, gossip.Gues
 
 func (w *wiring) StepBack(now peer.Time) { w.reach.Retest(now) }
 
-func (w *wiring) LookUpSelf(now peer.Time) { w.router.Lookup(now, w.port.Self.ID, false, w.foundSelf) }
+func (w *wiring) LookUpSelf(now peer.Time) { (*Overlay)(w).lookUpSelf(now, false, w.foundSelf) }
 
 // foundSelf takes the outcome of a guest's lookup of its own id, which only a clone can own.
 func (w *wiring) foundSelf(now peer.Time, found peer.Found) {

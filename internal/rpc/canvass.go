@@ -29,6 +29,8 @@ type Canvass[M any, P Readable[M]] struct {
 	Heard   func(now peer.Time, to peer.Info, m M, reply Reply)
 	Overdue func(now peer.Time, to peer.Info)
 	Changed func(now peer.Time)
+	// MustReach may be nil. The request to such a peer is repeated as usual, even after Close.
+	MustReach func(ring.ID) bool
 	// ForOther is set for a request that is another node's, and may have had its free failover already.
 	ForOther bool
 
@@ -60,6 +62,9 @@ func (c *Canvass[M, P]) Ask(now peer.Time, to peer.Info) bool {
 		}
 	})
 	call.sharing, call.unwanted, call.forOther = c.Sharing, c.Closed, c.ForOther
+	if c.MustReach != nil && c.MustReach(to.ID) {
+		call.unwanted = nil
+	}
 	call.overdue = func(now peer.Time) bool {
 		asked := len(c.asked)
 		if c.missed++; c.Overdue != nil {
@@ -186,6 +191,6 @@ func (c *Canvass[M, P]) Rate(now peer.Time) (sum int64) {
 	return sum
 }
 
-// Close ends it: nothing more is sent or heard.
+// Close ends it: nobody more is asked or heard.
 func (c *Canvass[M, P]) Close()       { c.closed = true }
 func (c *Canvass[M, P]) Closed() bool { return c.closed }

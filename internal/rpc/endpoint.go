@@ -42,12 +42,14 @@ type Endpoint struct {
 	open     map[uint32]*outgoing
 	served   served
 	bytes    [classes]int64
+	upkeep   [kinds]int64 // the part of bytes[Maintenance] that each kind has taken
+	handling Kind         // of the frame that is being received, or Query
 }
 
 // NewEndpoint returns one that answers nothing until it is told to Handle something.
 func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{
-		Config: config, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{},
+		Config: config, handling: Query, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{},
 		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}},
 	}
 }
@@ -67,8 +69,12 @@ type Reply struct {
 // Receive takes a frame from a member.
 func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 	f, ok := readFrame(message)
+	if !ok {
+		return
+	}
+	defer func(outer Kind) { e.handling = outer }(e.handling)
+	e.handling = f.kind
 	switch {
-	case !ok:
 	case f.typ == frameReply || f.typ == frameWorking:
 		e.receiveReply(now, from, f)
 	case e.handlers[f.kind] == nil:
@@ -89,6 +95,7 @@ func (e *Endpoint) count(now peer.Time, kind Kind, bytes int) {
 	class := rules[kind].class
 	e.bytes[class] += int64(bytes)
 	if class == Maintenance {
+		e.upkeep[kind] += int64(bytes)
 		e.Ceiling.Charge(now, bytes)
 	}
 }
@@ -173,6 +180,7 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 		c.replaced = overdue(now)
 	}
 	switch {
+	case rule.reassures && c.heard && c.tries == 1:
 	case c.reply.have > 0 && rule.isAskedAnew(len(c.reply.parts)) && now-c.triedAt <= rule.memory()/2:
 		e.sendRequest(now, c)
 	// The peer has shown that it has the request: just now, or with a part of its reply.
@@ -348,7 +356,7 @@ func (e *Endpoint) receiveNote(now peer.Time, c *outgoing, from peer.Identity, r
 		c.announce, c.movedAt = nil, now
 		e.transmit(now, c, frameRequest, c.request)
 	case what == noteLater && rules[c.kind].class == Maintenance:
-		e.Ceiling.NoteTurn(now, from.ID, c.priority, time.Duration(uint32(number))*time.Millisecond)
+		e.Ceiling.HoldBack(now, from.ID, c.priority)
 		e.end(now, c, Reply{Later: true, From: from})
 	}
 }

@@ -43,7 +43,7 @@ const (
 // A working or a waiting frame may say more, in its first byte.
 const (
 	noteProgress = iota // working: a count that grows
-	noteLater           // working: "I have no room for that: come back in so many milliseconds"
+	noteLater           // working: "I have no room for that"
 	noteGoOn            // working: "send the request that you have announced"
 	noteBehind          // working: "I have dropped your request, which had gone stale"
 

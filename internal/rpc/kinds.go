@@ -6,7 +6,7 @@ import (
 	"driftwood/internal/peer"
 )
 
-// Kind is what a request asks for. docs/reference/protocol.md has the bytes of each.
+// Kind is what a request asks for. The package that sends it defines its bytes.
 type Kind uint8
 
 const (
@@ -51,6 +51,7 @@ const (
 	Losses                // name the lost blobs on this arc, for the operator
 	Stop                  // can you be stopped, together with these others?
 	Muster                // which run are you, and do you hold what we share, or these?
+	Sift                  // a few bytes of each key that we share on this arc
 
 	kinds
 )
@@ -83,11 +84,15 @@ type rule struct {
 	prompt bool
 	// A hasty call is one that a get waits for, and that is nearly always answered at once: see hasten.
 	hasty bool
+	// The callee of one that reassures says unasked that it is at work, which spares the caller its first repeat.
+	reassures bool
 	// A public request holds no key, so it can ride in a handshake. It goes to strangers, so it is sent only twice.
 	public bool
 	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
 	// which has one part, though the caller has slept.
 	vital bool
+	// A terse reply is seldom longer than "later", so a request that has come is answered whatever the room.
+	terse bool
 	// A told request gets no reply, so it is over once it has been handled.
 	told bool
 	// A reply that encloses a small body is the transport's to share out, as all bodies are.
@@ -125,7 +130,7 @@ var rules = [kinds]rule{
 	Locate:  {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Ask:     {mayAsk: anybody, mayAnswer: keeper, encloses: true, hasty: true},
 	Borrow:  {mayAsk: anybody, mayAnswer: anybody, encloses: true},
-	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief},
+	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief, reassures: true},
 	Have:    {mayAsk: anybody, mayAnswer: anybody, told: true},
 	Hail:    {mayAsk: anybody, mayAnswer: anybody},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
@@ -153,13 +158,14 @@ var rules = [kinds]rule{
 	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true, vital: true},
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
-	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, terse: true},
+	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, terse: true},
 	Post:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance},
 	Poster:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance},
 	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, vital: true},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief},
 }

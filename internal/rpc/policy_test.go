@@ -217,7 +217,7 @@ func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
 }
 
 func TestARepairInVainLeavesRoomToWatchTheCopies(t *testing.T) {
-	e := NewEndpoint(Config{Ceiling: new(upkeep.Ceiling)})
+	e := NewEndpoint(Config{Ceiling: new(upkeep.Ceiling), Peers: new(Peers)})
 	const vain, heartbeat = 1 << 20, 300
 	e.Wasted(0, vain)
 	to := member(2).Contact

@@ -21,6 +21,9 @@ const (
 	greedyLoad, crowd = maxLoad / 4, 1024
 )
 
+// reassureAfter is a little before a caller on the same campus would ask again.
+const reassureAfter = 32 * time.Millisecond
+
 // A pool is the load of all callers with the same rights, so that readers take no room from publishers, nor either from keepers.
 type pool int
 
@@ -190,6 +193,10 @@ func (e *Endpoint) handle(now peer.Time, from peer.Identity, c *incoming, reques
 		}
 	}, &c.progress)
 	later = true
+	if rules[c.kind].reassures && !c.answered {
+		moot := func() bool { return c.answered || c.forgotten }
+		e.Alarms.SetUnless(now+reassureAfter, moot, func(now peer.Time) { e.answer(now, c, frameWorking, nil) })
+	}
 	if rules[c.kind].told && s.isBusy(c) {
 		e.forget(c)
 	}

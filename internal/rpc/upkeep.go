@@ -64,14 +64,31 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 
 // MayMaintain reports whether Maintain would begin an exchange of so many bytes.
 func (e *Endpoint) MayMaintain(now peer.Time, to peer.Contact, priority upkeep.Priority, bytes int) bool {
-	return to.ID == e.Self.ID || e.Ceiling.Affords(now, priority, min(bytes, upkeep.MaxExchange)) && e.Ceiling.Welcomes(now, to.ID, priority)
+	bytes = min(bytes, upkeep.MaxExchange) + e.handshake(now, to)
+	return to.ID == e.Self.ID || e.Ceiling.Affords(now, priority, bytes) && e.Ceiling.Welcomes(now, to.ID, priority)
+}
+
+func (e *Endpoint) handshake(now peer.Time, with peer.Contact) (bytes int) {
+	if e.Peers.Met(now, with) {
+		return 0
+	}
+	return upkeep.Handshake
 }
 
 // Wasted counts bytes as maintenance although the kind of their call does not show it: those of a repair that
 // delivered nothing, or of a lookup that was made for upkeep.
 func (e *Endpoint) Wasted(now peer.Time, bytes int) {
 	e.bytes[Maintenance] += int64(bytes)
+	e.upkeep[e.handling] += int64(bytes)
 	e.Ceiling.Charge(now, bytes)
+}
+
+// UpkeepOf counts the maintenance that some kinds of call have caused. What was wasted outside any call is put down to Query.
+func (e *Endpoint) UpkeepOf(kinds ...Kind) (bytes int64) {
+	for _, kind := range kinds {
+		bytes += e.upkeep[kind]
+	}
+	return bytes
 }
 
 // Delivered takes back bytes of upkeep that were repair after all, since they brought keys to a node that lacked them.
@@ -80,20 +97,18 @@ func (e *Endpoint) Delivered(now peer.Time, bytes int) {
 	e.Wasted(now, -bytes)
 }
 
-// admit sets room aside for a request of upkeep, or else tells its sender when to come back.
+// admit sets room aside for a request of upkeep, or else tells its sender to come back later.
 func (e *Endpoint) admit(now peer.Time, from peer.Identity, f frame, t terms) (invited int, ok bool) {
 	if from.ID == e.Self.ID {
 		return 0, true
 	}
 	t.cost = min(t.cost, upkeep.MaxExchange)
 	granted := e.Ceiling.GrantAnswer(now, t.priority, t.cost)
-	if granted || t.cost <= trifle {
+	if granted || t.cost <= trifle || rules[f.kind].terse && f.typ == frameRequest {
 		e.Ceiling.Invite(t.cost)
 		return t.cost, true
 	}
-	wait := e.Ceiling.GiveTurn(now, t.priority, t.cost, uint64(from.ID)+uint64(f.number))
-	later := note(noteLater, uint64(wait.Milliseconds()))
-	e.count(now, f.kind, from.Cost+e.send(now, from.Contact, frameWorking, f.kind, f.number, later))
+	e.count(now, f.kind, from.Cost+e.send(now, from.Contact, frameWorking, f.kind, f.number, note(noteLater, 0)))
 	return 0, false
 }
 

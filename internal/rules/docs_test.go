@@ -43,6 +43,16 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 	}
 }
 
+func TestEveryPageThatTheCodeCitesExists(t *testing.T) {
+	for _, name := range append(files(t, ".go"), files(t, ".yml")...) {
+		for _, page := range matches(`\b((?:docs|journal)/[\w/-]+\.md)`, read(t, name)) {
+			if _, err := fs.Stat(repository, page); err != nil {
+				t.Errorf("%s cites %s, which is not there", name, page)
+			}
+		}
+	}
+}
+
 // The journal is history, and may speak of tests that have gone since.
 func TestEveryTestThatIsCitedExists(t *testing.T) {
 	var tests []string

@@ -32,6 +32,8 @@ var partlyHarmless = map[string]*regexp.Regexp{
 	"math/rand/v2":   oneOf(`New\w*|ChaCha8|PCG|Rand`),
 	"sync":           oneOf(`Pool`), // spare buffers decide nothing
 	"time":           oneOf(`Duration|Time|Unix\w*|\w+second|Second|Minute|Hour`),
+	// Nor does the timer by which this pool lets go of them.
+	module + "internal/pool": oneOf(`Of`),
 	// The rest of member makes keys and ids, from the system's randomness.
 	module + "internal/member": oneOf(`Certificate|Credential|Expiry|Max\w+|Network|Order|OrderKind|PublicKey\w*|Read\w+|Sheet\w*|Signature|Takedown\w*|Terms|Writ|` +
 		`Found|LegacyWriteOff|Revoke|RollCall|StandingVouch|Vouch|Withdrawal|WriteOff|WriteOffCount`),

@@ -144,7 +144,7 @@ func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) { return env.Off
 func (h *host) Size(blob.Key) int64                             { return 1 }
 func (h *host) Delete(key blob.Key)                             { delete(h.store, key) }
 func (h *host) Space() (used, limit int64)                      { return 0, 1 << 30 }
-func (h *host) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, done func(peer.Time, env.Offer, bool)) {
+func (h *host) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, _ int64, done func(peer.Time, env.Offer, bool)) {
 	done(now, env.Offer{Size: 1}, true)
 }
 func (h *host) Holds(key blob.Key) (env.Holding, bool) {

@@ -185,3 +185,25 @@ func BenchmarkQuestionsToFullKeepers(b *testing.B) {
 		b.Logf("%+v after %v: all keepers together sent %d bytes and worked for %v, at most %v at a time", answer, fleet.now-began, *bytes, busy, longest)
 	}
 }
+
+// Most keepers are told only minutes later that the lists with the former runs are retired.
+func TestMachinesMayStopOnceTheLastWaveHasItsVotes(t *testing.T) {
+	b := benchOf(24, 6)
+	b.run(3 * time.Minute)
+	campuses := make([][]*host, 6)
+	for i, h := range b.hosts {
+		campuses[i%6] = append(campuses[i%6], h)
+	}
+	for _, h := range campuses[0] {
+		h.start(Boot{})
+	}
+	for end := b.now + time.Minute; b.now < end && slices.ContainsFunc(campuses[0], func(h *host) bool { return !h.Voting() }); {
+		b.run(time.Second)
+	}
+	b.run(2 * time.Second)
+	for _, campus := range campuses[1:] {
+		if ruling := b.okToStop(campus...); len(ruling.Objections) > 0 || ruling.Machines != 4 {
+			t.Errorf("after %v: %+v", b.now, ruling)
+		}
+	}
+}

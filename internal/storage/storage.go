@@ -90,7 +90,8 @@ type Node struct {
 	partners  *partners.Table
 	intake    *intake.Intake
 	repair    *repair.Repairer
-	leeway    int // gathered since reconfig last had a beat
+	leeway    int       // gathered since reconfig last had a beat
+	beatFrom  peer.Time // when the next beat may come; zero before the start
 }
 
 // New returns a node with nothing on its disk.
@@ -181,12 +182,7 @@ func (n *Node) beat(now peer.Time) {
 		n.repair.Follow(now)
 		n.Health.Follow(now)
 	}
-	period := budget.Beat
-	if n.Role.Idle() && n.Inventory.Len() == 0 {
-		period *= 4 // it spares the battery of a node that keeps nothing, as most do
-	}
-	n.env.Alarms.Set(now+period, n.beat)
-	n.log.Tend(now, period)
+	n.log.Tend(now, n.planBeat(now))
 	if !n.env.Overlay.Ready() {
 		return
 	}
@@ -211,13 +207,30 @@ func (n *Node) beat(now peer.Time) {
 	}
 }
 
+// planBeat sets the next beat. A node that keeps nothing, as most do, spares its battery: it beats more seldom, and if it can when it is awake anyway.
+func (n *Node) planBeat(now peer.Time) (period time.Duration) {
+	period, give := budget.Beat, time.Duration(0)
+	if n.Role.Idle() && n.Inventory.Len() == 0 {
+		period, give = 4*budget.Beat, budget.Beat
+	}
+	from := now + period - give
+	n.beatFrom = from
+	n.env.Alarms.SetUnless(now+period+2*give, func() bool { return n.beatFrom != from }, n.beat)
+	return period
+}
+
 // Receive implements peer.Layer.
 func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) {
 	n.env.Calls.Receive(now, from, message)
 }
 
 // Tick implements peer.Layer.
-func (n *Node) Tick(now peer.Time) { n.env.Alarms.Ring(now) }
+func (n *Node) Tick(now peer.Time) {
+	n.env.Alarms.Ring(now)
+	if n.beatFrom != 0 && now >= n.beatFrom {
+		n.beat(now)
+	}
+}
 
 // Deadline implements peer.Layer.
 func (n *Node) Deadline() peer.Time { return n.env.Alarms.Next() }
@@ -335,13 +348,25 @@ type Stats struct {
 	RepairedCopies, RepairedBytes int64
 	// MaintenanceBytes and RepairBytes are the IP bytes of messages, sent and received, without the bodies.
 	MaintenanceBytes, RepairBytes int64
+	// Upkeep is the largest parts of MaintenanceBytes.
+	Upkeep Upkeep
 }
+
+// Upkeep is bytes of maintenance, by the work that they went on.
+type Upkeep struct{ Holders, Configurations, Pulls, Relays, Copies int64 }
 
 // Stats takes a snapshot.
 func (n *Node) Stats() Stats {
 	return Stats{
 		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
 		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
+		Upkeep: Upkeep{
+			Holders:        n.env.Calls.UpkeepOf(rpc.Heartbeat, rpc.Compare, rpc.Sift, rpc.Check, rpc.Share),
+			Configurations: n.env.Calls.UpkeepOf(rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet),
+			Pulls:          n.env.Calls.UpkeepOf(rpc.Split, rpc.List),
+			Relays:         n.env.Calls.UpkeepOf(rpc.Relay, rpc.Publish),
+			Copies:         n.env.Calls.UpkeepOf(rpc.Copy, rpc.Vouch),
+		},
 		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance),
 		RepairBytes:      n.env.Calls.Bytes(rpc.Repair),
 	}

@@ -15,11 +15,11 @@ type Statement struct {
 }
 
 // untold is how much a node that is using up its room may spend before it needs a new Statement.
-const untold = 2 * MaxExchange
+const untold = MaxExchange
 
 // Statement returns the last minute, which ends at the given date, unless the previous Statement will do.
 func (c *Ceiling) Statement(now peer.Time, date time.Time) (s Statement, isNews bool) {
-	calm := c.Room(now, Ring) > perMinute-60*Rate-untold
+	calm := c.Room(now, Ring)+leaves[Ring] > perMinute-60*Rate-2*untold
 	if calm || c.total-c.told < untold {
 		return s, false
 	}

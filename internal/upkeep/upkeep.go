@@ -1,11 +1,13 @@
 // Package upkeep is the one account of a node's maintenance traffic, for all its layers and for a fleet of any size.
 //
-// Every byte of maintenance that the node sends or receives is charged to it, whoever began the exchange. An exchange
-// begins only if both ends have room for all of it, and the less urgent the work, the more room it must leave behind.
-// Work that does not fit waits. Every message tells of its sender's room (shortage.go), so callers hold back unasked.
+// Every byte of maintenance that the node sends or receives is charged to it, whoever began the exchange. The room is what
+// no minute will miss that is still to end, if Rate is kept for each of its seconds to come. Three rules keep the limit:
 //
-// The room is what no minute will miss that is still to end, if Rate is kept for each of its seconds to come. So after
-// a calm half of a minute's bytes can go at once, which is when a failure needs them, and yet the ring is never starved.
+//   - A node begins an exchange only if it has room for all of it. The less urgent the work, the more it must leave.
+//   - Every message tells of its sender's room. A peer that has heard that there is none stays away, so each overshoots once at most.
+//   - A stranger asks first, at a twelfth of a handshake's price, and comes only if it is let in.
+//
+// What cannot wait is the watch on the neighbours and the floors below, and Rate is kept for those.
 package upkeep
 
 import (
@@ -18,12 +20,14 @@ import (
 const (
 	// Limit is the promise: IP bytes a second, sent plus received, in any minute.
 	Limit = 5000
-	// perMinute leaves a twelfth of the limit for what arrives before its senders have heard that there is no room.
-	perMinute = 60 * Limit * 11 / 12
-	// Rate is the bytes a second by which the room grows, at the least. It covers the calm's gossip and the floors.
-	Rate = 2300
-	// calmRate is about what a keeper spends when nothing happens, or when all else waits.
-	calmRate = Rate / 2
+	// perMinute leaves a twentieth of the limit for what arrives before its senders have heard that there is no room.
+	perMinute = 60 * Limit * 19 / 20
+	// Rate is the bytes a second by which the room grows, at the least. The rest of a minute's bytes can go at once.
+	Rate = 1500
+	// calmRate is about what a keeper spends when nothing happens.
+	calmRate = 1150
+	// Handshake is what a first exchange costs besides its messages, and FirstContact about all of it.
+	Handshake, FirstContact = 650, 900
 	// MaxExchange is the most that one exchange may cost.
 	MaxExchange = 10_000
 	// headStart is room for a dozen heartbeats, or a long report.
@@ -44,14 +48,14 @@ const (
 )
 
 // leaves is what each priority must leave for the more urgent ones.
-var leaves = [priorities]int{Holders: 15_000, Puts: 30_000, Absence: 40_000, Routine: 55_000}
+var leaves = [priorities]int{Ring: 5000, Holders: 20_000, Puts: 35_000, Absence: 60_000, Routine: 90_000}
 
 // A floor is what a priority may spend whatever the room, so that no flood, no debt and no earlier process stops it.
 // It is drawn on first, and charged like any other bytes. So it adds nothing to a minute that the priority has filled by itself.
 type floor struct{ rate, burst time.Duration } // bytes a second, and bytes
 
 // Third copies hang on the first two, whose bursts meet a whole view of keepers and ask sixty partners.
-var floorOf = [priorities]floor{Ring: {400, 45_000}, Holders: {300, 12_000}, Puts: {100, 1000}, Absence: {25, 1000}}
+var floorOf = [priorities]floor{Ring: {400, 45_000}, Holders: {300, 12_000}, Puts: {100, 15_000}, Absence: {25, 1000}}
 
 // floors is until when each has been used.
 type floors [priorities]peer.Time
@@ -74,7 +78,6 @@ type Ceiling struct {
 	seconds [61]int32 // the bytes of each, the latest first
 	second  int64     // the latest, which has yet to end
 	spare   int       // the room that there was at its start
-	credit  int       // the same, if the seconds to come needed no more than a calm
 	invited int
 	total   int64
 	told    int64 // the total at the last Statement
@@ -83,7 +86,9 @@ type Ceiling struct {
 
 	own, others floors // for the exchanges that this node begins, and for the rest
 	holds       map[ring.ID]hold
-	nextTurn    [priorities]peer.Time
+
+	promised      int // to strangers that have just been let in
+	promisedUntil peer.Time
 }
 
 // Room is how many bytes work of a priority may take now. It is negative while that work must wait.
@@ -116,16 +121,9 @@ func (c *Ceiling) Grant(now peer.Time, p Priority, bytes int) bool {
 	return c.own.draw(now, p, bytes) || c.Fits(now, p, bytes)
 }
 
-// GrantAnswer is Grant for an exchange that another node has begun.
+// GrantAnswer is Grant for an exchange that another node has begun. It refuses only what the node's Shortage has warned of.
 func (c *Ceiling) GrantAnswer(now peer.Time, p Priority, bytes int) bool {
-	return !c.shut && c.others.draw(now, p, bytes) || c.FitsAnswer(now, p, bytes)
-}
-
-// MayOverdraw is for work that has waited as long as it can. That may take the room of the seconds to come, so that all else
-// waits afterwards, but not while either end would then pass the limit. A zero peer is none.
-func (c *Ceiling) MayOverdraw(now peer.Time, with ring.ID, bytes int) bool {
-	c.refill(now)
-	return bytes <= c.credit-int(c.seconds[0])-c.invited && c.Welcomes(now, with, Absence)
+	return !c.shut && c.others.draw(now, p, bytes) || c.FitsAnswer(now, p, 0)
 }
 
 // Bill has the lookups that begin during a call count as upkeep, at every node on their way. Billing reports whether they do now.
@@ -182,11 +180,10 @@ func (c *Ceiling) refill(now peer.Time) {
 
 // reckon finds the room at the start of a second.
 func (c *Ceiling) reckon() {
-	c.spare, c.credit = perMinute, perMinute
+	c.spare = perMinute
 	past := 0
 	for age, bytes := range c.seconds {
 		past += int(bytes)
 		c.spare = min(c.spare, perMinute-past-(60-age)*Rate)
-		c.credit = min(c.credit, perMinute-past-(60-age)*calmRate)
 	}
 }

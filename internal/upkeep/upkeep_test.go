@@ -58,32 +58,52 @@ func TestCallersHoldBackForAPeerThatSaysThatItHasNoRoom(t *testing.T) {
 	if mine.Welcomes(0, callee, Routine) || !mine.Welcomes(0, callee, Absence) || !mine.Welcomes(0, callee+1, Routine) {
 		t.Error("just the routine work with that peer must wait")
 	}
-	if !mine.Welcomes(holdTime, callee, Routine) {
+	if !mine.Welcomes(longestHold, callee, Routine) {
 		t.Error("a peer that says no more is shunned for good")
 	}
 	theirs.Charge(0, perMinute)
 	mine.NoteShortage(0, callee, theirs.Shortage(0))
-	if mine.MayOverdraw(0, callee, 1) || !mine.Welcomes(0, callee, Holders) {
-		t.Error("a full minute must stop overdue work, and not the watch on the copies")
+	if mine.Welcomes(0, callee, Absence) || !mine.Welcomes(0, callee, Holders) {
+		t.Error("a full minute must stop changes of configuration, and not the watch on the copies")
 	}
 }
 
-func TestOverdueWorkTakesNoMinutePastTheLimit(t *testing.T) {
-	var c Ceiling
-	var totals []int64
-	for now := time.Duration(0); now < 5*time.Minute; now += time.Second {
-		c.Charge(now, calmRate)
-		for c.MayOverdraw(now, 0, 500) {
-			c.Charge(now, 500)
+// Each of a view's peers, and a hundred strangers a second, begin whatever they may.
+func TestOthersTakeNoMinutePastTheLimit(t *testing.T) {
+	const callee, exchange, watch = 7, 400, 400
+	for p := Holders; p <= Routine; p++ {
+		var c Ceiling
+		var callers [52]Ceiling
+		var totals []int64
+		for now := time.Duration(0); now < 5*time.Minute; now += time.Second {
+			c.Charge(now, watch)
+			for range 100 {
+				if c.LetIn(now, p) {
+					c.Charge(now, FirstContact)
+				}
+			}
+			for i := range callers {
+				for p > Holders && callers[i].Welcomes(now, callee, p) {
+					cost := exchange / 3 // of a refusal
+					if granted := c.GrantAnswer(now, p, exchange); granted {
+						cost = exchange
+					}
+					c.Charge(now, cost)
+					callers[i].NoteShortage(now, callee, c.Shortage(now))
+				}
+			}
+			totals = append(totals, c.Total())
 		}
-		totals = append(totals, c.Total())
-	}
-	if totals[0] < perMinute*2/3 || totals[59] > 60*Limit {
-		t.Errorf("it took %d bytes at once, and %d in the first minute", totals[0], totals[59])
-	}
-	for i, total := range totals[60:] {
-		if total-totals[i] > 60*Limit {
-			t.Fatalf("%d B/s from second %d", (total-totals[i])/60, i)
+		for i, total := range totals {
+			if i >= 60 {
+				total -= totals[i-60]
+			}
+			if total > 60*Limit {
+				t.Fatalf("priority %d: %d B/s up to second %d", p, total/60, i)
+			}
+		}
+		if c.Total() < 5*60*Limit/2 {
+			t.Errorf("priority %d: only %d B/s are used", p, c.Total()/300)
 		}
 	}
 }

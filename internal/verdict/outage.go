@@ -8,6 +8,9 @@ import (
 
 const fewer = "stop fewer at once, or wait until those that were stopped last are back"
 
+// These findings pass by themselves.
+const early, unsettled = "early", "unsettled"
+
 // obstacles has the gravest first.
 var obstacles = []struct {
 	outage.Obstacle
@@ -16,11 +19,15 @@ var obstacles = []struct {
 	{outage.Strands, "last-copies", "Some blobs have no copy on any other running machine", "stop fewer at once, or `driftwood drain` these first"},
 	{outage.StopsPuts, "puts", "Too few keepers of some keys would be left to take puts", fewer},
 	{outage.NeedsVouch, "vouch", "So many keepers of some keys would be away that 404s would wait for a vouch or a write-off", fewer},
+	{outage.Early, early, "Machines that were rebooted or emptied have yet to get their votes back", "ask again in a minute; if that lasts, see `driftwood health`"},
 	{outage.Silent, "silent", "Some of the machines do not answer, so nobody can tell what they hold", "check their ids, and that their nodes run"},
 	{outage.Unlisted, "unlisted", "Not all the machines can be found", "check the campus's name, and see `driftwood health` for machines that are down"},
-	{outage.Unsettled, "unsettled", "Copies or votes are still changing hands", "ask again in a minute"},
+	{outage.Unsettled, unsettled, "Copies or votes are still changing hands", "ask again in a minute"},
 	{outage.Busy, "busy", "Some of the machines have been asked too often", "ask again in a minute"},
 }
+
+// namesMachines has the obstacles whose cause is at the machines that raise them.
+var namesMachines = map[outage.Obstacle]bool{outage.Strands: true, outage.Silent: true, outage.Unsettled: true, outage.Busy: true}
 
 // OnOutage puts a ruling into words.
 func OnOutage(ruling outage.Ruling) client.Ruling {
@@ -30,7 +37,7 @@ func OnOutage(ruling outage.Ruling) client.Ruling {
 		raised := false
 		for _, objection := range ruling.Objections {
 			raised = raised || objection.Obstacle == o.Obstacle
-			if objection.Obstacle == o.Obstacle && o.Obstacle != outage.Unlisted {
+			if objection.Obstacle == o.Obstacle && namesMachines[o.Obstacle] {
 				machines = append(machines, objection.Machine)
 			}
 		}
@@ -47,6 +54,9 @@ func OnOutage(ruling outage.Ruling) client.Ruling {
 	}
 	if safety == client.Safe && ruling.LeavesOne {
 		r.find(client.Warning, "one-copy", "Some blobs will be down to one running copy until repair has run", "stop fewer at once, if you can")
+	}
+	if safety == client.Safe && ruling.LeavesFew {
+		r.find(client.Warning, "few-keepers", "Puts will be refused meanwhile, since they need three machines", "be quick, or add a machine first")
 	}
 	return client.Ruling{Safety: safety, Findings: r.Findings, Asked: ruling.Machines}
 }

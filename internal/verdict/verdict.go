@@ -127,6 +127,7 @@ func (r *report) judgeWaits(unfounded bool) {
 		r.find(client.Failing, "few-keepers", "Puts are refused, since only "+count(keepers, "keeper is", "keepers are")+" in reach", "run at least three machines that may store")
 	} else if r.Waiting.Puts > 0 {
 		r.find(client.Failing, "puts", "Puts are refused by the keepers of "+percent(r.Waiting.Puts)+" of keys", advice)
+		advice = "this ends in the same way"
 	}
 	if waiting := max(r.Waiting.NotFound, r.Waiting.Vouch); waiting > 0 {
 		r.find(client.Warning, "not-found", "The keepers of "+percent(waiting)+" of keys say 503 in place of 404", advice)

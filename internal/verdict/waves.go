@@ -25,7 +25,13 @@ func (w Wave) Outage() (outage client.Outage) {
 	return outage
 }
 
-// Waves gives each campus one, and halves those that are not safe. The keepers are in ring order, and the halves take them by turns, since neighbours share most.
+// SoonSafe reports whether nothing stands in an outage's way that will not pass by itself. That will do for a plan, since each wave is asked about again.
+func SoonSafe(ruling client.Ruling) bool {
+	lasts := func(f client.Finding) bool { return f.Code != early && f.Code != unsettled }
+	return ruling.Safety == client.Safe || !slices.ContainsFunc(ruling.Findings, lasts)
+}
+
+// Waves gives each campus one, and halves those that will not be safe. The keepers are in ring order, and the halves take them by turns, since neighbours share most.
 // It ends at a ruling that no halving can help, and returns that.
 func Waves(keepers []client.Peer, ask func(client.Outage) (client.Ruling, error)) ([]Wave, client.Ruling, error) {
 	labs := map[string][]client.Peer{}
@@ -47,7 +53,7 @@ func Waves(keepers []client.Peer, ask func(client.Outage) (client.Ruling, error)
 			ruling, err = ask(wave.Outage())
 		}
 		switch {
-		case err == nil && ruling.Safety == client.Safe:
+		case err == nil && SoonSafe(ruling):
 			waves = append(waves, wave)
 		case err == nil && ruling.Safety == client.Unsafe && (wave.Whole || len(wave.Machines) > 1):
 			untried = append(wave.halves(), untried...)

@@ -1,5 +1,5 @@
 // Package wire reads and writes the fields that Driftwood's messages are made of.
-// Integers are big-endian. Each layer defines its own messages; docs/reference/protocol.md has them all.
+// Integers are big-endian. Each layer defines its own messages; docs/reference/protocol.md says where.
 package wire
 
 import (

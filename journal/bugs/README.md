@@ -11,6 +11,7 @@
 - [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
 - [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
 - [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
+- [A drain waited behind routine upkeep](a-drain-behind-routine-upkeep.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A fetch could run 32 MB ahead of its disk](a-fetch-ran-far-ahead-of-its-disk.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
@@ -20,6 +21,7 @@
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A guest went on calling the dead](a-guest-went-on-calling-the-dead.md)
+- [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
@@ -30,6 +32,7 @@
 - [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
+- [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
 - [A note that could not be erased passed a backup off as a restart](a-note-that-could-not-be-erased.md)
 - [Others' queues brought a keeper's pace down to nothing](a-pace-that-spiralled-down.md)
@@ -162,6 +165,7 @@
 - [700,000 small blobs took a node past 300 MB](many-small-blobs.md)
 - [`fetch` of many small files never ended on a slow link](many-small-files-on-a-slow-link.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
+- [Memory that no budget counted](memory-that-no-budget-counted.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
@@ -196,6 +200,7 @@
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
+- [Do surplus copies ever go?](surplus-copies.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
 - [T4: two stories that held only on their own seeds, and two checks that had lost their edge](t4-stories-bound-to-their-seeds.md)
@@ -209,6 +214,8 @@
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
+- [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
+- [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [The two situations in which a 404 can still be false](two-situations.md)

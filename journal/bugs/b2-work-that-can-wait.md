@@ -11,7 +11,7 @@ This is the fourth attempt, after [cheaper changes](b2-cheaper-changes.md). **Gr
 - After a heal a leader began the same inquiry for each follower that answered.
 - Under puts nearly every report began a search for records, mostly at a keeper that had merely heard of a key sooner.
 
-**Fix.** Most is in `reconfig/pace.go`, and [the manual](../../docs/design/overview.md#upkeep) has the rules.
+**Fix.** Most is in `reconfig/pace.go`, and [the manual](../../docs/design/replication.md) has the rules.
 
 | Change | Why no put and no copy waits for it |
 |---|---|

@@ -18,3 +18,15 @@ On equal hosts no regression shows. So the test now has the fixed 2.18 of the ot
 It is more than the calm would now give it. The command still sizes its hosts by the calm.
 
 What remains true is that failures have not become as much cheaper as the calm. A host that is 70% busy today fares worse in them than one that was 70% busy before.
+
+## So did the uplinks
+
+`TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` allows four late seeds of 16, and had twelve at bd7dda1d. Homes and a quieter calm had shrunk its uplinks by two fifths.
+
+| Code | All ten uplinks, in B/s | Late seeds of 16 |
+|---|---|---|
+| cf50dd8 | 49,100 to 66,400 by its calm, and 57,300 in the mean | 2 |
+| 2f349b79 | 25,400 to 41,700 by its calm, and 34,400 in the mean | 10 |
+| 79e63034 | 57,000 | 3 |
+
+The test now has the fixed 57,000, with the same bound and seeds. Both programs go on offering such links about three times what they carry: upkeep keeps to its account, and does not yield to loss.

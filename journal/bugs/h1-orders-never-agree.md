@@ -7,7 +7,7 @@ The lecture's parts were still served, and nodes spent megabytes a second. Found
 When the ceiling had no room for the next page the search was dropped, and began again at the same place. And a node that saw any difference asked back, so two
 nodes that each lacked something asked each other without end, which took the very room that a page needed.
 
-**Fix.** The exchange is replaced ([protocol](../../docs/reference/protocol.md#orders)). The asker describes spans of its book by count and hash, and splits the first span in which its partner has
+**Fix.** The exchange is replaced ([protocol](../../docs/reference/protocol.md#messages)). The asker describes spans of its book by count and hash, and splits the first span in which its partner has
 more, until it is empty on the asker's side. Only then are orders sent, so each is news, and a search that is cut short loses a few hundred bytes. Only the first ask of an exchange is a
 reason to ask back. A full ceiling slows orders to one at a time, and never stops them. Keeping the place of a paused search would have cured the cases, but not the repeats.
 

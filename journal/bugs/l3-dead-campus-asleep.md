@@ -29,7 +29,7 @@ A blob that lacks them gets the rest on its first night, and keeps them until th
 
 **Cost,** simulated with 40 TB on 600 lab machines of 1 TB, of which half close, on one seed. Ten days moved 61 TB where they moved 36, and 254 TB were stored where 230 were. The fullest disk was at 80%, and not 73%.
 In return 2% of the blobs had under three copies in reach at the worst time of the tenth day, where 17% had.
-With half the disk that [the manual](../../docs/guide/capacity.md) asks for (20 TB on 150), nine days moved 86 TB where they moved 47, some disks were full on most nights, and the machines that stay on had no room to protect most blobs.
+With half the disk that [the manual](../../docs/capacity.md) asks for (20 TB on 150), nine days moved 86 TB where they moved 47, some disks were full on most nights, and the machines that stay on had no room to protect most blobs.
 We also tried making the third such copy by day. In a fleet as tight it crowded out other blobs' first, and 99.4% were in reach at night where 99.9% had been.
 Where machines stay on at only two campuses, one of those has two copies, so its outage is no longer free. No format or message changes.
 

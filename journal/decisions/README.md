@@ -2,7 +2,9 @@
 
 `tools/index-journal` writes this list.
 
+- [A get's path through memory and threads](a-gets-path-through-memory.md)
 - [What a get of 2 MiB costs](a-gets-processor-time.md)
+- [A hard account for upkeep](a-hard-account.md)
 - [Gets on a crowded access point](access-points.md)
 - [Aiming, flooding and false reports](aiming.md)
 - [What multiplied the work after a failure or a flood](amplifiers.md)
@@ -37,8 +39,10 @@
 - [The front door: who may call the API](front-door.md)
 - [Keeping four copies when the holders are full](full-stores.md)
 - [A get turns to an ordered list of sources](get-sources.md)
+- [Gets beside repair on a shared uplink](gets-beside-repair.md)
 - [The ring by gossip alone](gossip-alone.md)
 - [Who is on the ring: dial-back, and no incarnation numbers](guests.md)
+- [While a fleet grows, heads change lists a block at a time](heads-of-blocks.md)
 - [Health: ask down a tree, and audit by sums](health.md)
 - [An heir counts only once it is vouched for](heirs-need-a-vouch.md)
 - [A reader that ignores loss](hogs.md)
@@ -51,6 +55,7 @@
 - [A large file is hashed as it arrives, and crosses the network once](large-downloads.md)
 - [Keeping a history small](lines.md)
 - [Authenticating every datagram inside 5 KB/s](link.md)
+- [Lists under a hard account](lists-under-a-hard-account.md)
 - [The slowest 1% of lookups](lookup-tail.md)
 - [Unchanged files are checked in batches, and fetched ones are synced in groups](many-small-files.md)
 - [A margin for spread configurations](margin.md)
@@ -87,18 +92,25 @@
 - [Keeping keys off the wire](secret-keys.md)
 - [A seek has the link to itself, and playing still reads ahead](seeks-and-read-ahead.md)
 - [Doubts that no lost disk explains](service.md)
+- [Loss without a queue: shallow buffers, and homes that begin together](shallow-buffers-and-bells.md)
 - [Reading it as a newcomer](shape.md)
 - [Which calls an overloaded node turns away](shedding.md)
 - [Simulating 600,000 real nodes](simulator.md)
+- [Small puts, small files and wake-ups, a second time](small-files-on-a-used-disk.md)
 - [A small get, from 3,000 a second to 20,000](small-gets.md)
 - [Small puts](small-puts.md)
 - [Storms: simulating the whole node](storm.md)
 - [Storms for the second design](storms-second.md)
 - [The storms judge by the contract](storms-third.md)
+- [A card has stubs of its keys](stubs-on-the-cards.md)
+- [The switches that are off by default](switches.md)
 - [The job and the target](target.md)
 - [A course's terms are in its record](terms-in-the-record.md)
 - [The storms' judge under the rule for reboots](the-judge-of-reboots.md)
+- [A manual for a stranger, which a test follows](the-manual.md)
+- [The pace of a patch night](the-pace-of-a-patch-night.md)
 - [A restarted process goes on as the same run](the-run-note.md)
+- [The tail of a get, once campuses had homes](the-tail-of-a-get.md)
 - [Titles and edition numbers without clocks](titles-and-numbers-without-clocks.md)
 - [Moving a body in the wire's own time](transport.md)
 - [Digests that a member cannot match](twins.md)

@@ -29,7 +29,7 @@ and not at midnight. That matters only where there are no labs, since the laptop
 
 ## What it showed (simulated)
 
-[The manual](../../docs/guide/capacity.md) has the tables, and [placement.md](placement.md) the choices that they led to.
+[The manual](../../docs/capacity.md) has the tables, and [placement.md](placement.md) the choices that they led to.
 The runs with no labs, with 3,000 machines and nights, and with 600 machines had a nudge of 20, where 24 ships.
 
 | 400 TB | First design | Second |

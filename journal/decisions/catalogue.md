@@ -1,7 +1,7 @@
 # A catalogue made of blobs and notes
 
 Nothing listed courses, and "Tides-101" got an error in the parser's words. Wanted: 100,000 courses, typos forgiven, no server, next to no upkeep,
-200 ms at a node that has the catalogue, 2 s at a newcomer, and a new course within a minute. [The manual](../../docs/design/catalogue.md) has the result.
+200 ms at a node that has the catalogue, 2 s at a newcomer, and a new course within a minute. [The manual](../../docs/design/courses.md) has the result.
 
 The texts for all figures are real one-line summaries of software packages, three to a description, so that every course has about 200 characters and 33 distinct words.
 About 17,000 publishers own them unevenly. That makes 30.7 MB, or 15.0 MB compressed, of which 4.8 MB are keys and dates.

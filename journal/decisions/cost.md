@@ -24,7 +24,7 @@ No function stands out. **A node pays for being woken, and for meeting strangers
 
 Together they took 28% off the context switches, but only about 13% off an idle node and 6% off a VM under gets, which is near the noise.
 A timer slack of 1 ms, on one VM of the same run, took another third off its switches. That suits 316 processes on a machine and might upset a lone
-node's pacing, so it is a setting of the [lab's shell](../../docs/reference/lab.md#many-hosts) and not of the node.
+node's pacing, so it is a setting of the [lab's shell](../../docs/testing.md#many-hosts) and not of the node.
 
 ## A put
 

@@ -13,7 +13,7 @@ This is the full list as it stood at 19e5690. [The page on security](../../docs/
 | Reading blobs or keys off the wire | Everything is encrypted, under keys that are thrown away, except the gossip in a first contact. | `TestAKeyIsNotOverheardOnFirstContact` |
 | Aiming bodies or replies at a victim | A session serves only an address that has proved that it receives. | `TestABodyCannotBeAimed`, `TestAHelloFromAVictimsAddressGetsNoKeyAndLittleElse` |
 | Forging, undoing or replaying an order of the authority | Orders are signed. Only a withdrawal cancels another, the standing vouch that it names. A write-off names its machines, and has a date. A vouch, and a fresh start after a write-off, hold only for the runs that they name. | `internal/orders` |
-| Using a spent or withdrawn token after the authority is restored | Open tokens [go on hold](../../docs/guide/operators.md#the-authority-is-down) in any copy of its folder, and after a reboot. | `TestARestoredFolderHonoursOnlyNewTokens` |
+| Using a spent or withdrawn token after the authority is restored | Open tokens [go on hold](../../docs/guide/recovery.md#the-enrolment-server-is-down) in any copy of its folder, and after a reboot. | `TestARestoredFolderHonoursOnlyNewTokens` |
 | Posing as the authority | An invitation's token pins its key, and the token's secret is sent only after that is proved. | `TestAnImpostorIsNotToldTheSecret` |
 
 ## Against a reader
@@ -67,7 +67,7 @@ These hold against publishers too. [The last review](readers.md) lists every mes
 | Filling the key indexes, so that puts stop | No publisher may bring a keeper more records than it leaves room for. A restart does not renew that. | `TestPutsWorkAgainOnceAPublisherThatFilledTheIndexesIsRevoked` |
 | Keeping a holder hashing, by putting what it has | Beyond a quota its requests wait. | `TestAPublisherCannotHaveAHolderHashWithoutEnd` |
 | Taking all of a keeper's places for puts | One that has under an even share gets more places, or one of the greediest's. | `TestTwoPublishersCannotTakeAllOfAKeepersPlaces`, `TestFortyPublishersCannotTakeAllOfAKeepersPlaces` |
-| A hostile manifest, or taking another's course name | Names, depths and sizes are bounded, and editions are signed. Keepers take a note only from its author, and no second claim to a title ([limits](../../docs/design/names.md)). | [courses.md](../../docs/reference/manifests.md#manifests) |
+| A hostile manifest, or taking another's course name | Names, depths and sizes are bounded, and editions are signed. Keepers take a note only from its author, and no second claim to a title ([limits](../../docs/design/courses.md)). | [courses.md](../../docs/reference/protocol.md#manifests) |
 | Backdating an edition after being revoked | An edition needs two keepers as witnesses, and their links refuse the revoked. | `TestAThiefAndAKeeperCannotFileAnEditionAfterTheRevocation` |
 
 ## Against a keeper
@@ -79,7 +79,7 @@ A *history* is a keeper's account of which keepers have had a stretch of the key
 | Forging votes, to cause a 404 | A 404 needs three keepers of the key that are on their own lists, and everybody on those lists must have been asked. Any that has the key overrules the rest. A put leaves any one vote out. | `TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers`, `TestAKeeperThatHasCapturedALaptopCannotProveAKeyAbsent`, trial `hostile` |
 | Forging a history | It is heard only on keys that it, or its hearer, may lead. A configuration that could not be retired without it is taken only if two other keepers have it too. | `TestAKeeperCannotBloatOrWedgeHistories`, `TestAKeeperIsNotHeardOnTheWholeRing` |
 | Forging a history that no write-off could overrule | One with no open configuration is refused. So is an epoch above the seconds since 1970, so a higher one can always be made. | `internal/sim/storm/forgery_test.go` |
-| Making up notes, or crowding out a course's editions | A note is recorded, and listed on one keeper's word, only with its [proof](../../docs/reference/manifests.md#notes). | `TestAKeeperCannotCrowdOutANote`, `TestNoMemberCanBlockACourseWithForgedNotes`, `TestAKeeperCannotHaveForgedNotesPulledFromIt` |
+| Making up notes, or crowding out a course's editions | A note is recorded, and listed on one keeper's word, only with its [proof](../../docs/reference/protocol.md#notes). | `TestAKeeperCannotCrowdOutANote`, `TestNoMemberCanBlockACourseWithForgedNotes`, `TestAKeeperCannotHaveForgedNotesPulledFromIt` |
 | Claiming a title that is taken | It finds no witnesses. If it found them beforehand, nodes that have served the course keep to it, and the rest answer 409 until it is revoked. | `TestNobodyWitnessesASecondClaimOrAnothersNote`, `TestAHoardedClaimSparesACoursesReadersAndEndsWithItsAuthor` |
 | Filling a table, or wasting another keeper's work | Each has [quotas](../../docs/design/security.md#rogues). Keepers' word never fills the last sixth of the key index. | `TestAKeeperCannotFillTheKeyIndex` |
 | Listing the network's keys | A keeper lists its keys only to those that keep, or kept, the keys around it. | `TestAKeeperCanListOnlyTheKeysNearItsPlace`, `TestAMemberThatKeepsNothingCannotListKeys` |
@@ -94,7 +94,7 @@ A *history* is a keeper's account of which keepers have had a stretch of the key
 | Another login calls the API | It may read. For anything else the node asks the kernel whose socket is calling. | `TestAnotherLoginMayOnlyRead` |
 | Another login fills the node's memory | A header's lines are bounded, and orders are listed only once there is room. | `TestAHeaderOfManyLinesIsRefusedBeforeItEnds`, `TestOrdersAreListedOnlyOnceThereIsRoom` |
 | Another login answers in the node's place | systemd holds a service's port. On Linux a command also [checks whose port it is](../../docs/reference/api.md#who-may-call), before it sends a change or the token. | `TestThePortThatTheServiceManagerHoldsIsNeverFree`, `TestAnotherLoginAtTheAPIsPortAcknowledgesNoPutOfRoots` |
-| A published page times its files, to learn what the node has read | Its scripts run only with the [reader's consent](../../docs/reference/files.md#published-pages), which no published page can give. | `TestAPageCannotProbeWhatItsNodeHasRead`, `TestAReaderAllowsACoursesScriptsAndTakesThatBack` |
+| A published page times its files, to learn what the node has read | Its scripts run only with the [reader's consent](../../docs/reference/api.md#published-web-pages), which no published page can give. | `TestAPageCannotProbeWhatItsNodeHasRead`, `TestAReaderAllowsACoursesScriptsAndTakesThatBack` |
 | Another login holds hundreds of slow downloads | A quarter of the files and the disk that clients may hold is kept for the node's own user. | `TestAnotherLoginsDownloadsLeaveRoomForTheOwners` |
 
 ## Quotas

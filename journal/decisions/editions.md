@@ -3,7 +3,7 @@
 An independent check broke the [first design](courses.md#names-without-consensus) four ways, on real processes. With one campus of
 three off, 30 of 30 names did not open. An acknowledged correction was rolled back when written-off machines returned. One lost record
 killed a name. And 9 KB of made-up keys did the same. All four came from one rule: *a listing has every note of a label, read, or fails.*
-[docs/courses.md](../../docs/design/names.md) says what replaced it.
+[docs/courses.md](../../docs/design/courses.md) says what replaced it.
 
 ## What a key says
 

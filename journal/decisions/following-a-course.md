@@ -1,7 +1,7 @@
 # Following a course
 
 A student could keep nothing for the train. Only what had been viewed was in the cache, and one new edition made even that a 503.
-`driftwood follow` now keeps a course whole. No protocol changed. [The manual](../../docs/guide/follow.md) has the promises.
+`driftwood follow` now keeps a course whole. No protocol changed. [The manual](../../docs/guide/students.md) has the promises.
 The options that lost were reckoned, not built.
 
 ## Which edition the name leads to during an update

@@ -49,3 +49,8 @@ A longer life for pages would cut it in proportion, but would leave the page gre
 - A holder that answers a get without an offer has not always lost its copy: it may have no ticket to give. Its answer now says so, or an overload could have been reported as a loss.
 
 [The runs](../runs/health.md) have the figures.
+
+## Passing the sum down
+
+With a page open on each of 6,000 simulated machines, the busiest carried 10,319 B/s and the median 132. We reckoned that the ring's first keeper was the root and the first head at every level, in both directions, and that one after a long gap had sixty laptops.
+The sum now comes down a level at a time, through keepers a third of the way into each branch, and sixteen keepers share the last step. Together those give 4,614 and 81 B/s on the same seed; they were not measured apart. A call takes 1.7 s where it took 1.4.

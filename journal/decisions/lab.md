@@ -2,7 +2,7 @@
 
 The simulator runs the node's own code under its authors' assumptions. The lab is the other kind of
 evidence: real processes, seen only through the command and HTTP, judged by a checker that was written
-from the documents without reading the node. [docs/lab.md](../../docs/reference/lab.md) says how to use it.
+from the documents without reading the node. [docs/lab.md](../../docs/testing.md#the-lab) says how to use it.
 
 Every run below was on one 32-core machine that was shared and mostly over 80% busy, over loopback. The
 verdicts mean something; the waits mean little.

@@ -17,7 +17,7 @@ like a healthy smaller network. Yet *not found* for an acknowledged blob is a wr
 
 We looked for something simpler than rosters and found nothing as safe. Leases lean on clocks, and these machines sleep. A fixed
 number of shards avoids runs of slices, but no one number suits both 3 keepers and 60,000. Rosters of 16 are cheaper, but lose 7%
-of puts when half the fleet goes. [docs/storage.md](../../docs/design/overview.md) has the rule as built.
+of puts when half the fleet goes. [docs/storage.md](../../docs/design/replication.md) has the rule as built.
 
 ## What we changed from the model, and why
 

@@ -13,7 +13,7 @@ and under 5 KB/s of maintenance a node, also at 600,000. The promise is 99% with
 75 gets, so 1% of misses would touch half of all viewings.
 
 **What it assumes.** Round trips of 10 to 60 ms, laptops at 100 Mbit/s, and blobs that the link can carry in the time. For the full
-400 TB, 5 to 10% of the fleet must be lab machines with 1 TB each ([capacity](../../docs/guide/capacity.md)).
+400 TB, 5 to 10% of the fleet must be lab machines with 1 TB each ([capacity](../../docs/capacity.md)).
 
 **Others.** IPFS took a median 2.9 s for 0.5 MB in its 2022 study; a tuned BitTorrent DHT looks up in 100 to 200 ms; Kraken,
 inside data centres, serves a crowd in 1.8 times the line-rate time at p99. We found none that keeps the only copies on such a

@@ -2,10 +2,14 @@
 
 `tools/index-journal` writes this list.
 
+- [Every target of the campus, at full size](a-campus-at-full-size.md)
 - [An independent check of the changed tests, and of proving each block](a-check-of-the-changed-tests.md)
+- [A check of the changes to upkeep and speed](a-check-of-the-changes-to-upkeep-and-speed.md)
+- [A student's and a lecturer's day: each promise, run](a-students-and-a-lecturers-day.md)
 - [An independent check of homes, relays, caches and courses](an-independent-check-of-homes-and-courses.md)
 - [An independent check of the rule for reboots](an-independent-check-of-reboots.md)
 - [An independent check of the last changes](an-independent-check-of-the-last-changes.md)
+- [An operator's day: each promise, run](an-operators-day.md)
 - [Benchmarks](benchmarks.md)
 - [The boot of 60,000 real nodes](boot-of-60000.md)
 - [Days and nights of 60,000 nodes and 400 TB](capacity.md)
@@ -24,6 +28,7 @@
 - [The fixes to publishing, fetching, orders, names and upgrades, checked independently](everyday-fixes-checked.md)
 - [The final check](final-check.md)
 - [First reads among 6,000 simulated nodes, and a hall of 500](first-reads-6000.md)
+- [A thousand nodes at full weight](full-weight.md)
 - [Lecture halls on real processes](halls.md)
 - [Health, lost blobs and ok-to-stop, against the disks](health.md)
 - [Homes and the one account, on 6,000 real nodes](homes-on-6000.md)
@@ -33,8 +38,11 @@
 - [Repair's shares and TCP's, with the shared window](repair-and-tcp-beside-one-window.md)
 - [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)
 - [On real machines](scale.md)
+- [60,000 real nodes through every failure](sixty-thousand.md)
+- [Storms, sweeps and promises, as the account became hard](storms-and-promises-under-the-hard-account.md)
 - [Storms under the rule for reboots](storms-under-the-rule-for-reboots.md)
 - [What became of each simulated test under the rule for reboots](tests-under-the-rule-for-reboots.md)
 - [The cost of each call](the-cost-of-each-call.md)
 - [The page on 10 files and on 100,000](the-page.md)
+- [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)

@@ -10,7 +10,7 @@ All figures are measured, on real processes on loopback, on four cores or fewer.
 |---|---|---|
 | Wrong answer | A course that had been withdrawn and published again [got 410](../bugs/a-stale-withdrawal.md) from a lookup that began earlier. Found by reading, and then played in `courses.py`. | Mended in 76784466 |
 | Refusal | On a disk that its owner had filled, a lab kept 1.7 GB of cache and refused the upload of a 64 MiB put. The cache heeded its floor only when it took a copy. | Mended in 9fff118c |
-| 503 | Behind a cut, a reader that meets a rotten copy at the home is not sent to the laptop that has a sound one: 4, 4 and 1 of 6 gets in three runs. By reading, it leaves the home for the next, which knows of no copy. | **Open.** `edges.py` prints it as a known miss. The cure may be to ask that home again, with itself among the bad sources. |
+| 503 | Behind a cut, a reader that meets a rotten copy at the home is not sent to the laptop that has a sound one: 4, 4 and 1 of 6 gets in three runs. By reading, it leaves the home for the next, which knows of no copy. | Mended in 62901287, as a simulated story shows. `edges.py` now demands it too. |
 
 ## The main run
 

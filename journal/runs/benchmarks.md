@@ -231,7 +231,7 @@ cost no extra round trip in v0.2.0 ([now one](../decisions/secret-keys.md)), and
 
 ## On many machines
 
-[`driftwood-lab`](../../docs/reference/lab.md) on VMs in five sites, 10 to 60 ms apart, with 0.1% loss, 1,500-byte packets and no cap on a node's link. 10% of the nodes are always on, and 4%
+[`driftwood-lab`](../../docs/testing.md#the-lab) on VMs in five sites, 10 to 60 ms apart, with 0.1% loss, 1,500-byte packets and no cap on a node's link. 10% of the nodes are always on, and 4%
 leave each minute for five minutes. Traffic between VMs crosses tunnels that use their cores, and their processors differ. Waits are rounded up, by 9% at most.
 **No run gave wrong bytes or a false 404.** [The journal](scale.md) tells what gave way.
 
@@ -349,7 +349,7 @@ but **if only the bodies are exempt, a node that is repairing is far over the bu
 A keeper's storage deals only with its 24 windows, whatever the fleet's size. But storage and overlay have **not been run together at 600,000 nodes**, nor with full stores above 400.
 
 **Days at 60,000 nodes** (simulated, with the shipped placement): nothing of 400 TB was lost through nights, a crowd, or a campus lost for an hour or for good.
-Repair moved 34 TB a day, and 126 with the campus destroyed; v0.2.0 moved 155 and 212. [capacity.md](../../docs/guide/capacity.md) has the tables.
+Repair moved 34 TB a day, and 126 with the campus destroyed; v0.2.0 moved 155 and 212. [capacity.md](../../docs/capacity.md) has the tables.
 
 ## One transfer, beside the kernel's TCP
 
@@ -487,3 +487,12 @@ There some leavers sleep or restart; in the simulator (`--nodes 200 --campuses 8
 
 In the first real run all 11,682 lookups were right, the ring was whole at most 2.5 rounds after each shock, and the busiest node took 4,362 B/s with storage. Of two earlier runs, one failed on that
 figure (5,903 B/s in the minute after the boot), and one was void because the machine was overloaded.
+
+## Faults and full stores, as the page of results had them at b00934b3
+
+| What was run | Commit | Result |
+|---|---|---|
+| [An independent check](an-independent-check-of-reboots.md) of reboots, restores and clones, on four to nine lab machines | 600d999 | **Two of its 14 parts gave false 404s.** With both causes fixed, all 36 further runs held. |
+| Twelve VMs lost power 41 times under load. | fc0aa97 | All 9,521 acknowledged blobs were read back, and none ever got 404. |
+| `BenchmarkLargeCatalogue` in `internal/node`: 500,000 blobs on twelve nodes | 841ec95 | After two deaths every blob had three copies in 16 s, and no get was late. Upkeep reached **8,802 B/s** as the keepers quadrupled. |
+| `driftwood-lab run flood`: 1,600 nodes on four eight-core VMs | c6c247b | **The overload outlasted its cause,** in three runs. The scenario has since passed with 400 nodes, and has not been run again at this size. |

@@ -45,7 +45,7 @@ func largeFile(lecturer, student user) {
 	second := lecturer.driftwood("publish", "data")
 	lecturer.Logf("after a 1%% edit %d bytes were sent, or %.2f%%", second.Sent, 100*float64(second.Sent)/float64(size))
 	// The small file's edit lies in two parts of 3,547,745 bytes together, and the manifest has 4,847.
-	// No program that cuts as docs/reference/manifests.md says can send less.
+	// No program that cuts as docs/reference/protocol.md says can send less.
 	if limit := sized(3_555_000, size/20); second.Sent > limit {
 		lecturer.Errorf("that is over %d", limit)
 	}

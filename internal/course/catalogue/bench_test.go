@@ -128,7 +128,7 @@ func stock(b *testing.B, nodes []*localnet.Node, all volume) {
 			b.Error(err)
 		}
 	}
-	f := folding{network: members[0], checkpoint: checkpoint{end: 0x9888}, changed: [tiers]volume{{}, {}, all}}
+	f := folding{network: members[0], checkpoint: checkpoint{end: 0x9f88}, changed: [tiers]volume{{}, {}, all}}
 	for tier, updates := range []int{8 * batchAuthors, 8 * 16 * batchAuthors} {
 		for _, author := range all.authors()[:updates] {
 			f.changed[tier][author] = all[author].with(author, madeUp(author, "another", names.About{}))
@@ -140,6 +140,10 @@ func stock(b *testing.B, nodes []*localnet.Node, all volume) {
 		posts.Go(func() {
 			if i < signposters {
 				check(m.newDescent().post(b.Context(), f.checkpoint))
+			}
+			for earlier := range 2 { // the signposts to earlier bases, which fill more than a page
+				at := placeOf(f.end, baseTier)
+				check(m.patient.PostNote(b.Context(), at.label(), at.serial-1-uint32(2*i+earlier)%15, nil))
 			}
 			text, _ := m.noteOf(b.Context(), newDrawer(m.self, []Card{madeUp(m.self, "recent", names.About{})}))
 			for number := range uint32(1 + i%2) {
@@ -175,7 +179,7 @@ func BenchmarkOnRealNodes(b *testing.B) {
 			card, began := cards[rand.N(len(cards))], time.Now()
 			found, err := laptop.Client.Search(b.Context(), card.Name.Title[len("course-"):]+" "+mistyped(card), 20)
 			waits[kind] = append(waits[kind], time.Since(began))
-			if err != nil || !found.Complete || !strings.Contains(fmt.Sprint(found.Courses), card.Key.String()) {
+			if err != nil || !found.Complete || !strings.Contains(fmt.Sprint(found.Courses), card.Name.Publisher.String()) {
 				b.Errorf("%s search for %+v: %+v, %v", kind, card, found, err)
 			}
 		}

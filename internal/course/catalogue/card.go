@@ -1,7 +1,9 @@
 package catalogue
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -25,6 +27,7 @@ type Card struct {
 	Record     blob.Key // the key of the edition's signed note
 	SharedWith ring.ID
 	Unlisted   bool
+	HasStubs   bool // in place of Key and Record, as in a drawer. Whole keys would be a third of the catalogue.
 }
 
 // CardOf returns the card of a course's newest edition.
@@ -34,7 +37,7 @@ func CardOf(e names.Resolved) Card {
 
 func (c Card) isShown() bool { return !c.Unlisted && !c.IsWithdrawal() }
 
-// A drawer is one publisher's cards. Their texts lie apart from the rest, so that they compress well.
+// A drawer is one publisher's cards. Their texts lie apart from the rest, a line each, so that they compress well.
 type drawer struct{ texts, facts wire.Writer }
 
 func (d drawer) size() int { return len(d.texts) + len(d.facts) }
@@ -61,8 +64,7 @@ func (d drawer) with(author ring.ID, c Card) drawer {
 	if !c.isShown() {
 		c.About = names.About{}
 	}
-	d.texts.Bytes([]byte(c.Name.Title))
-	c.About.Write(&d.texts)
+	d.texts = fmt.Appendf(d.texts, "%s\n%s\n%s\n%s\n", c.Name.Title, c.Title, c.Lecturer, c.Description)
 
 	isShared := c.Name.Publisher != author || c.Second != 0 || c.SharedWith != 0
 	d.facts.Flags(c.Unlisted, c.IsWithdrawal(), isShared)
@@ -74,18 +76,23 @@ func (d drawer) with(author ring.ID, c Card) drawer {
 		}
 	}
 	if c.isShown() {
-		d.facts.Raw(c.Key[:])
-		d.facts.Raw(c.Record[hashAt:])
+		d.facts.Raw(c.Key[:blob.StubSize])
+		d.facts.Raw(c.Record[hashAt:blob.NoteStubSize])
 	}
 	return d
 }
 
 // cut returns the first card, with only the hash of its Record, and the rest. It is false if the drawer is empty or malformed.
 func (d drawer) cut(author ring.ID) (c Card, rest drawer, ok bool) {
-	texts, facts := wire.NewReader(d.texts), wire.NewReader(d.facts)
-	name, err := names.Parse(string(texts.Bytes()))
+	texts, facts, isWhole := []byte(d.texts), wire.NewReader(d.facts), false
+	var lines [fields][]byte
+	for f := range lines {
+		lines[f], texts, isWhole = bytes.Cut(texts, []byte("\n"))
+	}
+	name, err := names.Parse(string(lines[inName]))
 	c.Name = names.Name{Title: name.Title, Publisher: author, Qualified: true}
-	c.About = names.ReadAbout(texts)
+	c.About = names.About{Title: string(lines[inTitle]), Lecturer: string(lines[inLecturer]), Description: string(lines[inDescription])}
+	c.HasStubs = true
 
 	var isWithdrawal, isShared bool
 	facts.Flags(&c.Unlisted, &isWithdrawal, &isShared)
@@ -98,10 +105,10 @@ func (d drawer) cut(author ring.ID) (c Card, rest drawer, ok bool) {
 		c.Key = names.NoFiles
 	}
 	if c.isShown() {
-		facts.Fill(c.Key[:])
-		facts.Fill(c.Record[hashAt:])
+		facts.Fill(c.Key[:blob.StubSize])
+		facts.Fill(c.Record[hashAt:blob.NoteStubSize])
 	}
-	return c, drawer{texts.Rest(), facts.Rest()}, err == nil && texts.OK() && facts.OK()
+	return c, drawer{texts, facts.Rest()}, cmp.Or(err, c.Check()) == nil && isWhole && facts.OK()
 }
 
 // whole completes a card that cut has returned. That takes a hash, so it is not done for all.

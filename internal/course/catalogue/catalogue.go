@@ -4,7 +4,7 @@
 // A publisher keeps the cards of its courses in a drawer, and posts each new version of that to a log. The log is a
 // row of batches, each a label of notes. Publishers also fold its settled batches into the volumes of a checkpoint,
 // which counts once two of them have made the same. A reader takes the last checkpoint and the log since, and
-// searches those in its own memory. docs/design/catalogue.md has the argument.
+// searches those in its own memory. docs/design/courses.md has the argument.
 package catalogue
 
 import (

@@ -100,16 +100,20 @@ func (d *descent) newest(ctx context.Context) checkpoint {
 // expect lists all the labels on the way to a checkpoint at once. If the newest is near it, the descent then takes one round trip.
 func (d *descent) expect(ctx context.Context, end uint32) {
 	for level := range topLevel + 1 {
-		d.listing(ctx, placeOf(end, level).label())
+		d.listing(ctx, placeOf(end, level))
 	}
 }
 
-func (d *descent) listing(ctx context.Context, label string) <-chan course.Listing {
+func (d *descent) listing(ctx context.Context, at place) <-chan course.Listing {
+	label, list := at.label(), d.list
 	if begun := d.listings[label]; begun != nil {
 		return begun
 	}
+	if at.level >= baseTier { // a newcomer's fetch waits for these, and their signposts may fill a page and a half
+		list = d.listHalves
+	}
 	listed := make(chan course.Listing, 1)
-	go func() { listed <- d.list(ctx, label, 0, math.MaxUint64) }()
+	go func() { listed <- list(ctx, label, 0, math.MaxUint64) }()
 	d.listings[label] = listed
 	return listed
 }
@@ -144,7 +148,7 @@ func (d *descent) follow(ctx context.Context, at place, notes []blob.Key) (check
 
 func (d *descent) notesBySerial(ctx context.Context, first place) map[uint32][]blob.Key {
 	label := first.label()
-	listing := <-d.listing(ctx, label)
+	listing := <-d.listing(ctx, first)
 	if !listing.Final() {
 		d.doubt = listing.Err()
 	}

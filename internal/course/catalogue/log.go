@@ -71,7 +71,10 @@ func (n network) list(ctx context.Context, label string, first, last ring.ID) co
 	if len(all.Keys) < blob.NotesPerPage || all.Keys[len(all.Keys)-1].Author() == last {
 		return all
 	}
-	first = all.Keys[len(all.Keys)-1].Author() + 1
+	return joined(all, n.listHalves(ctx, label, all.Keys[len(all.Keys)-1].Author()+1, last))
+}
+
+func (n network) listHalves(ctx context.Context, label string, first, last ring.ID) course.Listing {
 	middle := first + (last-first)/2
 	upper := course.Listing{Complete: true}
 	var beside sync.WaitGroup
@@ -80,14 +83,17 @@ func (n network) list(ctx context.Context, label string, first, last ring.ID) co
 	}
 	lower := n.list(ctx, label, first, middle)
 	beside.Wait()
-	keys := slices.Concat(all.Keys, lower.Keys, upper.Keys)
-	for _, half := range []course.Listing{lower, upper} {
-		if all.Final() && !half.Complete { // the least sure speaks for all
-			all = half
-		}
+	return joined(lower, upper)
+}
+
+// joined lets the less sure speak for both.
+func joined(lower, upper course.Listing) course.Listing {
+	both := lower
+	if lower.Final() && !upper.Complete {
+		both = upper
 	}
-	all.Keys = keys
-	return all
+	both.Keys = slices.Concat(lower.Keys, upper.Keys)
+	return both
 }
 
 // append posts a drawer's note to the end of the log, which is known to reach from.

@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -85,8 +86,8 @@ func (d indexed) card(e entry) Card {
 
 // isNamed spares a look at the whole card.
 func (d indexed) isNamed(e entry, title string) bool {
-	text := d.texts[e.textsAt:]
-	return int(text[0]) == len(title) && string(text[1:1+len(title)]) == title
+	name, _, _ := bytes.Cut(d.texts[e.textsAt:], []byte("\n"))
+	return string(name) == title
 }
 
 // find returns the drawer's card of a course, or the zero one.

@@ -1,12 +1,15 @@
 package catalogue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -48,7 +51,7 @@ func (c *Catalogue) Search(ctx context.Context, q Query) (Results, error) {
 	q.Text = strings.TrimSpace(q.Text)
 	ref, isLink := names.InLink(q.Text)
 	ref, _, _ = strings.Cut(ref, "/")
-	name, err := names.Parse(strings.ToLower(ref))
+	name, err := names.Parse(ref)
 	switch {
 	case err == nil && (isLink || name.Qualified):
 		return c.lookUp(ctx, name), nil
@@ -91,13 +94,21 @@ func (c *Catalogue) lookUp(ctx context.Context, name names.Name) Results {
 	case err != nil:
 		return Results{Freshness: Incomplete}
 	}
-	r := Results{Total: 1}
+	r := Results{Cards: []Card{CardOf(edition)}, Total: 1}
 	if !edition.Confirmed {
 		r.Freshness = Incomplete
 	}
 	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
 	defer cancel()
-	c.addUnlessDown(ctx, &r, CardOf(edition))
+	for _, key := range []blob.Key{edition.Key, edition.Record} {
+		isDown, err := c.names.Store.TakenDown(ctx, key)
+		if isDown {
+			return Results{}
+		}
+		if err != nil {
+			r.Freshness = Incomplete
+		}
+	}
 	return r
 }
 
@@ -113,20 +124,52 @@ func (c *Catalogue) search(ctx context.Context, q Query) Results {
 		return Results{Freshness: Incomplete}
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
-	defer cancel()
 	r.Total = len(hits)
+	hasAllTakedowns := true
 	for _, h := range hits[min(max(q.Skip, 0), len(hits)):] {
 		if len(r.Cards) == q.Limit {
 			break
 		}
-		if c.reader.isMember(h.author) {
-			c.addUnlessDown(ctx, &r, cardOf(drawers, h))
-		} else {
+		card := cardOf(drawers, h)
+		isFolderDown, _ := c.names.Node.HasTakedownOf(card.Key)
+		isRecordDown, isSure := c.names.Node.HasTakedownOf(card.Record)
+		hasAllTakedowns = hasAllTakedowns && isSure
+		if isFolderDown || isRecordDown || !c.reader.isMember(h.author) {
 			r.Total--
+		} else {
+			r.Cards = append(r.Cards, card)
 		}
 	}
+	if !hasAllTakedowns {
+		return c.askAfterEach(ctx, r)
+	}
 	return r
+}
+
+// askAfterEach leaves out the courses that no longer open. Others can be asked only about whole keys, and the names lead to those.
+func (c *Catalogue) askAfterEach(ctx context.Context, all Results) Results {
+	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
+	defer cancel()
+	answers := make([]Results, len(all.Cards))
+	var asking errgroup.Group
+	asking.SetLimit(notesAtOnce)
+	for i, card := range all.Cards {
+		asking.Go(func() error {
+			answers[i] = c.lookUp(ctx, card.Name)
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	standing := Results{Total: all.Total, Freshness: all.Freshness}
+	for i, answer := range answers {
+		standing.Freshness = cmp.Or(standing.Freshness, answer.Freshness)
+		if answer.Total == 0 && answer.Freshness == Complete {
+			standing.Total--
+		} else {
+			standing.Cards = append(standing.Cards, all.Cards[i])
+		}
+	}
+	return standing
 }
 
 // matchInTurn lets one search at a time have the processor, so that a crowd of visitors leaves some for the node.
@@ -155,18 +198,4 @@ func cardOf(drawers map[ring.ID]*piece, h hit) Card {
 		}
 	}
 	return card
-}
-
-func (c *Catalogue) addUnlessDown(ctx context.Context, r *Results, card Card) {
-	for _, key := range []blob.Key{card.Key, card.Record} {
-		isDown, err := c.names.Store.TakenDown(ctx, key)
-		if err != nil {
-			r.Freshness = Incomplete
-		}
-		if isDown {
-			r.Total--
-			return
-		}
-	}
-	r.Cards = append(r.Cards, card)
 }

@@ -33,6 +33,8 @@ func TestASearchForgivesHowPeopleType(t *testing.T) {
 			"Tides-101", "tides101", " 101 tides ", "soren muller", "MU\u0308LLER", "oceanogrphay", "oceonogr", "curents", "the currents", tides,
 			"http://127.0.0.1:7470/#/course/tides-101/week%201", "https://courses.example.edu/files/tides-101/a.mp4?download",
 			"courses.example.edu/#/course/tides-101%40" + tides[len("tides-101@"):], "localhost:7470/dav/tides-101/",
+			"https://courses.example.edu/#/course/Tides-101.", "(https://courses.example.edu/files/tides-101/)",
+			"https://filter.example.com/?url=https%3A%2F%2Fcourses.example.edu%2F%23%2Fcourse%2Ftides-101&data=05",
 		} {
 			w.expect(student, text, "tides-101")
 		}
@@ -66,6 +68,8 @@ func TestWhatIsWithdrawnUnlistedOrTakenDownVanishes(t *testing.T) {
 			w.expect(at, "folder")
 			w.expect(at, "unlisted", "unlisted")
 		}
+		w.DelayTakedowns()
+		w.expect(student, "course", "stays")
 	})
 }
 

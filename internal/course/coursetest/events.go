@@ -77,3 +77,17 @@ func (n *network) NetworkTime() time.Time { return time.Now() }
 
 // RevokeAsOf is Revoke by an authority whose clock says that.
 func (n *network) RevokeAsOf(id ring.ID, date time.Time) { n.change(func() { n.revoked[id] = date }) }
+
+// DelayTakedowns leaves every node unsure of them, unless it asks about a whole key.
+func (n *network) DelayTakedowns() { n.change(func() { n.isBehind = true }) }
+
+// HasTakedownOf implements names.Node.
+func (n *network) HasTakedownOf(stub blob.Key) (has, isSure bool) {
+	n.change(func() {
+		isSure = !n.isBehind
+		for key := range n.banned {
+			has = has || isSure && key.Stub() == stub
+		}
+	})
+	return has, isSure
+}

@@ -36,6 +36,7 @@ type network struct {
 	copies   map[blob.Key]int    // of every key that is recorded
 	away     map[blob.Key]int    // the copies of those that are recorded only on absent machines
 	noQuorum bool
+	isBehind bool // with the takedowns
 	gap      error
 	served   int64
 

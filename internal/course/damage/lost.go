@@ -1,10 +1,12 @@
 package damage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/catalogue"
+	"driftwood/internal/course/names"
 	"driftwood/internal/ring"
 )
 
@@ -24,11 +27,12 @@ type Loss struct {
 	Uses []Use `json:"uses"`
 }
 
-// A Use is a file or a folder of one edition.
+// A Use is a file or a folder of one edition, or a note of the course.
 type Use struct {
-	Course  string `json:"course"`
-	Edition uint32 `json:"edition"`
-	Path    string `json:"path"`
+	Course  string         `json:"course"`
+	Edition uint32         `json:"edition"`
+	Path    string         `json:"path"`
+	Note    names.NoteRole `json:"note,omitempty"`
 }
 
 // List has every keeper name the losses among its keys, several stretches of the ring at a time.
@@ -59,9 +63,13 @@ func List(ctx context.Context, node *client.Client, warrant []byte, patience tim
 
 // Attribute fills in the uses, by reading the manifests of every edition of every listed course. The error tells what it could not read.
 func Attribute(ctx context.Context, node *client.Client, losses []Loss) error {
-	a := attribution{node: node, library: course.NewLibrary(course.Patient(course.Remote(node), patience)), losses: map[string]*Loss{}}
+	a := attribution{node: node, library: course.NewLibrary(course.Patient(course.Remote(node), patience)), losses: map[string]*Loss{}, notes: map[blob.Label][]blob.Key{}}
 	for i := range losses {
 		a.losses[losses[i].Key] = &losses[i]
+		key, _ := blob.ParseKey(losses[i].Key) // the node has written it
+		if key.IsNote() {
+			a.notes[key.Label()] = append(a.notes[key.Label()], key)
+		}
 	}
 	courses, err := listed(ctx, node)
 	var walks errgroup.Group
@@ -77,7 +85,13 @@ func Attribute(ctx context.Context, node *client.Client, losses []Loss) error {
 	return err
 }
 
-func (u Use) String() string { return fmt.Sprintf("%s, edition %d: %q", u.Course, u.Edition, u.Path) }
+func (u Use) String() string {
+	what := cmp.Or(string(u.Note), strconv.Quote(u.Path))
+	if u.Edition == 0 {
+		return u.Course + ": " + what
+	}
+	return fmt.Sprintf("%s, edition %d: %s", u.Course, u.Edition, what)
+}
 
 func listed(ctx context.Context, node *client.Client) (courses []client.Edition, _ error) {
 	for skip := 0; ; skip += catalogue.MaxResults {
@@ -104,6 +118,7 @@ type attribution struct {
 	library *course.Library
 	mu      sync.Mutex
 	losses  map[string]*Loss
+	notes   map[blob.Label][]blob.Key // among the losses
 }
 
 // note reports whether a blob is one of the lost.
@@ -117,14 +132,27 @@ func (a *attribution) note(key string, use Use) bool {
 	return loss != nil
 }
 
-func (a *attribution) course(ctx context.Context, newest client.Edition) error {
-	all, unread := a.node.Editions(ctx, newest.FullName())
-	if unread != nil {
-		all.Editions = []client.Edition{newest}
+func (a *attribution) notesOf(newest client.Edition) {
+	name, _ := names.Parse(newest.FullName()) // the node has written it
+	for label, role := range name.Labels() {
+		for _, key := range a.notes[label] {
+			use := Use{Course: newest.FullName(), Note: role}
+			if role == names.Signed {
+				use.Edition = key.Serial()
+			}
+			if key.Author() == name.Publisher || key.Author().String() == newest.SharedWith {
+				a.note(key.String(), use)
+			}
+		}
 	}
+}
+
+func (a *attribution) course(ctx context.Context, newest client.Edition) error {
+	a.notesOf(newest)
+	all, unread := a.node.Editions(ctx, newest.FullName())
 	for _, edition := range all.Editions {
 		visit := func(path string, key blob.Key, err error) {
-			isLost := a.note(key.String(), Use{edition.FullName(), edition.Number, path})
+			isLost := a.note(key.String(), Use{Course: edition.FullName(), Edition: edition.Number, Path: path})
 			if err != nil && !isLost {
 				unread = err
 			}

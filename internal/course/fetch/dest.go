@@ -16,9 +16,8 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/host/filelock"
 )
-
-var errLocked = errors.New("another fetch is writing it")
 
 // syncFile is a variable so that a test can see when it is called.
 var syncFile = (*os.File).Sync
@@ -63,8 +62,8 @@ func (d *download) claim(madeNow bool) bool {
 	if err != nil || !madeNow && (hasOtherNames(opened) || d.isPlanted(d.partial, opened)) {
 		return false
 	}
-	if err := lock(d.file); err != nil {
-		if !errors.Is(err, errLocked) { // this disk has no locks
+	if err := filelock.Lock(d.file); err != nil {
+		if !errors.Is(err, filelock.ErrLocked) { // this disk has no locks
 			_ = d.root.Remove(d.partial)
 		}
 		return false
@@ -103,7 +102,12 @@ func (d *download) setDateAndMode() {
 	if dated.After(now) {
 		dated = dated.Add(-time.Second)
 	}
-	_ = d.root.Chtimes(d.partial, time.Time{}, dated) // without its mark it is only kept when it need not be
+	// Without its mark it is only kept when it need not be.
+	if d.isUnnamed() {
+		_ = os.Chtimes(pathOf(d.file), time.Time{}, dated)
+		return
+	}
+	_ = d.root.Chtimes(d.partial, time.Time{}, dated)
 	d.allowRunning(d.partial, d.entry)
 }
 
@@ -145,7 +149,11 @@ func (j *job) folder(path string) error {
 			return err
 		}
 	}
-	return j.blameName(j.root.MkdirAll(path, 0o777), filepath.Dir(path))
+	if err := j.root.MkdirAll(path, 0o777); err != nil {
+		return j.blameName(err, filepath.Dir(path))
+	}
+	j.noteIfEmpty(path)
+	return nil
 }
 
 // isFolderInTree reports whether a file of a tree is to take the place of a folder, as in a new edition.

@@ -10,15 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lock holds a file until it is closed, or its process dies.
-func lock(file *os.File) error {
-	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return errLocked
-	}
-	return err
-}
-
 // isAnothers reports whether another login owns a file in a folder such as /tmp. In any other it could replace the file anyway.
 func isAnothers(file, folder os.FileInfo) bool {
 	return folder.Mode()&os.ModeSticky != 0 && int(file.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()

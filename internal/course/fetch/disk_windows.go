@@ -7,16 +7,6 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// lock holds a file until it is closed, or its process dies.
-func lock(file *os.File) error {
-	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
-	err := windows.LockFileEx(windows.Handle(file.Fd()), flags, 0, 1, 0, new(windows.Overlapped))
-	if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
-		return errLocked
-	}
-	return err
-}
-
 // syncFolder cannot be done through an os.Root here. A power cut may then undo a rename, which the next fetch makes good.
 func syncFolder(*os.Root, string) error { return nil }
 

@@ -103,21 +103,22 @@ func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest 
 
 // job is one fetch. One goroutine walks the manifests while the window gets and writes.
 type job struct {
-	ctx      context.Context
-	library  *course.Library
-	root     *os.Root // confines every write, whatever links lie in wait on the disk
-	window   *course.Window
-	group    group
-	progress Progress
-	isTree   bool // and not one file
-	prunes   bool
-	ledger   *ledger
-	names    *nameIndex
-	leftOut  sync.Map     // the paths that are not fetched
-	missing  atomic.Int64 // how many of them for their names
-	began    time.Time
-	received atomic.Int64
-	naming   sync.Mutex // a tree may have a file with the very name that the user's is moved to
+	ctx       context.Context
+	library   *course.Library
+	root      *os.Root // confines every write, whatever links lie in wait on the disk
+	window    *course.Window
+	group     group
+	progress  Progress
+	isTree    bool // and not one file
+	prunes    bool
+	ledger    *ledger
+	names     *nameIndex
+	leftOut   sync.Map     // the paths that are not fetched
+	missing   atomic.Int64 // how many of them for their names
+	wereEmpty sync.Map     // the folders whose files may begin without names
+	began     time.Time
+	received  atomic.Int64
+	naming    sync.Mutex // a tree may have a file with the very name that the user's is moved to
 
 	lacksReceipt atomic.Bool // some file was known for a fetch's only by its mark
 }

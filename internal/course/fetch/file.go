@@ -18,7 +18,8 @@ import (
 type download struct {
 	*job
 	entry         manifest.Entry
-	path, partial string
+	path, partial string // the second is empty while the file has no name
+	placed        bool   // it has gone from no name to its own
 	file          *os.File
 	sum           *runningSum // nil for a file that is one part, whose key is its sum
 	resumable     int64       // the size that an earlier fetch left
@@ -41,6 +42,11 @@ func (j *job) file(path string, entry manifest.Entry) error {
 
 // update downloads a file, unless it is in place.
 func (j *job) update(path string, entry manifest.Entry) error {
+	d := j.beginUnnamed(path, entry)
+	if d != nil {
+		j.announce(path, entry)
+		return d.run()
+	}
 	if info, err := j.root.Lstat(path); err == nil && j.isInPlace(path, info, entry) {
 		if found := (written{path, entry.Sum}); j.wasFetched(found, info) { // or else it is the user's own
 			j.ledger.note(found)
@@ -55,12 +61,16 @@ func (j *job) update(path string, entry manifest.Entry) error {
 		return err
 	}
 	j.announce(path, entry)
-	d := &download{job: j, entry: entry, path: path, partial: partialName(path)}
+	d = &download{job: j, entry: entry, path: path, partial: partialName(path)}
 	if err := d.open(); err != nil {
 		return err
 	}
+	return d.run()
+}
+
+func (d *download) run() error {
 	// The parts are the manifest's, but that they make the stated sum is only the manifest's word.
-	if entry.IsCut() || entry.Size == 0 {
+	if d.entry.IsCut() || d.entry.Size == 0 {
 		d.sum = newRunningSum(d.file)
 	}
 	d.users.Add(1)
@@ -140,7 +150,10 @@ func (d *download) release(err error) error {
 	case d.users.Add(-1) > 0:
 	case d.gone.Load():
 		d.notify(TakenDown, d.path)
-		err = errors.Join(err, d.root.Remove(d.partial), d.file.Close())
+		if !d.isUnnamed() {
+			err = errors.Join(err, d.root.Remove(d.partial))
+		}
+		err = errors.Join(err, d.file.Close())
 	case d.failed.Load():
 		d.abandon()
 	default:
@@ -178,14 +191,14 @@ func (d *download) finish() error {
 	}
 	d.setDateAndMode()
 	if disk, ok := diskOf(d.file); ok && d.isTree && !d.entry.IsCut() {
-		return d.group.add(unsynced{d, disk})
+		return d.group.add(&unsynced{download: d, disk: disk})
 	}
 	return d.blame(d.conclude(syncFile(d.file)))
 }
 
 // conclude gives the file its name, unless err says that it is not whole or not synced, and closes it.
 func (d *download) conclude(err error) error {
-	if err == nil {
+	if err == nil && !d.placed {
 		err = d.takePlace()
 	}
 	if err == nil {

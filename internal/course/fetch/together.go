@@ -25,16 +25,17 @@ type diskID [2]int32
 type unsynced struct {
 	*download
 	disk diskID
+	err  error
 }
 
 type group struct {
 	mu       sync.Mutex
-	files    []unsynced
+	files    []*unsynced
 	began    time.Time
 	settling sync.Mutex // is taken under mu, so that a slow disk holds up the next group but one
 }
 
-func (g *group) add(file unsynced) error {
+func (g *group) add(file *unsynced) error {
 	g.mu.Lock()
 	if len(g.files) == 0 {
 		g.began = time.Now()
@@ -60,6 +61,21 @@ func (g *group) settleAndUnlock() (failure error) {
 	defer g.settling.Unlock()
 	g.mu.Unlock()
 
+	syncAll(files)
+	var linked []*unsynced
+	for _, f := range files {
+		if f.err == nil && f.isUnnamed() {
+			f.err, linked = f.giveName(), append(linked, f)
+		}
+	}
+	syncAll(linked) // a folder's sync need not save that a file has a name at all
+	for _, f := range files {
+		failure = cmp.Or(failure, f.blame(f.conclude(f.err)))
+	}
+	return failure
+}
+
+func syncAll(files []*unsynced) {
 	outcomes := map[diskID]error{}
 	for _, f := range files {
 		err, isSynced := outcomes[f.disk]
@@ -69,10 +85,6 @@ func (g *group) settleAndUnlock() (failure error) {
 			err = syncDisk(f.file)
 			outcomes[f.disk] = err
 		}
-		if err == nil {
-			err = checkWritten(f.file)
-		}
-		failure = cmp.Or(failure, f.blame(f.conclude(err)))
+		f.err = cmp.Or(f.err, err, checkWritten(f.file))
 	}
-	return failure
 }

@@ -1,7 +1,7 @@
 // Package follow keeps chosen courses whole on this machine, so that they open with no network.
 //
 // Each course has a shelf of its own, and one goroutine that changes it. An edition's blobs leave the shelf only
-// once the next edition is whole and saved. docs/guide/follow.md says what is promised.
+// once the next edition is whole and saved. docs/guide/students.md says what is promised.
 package follow
 
 import (
@@ -193,6 +193,7 @@ func (f *Follower) all() []*followed {
 
 // meant finds a followed course by its key, its full name or its title.
 func (f *Follower) meant(ref string) (*followed, error) {
+	ref = strings.ToLower(ref)
 	matches := slices.DeleteFunc(f.all(), func(c *followed) bool {
 		return c.shelf.Name() != ref && !strings.HasPrefix(c.shelf.Name(), ref+"@")
 	})

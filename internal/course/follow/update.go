@@ -58,14 +58,15 @@ func (c *followed) complete(ctx context.Context, e edition, kept *plan) error {
 	}
 	size, lacking := p.measure()
 	c.change(func() {
-		if c.size, c.have = size, size-lacking; lacking > 0 {
+		c.size, c.have = size, size-lacking
+		if lacking > 0 && c.state == client.FollowWhole {
 			c.state = client.FollowFetching
 		}
 	})
 	if err := c.checkRoom(lacking); err != nil {
 		return err
 	}
-	if err := p.fetch(ctx, func(bytes int64) { c.change(func() { c.have += bytes }) }); err != nil {
+	if err := p.fetch(ctx, c.advance); err != nil {
 		return err
 	}
 	return c.adopt(e, p)
@@ -126,4 +127,9 @@ func (c *followed) histories(ctx context.Context, e edition) map[string][]names.
 		}
 	}
 	return histories
+}
+
+// advance counts bytes that have come. Only that ends a stall: another try may be in vain too.
+func (c *followed) advance(bytes int64) {
+	c.change(func() { c.have, c.state = c.have+bytes, client.FollowFetching })
 }

@@ -1,5 +1,5 @@
 // Package manifest reads and writes the blobs that join other blobs into large files and folders.
-// docs/reference/manifests.md defines the format. Every value has one spelling, so equal trees have equal keys.
+// docs/reference/protocol.md defines the format. Every value has one spelling, so equal trees have equal keys.
 //
 // Manifests come from strangers. Whatever parses has names that are single path elements, and sizes
 // that add up without overflow.

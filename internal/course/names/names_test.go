@@ -419,7 +419,7 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		name, err := Parse(text)
-		if _, notKey := blob.ParseKey(text); err == nil && (name.String() != text || notKey == nil || strings.Contains(text, "/")) {
+		if _, notKey := blob.ParseKey(text); err == nil && (name.String() != strings.ToLower(text) || notKey == nil || strings.Contains(text, "/")) {
 			t.Fatalf("%q is the name %q", text, name)
 		}
 	})

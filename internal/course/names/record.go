@@ -29,6 +29,24 @@ func numbersLabel(title string) string  { return "number/" + title }
 func bidsLabel(title string) string     { return "bid/" + title }
 func claimsLabel(title string) string   { return blob.ExclusivePrefix + "course/" + title }
 
+// A NoteRole is what a note does for a course.
+type NoteRole string
+
+const (
+	Claim   NoteRole = "the claim to its name: do not take that down, or the name is lost"
+	Signed  NoteRole = "its signed record"
+	Keeping NoteRole = "a note by which it was named or numbered"
+)
+
+// Labels returns those under which the publishers of a course file its notes.
+func (n Name) Labels() map[blob.Label]NoteRole {
+	labels := map[blob.Label]NoteRole{blob.LabelFor(claimsLabel(n.Title)): Claim, blob.LabelFor(bidsLabel(n.Title)): Keeping}
+	for _, subject := range []string{n.Title, n.String()} {
+		labels[blob.LabelFor(editionsLabel(subject))], labels[blob.LabelFor(numbersLabel(subject))] = Signed, Keeping
+	}
+	return labels
+}
+
 // A series is the notes that one member posts for a course.
 type series struct {
 	name   Name    // qualified

@@ -2,7 +2,7 @@
 //
 // "title@publisher" leads to the highest-numbered edition that this member, or the second publisher that it names, has signed.
 // A bare "title" belongs to the one member that won the bidding for it. A node remembers what it has served,
-// and never goes back on that. docs/design/names.md has the argument.
+// and never goes back on that. docs/design/courses.md has the argument.
 package names
 
 import (
@@ -24,6 +24,8 @@ import (
 type Node interface {
 	// RevokedAt is when the authority expelled a member, or the zero time.
 	RevokedAt(member ring.ID) time.Time
+	// HasTakedownOf takes the stub of a key. It is not sure while the node is still fetching takedowns.
+	HasTakedownOf(stub blob.Key) (has, isSure bool)
 	// NetworkTime is the time by most other members' clocks.
 	NetworkTime() time.Time
 }

@@ -30,10 +30,11 @@ type About struct{ Title, Lecturer, Description string }
 func (a About) Tidy() (About, error) {
 	line := func(text string) string { return norm.NFC.String(strings.Join(strings.Fields(text), " ")) }
 	a = About{line(a.Title), line(a.Lecturer), line(a.Description)}
-	return a, a.check()
+	return a, a.Check()
 }
 
-func (a About) check() error {
+// Check refuses what Tidy would, and changes nothing.
+func (a About) Check() error {
 	return cmp.Or(checkText("title", a.Title, maxTitle), checkText("lecturer", a.Lecturer, maxLecturer), checkText("description", a.Description, maxDescription))
 }
 
@@ -45,22 +46,6 @@ func checkText(field, text string, limit int) error {
 		return fmt.Errorf("%w: a course's %s may have %d characters, and this has %d", client.ErrInvalid, field, limit, utf8.RuneCountInString(text))
 	}
 	return nil
-}
-
-// Write is the form that ReadAbout takes.
-func (a About) Write(w *wire.Writer) {
-	for _, text := range []string{a.Title, a.Lecturer, a.Description} {
-		w.Bytes([]byte(text))
-	}
-}
-
-// ReadAbout fails the reader on texts that Tidy would refuse.
-func ReadAbout(r *wire.Reader) About {
-	a := About{string(r.Bytes()), string(r.Bytes()), string(r.Bytes())}
-	if a.check() != nil {
-		r.Fail()
-	}
-	return a
 }
 
 // A Grant lets a second member publish a course.
@@ -111,7 +96,9 @@ func (t *Terms) restore(key blob.Key) {
 }
 
 func (t Terms) write(w *wire.Writer) {
-	t.About.Write(w)
+	for _, text := range []string{t.Title, t.Lecturer, t.Description} {
+		w.Bytes([]byte(text))
+	}
 	w.Flags(t.Unlisted, t.Grant.Ending)
 	w.U64(uint64(t.Grant.To))
 	w.U32(t.Grant.Since)
@@ -120,11 +107,11 @@ func (t Terms) write(w *wire.Writer) {
 }
 
 func readTerms(r *wire.Reader) Terms {
-	t := Terms{About: ReadAbout(r)}
+	t := Terms{About: About{string(r.Bytes()), string(r.Bytes()), string(r.Bytes())}}
 	r.Flags(&t.Unlisted, &t.Grant.Ending)
 	t.Grant.To, t.Grant.Since = ring.ID(r.U64()), r.U32()
 	t.first, t.withdrawn = r.U32(), string(r.Bytes())
-	if len(t.withdrawn)%keyStart != 0 {
+	if t.Check() != nil || len(t.withdrawn)%keyStart != 0 {
 		r.Fail()
 	}
 	return t

@@ -44,6 +44,7 @@ type Cache struct {
 	entries map[blob.Key]*list.Element
 	byUse   list.List // of entry, the most recent in front
 	used    int64
+	readers map[blob.Key]int // open files
 }
 
 type entry struct {
@@ -55,7 +56,7 @@ func (e entry) fileName() string { return path.Join(dir, disk.CopyName(e.key, e.
 
 // Open keeps as much of an earlier process's cache as the limit allows.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Cache, error) {
-	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, entries: map[blob.Key]*list.Element{}}
+	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, entries: map[blob.Key]*list.Element{}, readers: map[blob.Key]int{}}
 	c.limit.Store(limits.Size)
 	c.turnover = rate.NewLimiter(turnoverRate, turnoverBurst)
 	if err := fsys.Mkdir(dir); err != nil {
@@ -97,7 +98,7 @@ func (c *Cache) GetBy(key blob.Key, load spool.Loader) (body *spool.Body, err er
 	if !ok {
 		return nil, fs.ErrNotExist
 	}
-	file, err := c.fs.Open(e.fileName())
+	file, err := c.open(e)
 	if err == nil {
 		body, err = load(file, key, e.size)
 	}
@@ -115,6 +116,12 @@ func (c *Cache) Peek(key blob.Key) ([]byte, bool) {
 	return nil, false
 }
 
+// OpenCached is vfs.Watchdog.OpenCached for a copy.
+func (c *Cache) OpenCached(key blob.Key, size int64) (io.ReadCloser, bool) {
+	c.touch(key)
+	return vfs.Watch(c.fs).OpenCached(entry{key, size}.fileName())
+}
+
 // Welcomes reports whether a body of that size is worth adding now. It does not touch the disk.
 func (c *Cache) Welcomes(size int64) bool {
 	copies, used := c.Usage()
@@ -130,10 +137,7 @@ func (c *Cache) Add(key blob.Key, body *spool.Body) error {
 		return nil
 	}
 	e := entry{key, body.Size()}
-	if err := c.makeRoom(disk.Footprint(e.size)); err != nil {
-		return err
-	}
-	file, err := vfs.CreateAnyway(c.fs, e.fileName())
+	file, err := c.create(e)
 	if err != nil {
 		return err
 	}
@@ -230,10 +234,15 @@ func (c *Cache) remove(e entry) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.unindex(e)
+	return nil
+}
+
+// unindex needs the lock.
+func (c *Cache) unindex(e entry) {
 	c.byUse.Remove(c.entries[e.key])
 	delete(c.entries, e.key)
 	c.used -= disk.Footprint(e.size)
-	return nil
 }
 
 func (c *Cache) index(e entry) {

@@ -135,3 +135,42 @@ func TestOnlyAFullCacheTurnsAFloodOfSmallCopiesAway(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullCacheReusesOnlyFilesThatNobodyReads(t *testing.T) {
+	const large = 2 << 20 // more than the spool's memory, so a body stays in its file
+	mem := vfs.NewMem(1 << 30)
+	c := open(t, mem, disk.Limits{Size: large + size})
+	source := spool.ForLoading(mem, blob.MaxSize)
+	check := func(body *spool.Body) {
+		t.Helper()
+		hasher := blob.NewHasher()
+		if _, err := body.WriteTo(hasher); err != nil || hasher.Key() != body.Sum() {
+			t.Fatalf("a copy has changed: %v", err)
+		}
+	}
+	swap := func(letter byte, size int) *spool.Body {
+		t.Helper()
+		w, _ := source.Create(int64(size))
+		w.Write(bytes.Repeat([]byte{letter}, size))
+		fresh, _ := w.Finish()
+		defer fresh.Close()
+		added := c.Add(fresh.Sum(), fresh)
+		body, err := c.Get(fresh.Sum())
+		if err = errors.Join(added, err); err != nil {
+			t.Fatalf("%c: %v", letter, err)
+		}
+		check(body)
+		return body
+	}
+	held := swap('a', large)
+	swap('b', large).Close()
+	check(held)
+	held.Close()
+
+	mem.Inject(vfs.FailEvery(vfs.OpRemove))
+	swap('c', large+100).Close()
+	swap('d', large-size).Close()
+	if free, _ := mem.Free(dir); free != 1<<30-(large-size) {
+		t.Errorf("%d bytes are on the disk", 1<<30-free)
+	}
+}

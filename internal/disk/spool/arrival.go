@@ -23,7 +23,7 @@ func (s *Spool) Expect(key blob.Key, size int64) (*Arrival, error) {
 	b.Outline = NewOutline(key, size)
 	b.missing.Store(size)
 	if b.file == nil {
-		b.blocks = make([][]byte, blob.Blocks(size))
+		b.pages = make([][]byte, (size+b.pageSize-1)/b.pageSize)
 	}
 	return &Arrival{b, blob.NewProver(key, size)}, nil
 }
@@ -37,7 +37,7 @@ func (a *Arrival) Write(piece []byte) (int, error) {
 	a.Add(block)
 	a.sum = a.prover.Sum()
 	if a.file == nil {
-		a.blocks[block.Offset/blockSize] = append(newBlock(int64(len(block.Bytes))), block.Bytes...)
+		a.place(block.Bytes, block.Offset)
 	} else {
 		err = a.file.write(block.Bytes, block.Offset)
 	}

@@ -26,7 +26,8 @@ type Body struct {
 	borrowers int
 	sharers   int // those of them that may be anybody
 
-	blocks   [][]byte
+	pages    [][]byte
+	pageSize int64
 	inMemory int64 // taken from the spool's budget
 
 	file    *file  // nil if the body is in memory
@@ -134,7 +135,7 @@ func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	var scratch *[blockSize]byte
 	if b.file != nil {
-		scratch = blockPool.Get().(*[blockSize]byte)
+		scratch = blockPool.Get()
 		defer blockPool.Put(scratch)
 	}
 	for n < len(p) {
@@ -142,25 +143,25 @@ func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
 		if at >= b.size {
 			return n, io.EOF
 		}
-		block, err := b.block(at/blockSize, scratch)
+		bytes, err := b.bytesAt(at, scratch)
 		if err != nil {
 			return n, err
 		}
-		n += copy(p[n:], block[at%blockSize:])
+		n += copy(p[n:], bytes)
 	}
 	return n, nil
 }
 
-// WriteTo writes the whole body, straight from its blocks.
+// WriteTo writes the whole body, straight from its pages.
 func (b *Body) WriteTo(w io.Writer) (total int64, err error) {
-	scratch := blockPool.Get().(*[blockSize]byte)
+	scratch := blockPool.Get()
 	defer blockPool.Put(scratch)
 	for total < b.size {
-		block, err := b.block(total/blockSize, scratch)
+		bytes, err := b.bytesAt(total, scratch)
 		if err != nil {
 			return total, err
 		}
-		n, err := w.Write(block)
+		n, err := w.Write(bytes)
 		if total += int64(n); err != nil {
 			return total, err
 		}
@@ -170,15 +171,20 @@ func (b *Body) WriteTo(w io.Writer) (total int64, err error) {
 
 // Save is WriteTo for a file.
 func (b *Body) Save(w io.Writer) (int64, error) {
+	if b.InMemory() {
+		return b.WriteTo(w)
+	}
 	buffer := disk.NewBuffer()
 	defer buffer.Release()
 	return io.CopyBuffer(w, io.NewSectionReader(b, 0, b.size), buffer[:])
 }
 
-func (b *Body) block(index int64, scratch *[blockSize]byte) ([]byte, error) {
+// bytesAt returns those from an offset to the end of their page or block.
+func (b *Body) bytesAt(offset int64, scratch *[blockSize]byte) ([]byte, error) {
 	if b.file == nil {
-		return b.blocks[index], nil
+		return b.View(offset), nil
 	}
+	index := offset / blockSize
 	block := scratch[:min(blockSize, b.size-index*blockSize)]
 	if err := b.file.read(block, index*blockSize); err != nil {
 		return nil, err
@@ -186,13 +192,19 @@ func (b *Body) block(index int64, scratch *[blockSize]byte) ([]byte, error) {
 	if crc32.Checksum(block, castagnoli) != b.checksums[index] {
 		return nil, ErrCorrupt
 	}
-	return block, nil
+	return block[offset%blockSize:], nil
+}
+
+// claimWhole is claimMemory for all of a body.
+func (b *Body) claimWhole(size, most int64) bool {
+	claimed := b.claimMemory(memoryFor(size), most)
+	if claimed {
+		b.pageSize = pageSizeFor(size)
+	}
+	return claimed
 }
 
 func (b *Body) claimMemory(bytes, most int64) bool {
-	if bytes >= blockSize/4 { // from here up, blocks come whole from the pool
-		bytes = (bytes + blockSize - 1) / blockSize * blockSize
-	}
 	if b.inMemory+bytes > most || !b.spool.memory.take(bytes) {
 		return false
 	}
@@ -201,9 +213,9 @@ func (b *Body) claimMemory(bytes, most int64) bool {
 }
 
 func (b *Body) freeMemory() {
-	for _, block := range b.blocks {
-		recycle(block)
+	for _, page := range b.pages {
+		recycle(page)
 	}
 	b.spool.memory.give(b.inMemory)
-	b.blocks, b.inMemory = nil, 0
+	b.pages, b.inMemory = nil, 0
 }

@@ -12,7 +12,7 @@ type file struct {
 }
 
 func (f *file) read(block []byte, offset int64) error {
-	own := blockPool.Get().(*[blockSize]byte)[:len(block)]
+	own := blockPool.Get()[:len(block)]
 	err := f.watchdog.Do(func() error {
 		if n, _ := f.raw.ReadAt(own, offset); n < len(own) {
 			return ErrCorrupt
@@ -27,7 +27,7 @@ func (f *file) read(block []byte, offset int64) error {
 }
 
 func (f *file) write(block []byte, offset int64) error {
-	own := append(blockPool.Get().(*[blockSize]byte)[:0], block...)
+	own := append(blockPool.Get()[:0], block...)
 	return f.watchdog.Do(func() error {
 		defer recycle(own)
 		_, err := f.raw.WriteAt(own, offset)

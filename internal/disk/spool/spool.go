@@ -11,7 +11,6 @@ import (
 	"io"
 	"path"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -23,11 +22,13 @@ import (
 const (
 	dir = "spool"
 
-	// blockSize is the unit of pooled memory and of checksums.
+	// blockSize is the unit of checksums.
 	blockSize = blob.BlockSize
 	// maxInMemory covers the chunks that large files are cut into, and keeps a few 64 MiB bodies
 	// from taking all the memory.
 	maxInMemory = 8 << 20
+	// maxUnsized is that for a body of UnknownSize: one that outgrows the usual blob will probably go on to a file anyway.
+	maxUnsized = 3 << 20
 	// maxFiles bounds descriptors, and the block of memory that each body in a file needs.
 	maxFiles = 256
 	// maxLent leaves some of those for serving other nodes, however slowly this one's clients read.
@@ -53,8 +54,6 @@ func Passes(err error) bool {
 	return errors.Is(err, ErrBusy) || errors.Is(err, vfs.ErrHung) ||
 		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
-
-var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
 // Spool hands out room for bodies. It is safe for concurrent use.
 type Spool struct {
@@ -107,12 +106,12 @@ func (s *Spool) Create(size int64) (*Writer, error) {
 	if size > blob.MaxSize {
 		return nil, ErrTooLarge
 	}
-	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size}
-	if size == UnknownSize || w.body.claimMemory(size, maxInMemory) {
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size}
+	if size == UnknownSize || w.body.claimWhole(size, maxInMemory) {
 		return w, nil
 	}
 	// A disk that hangs, fails or is full need not stop a body that all of the memory could hold.
-	if err := w.spill(); err != nil && (errors.Is(err, ErrBusy) || !w.body.claimMemory(size, blob.MaxSize)) {
+	if err := w.spill(); err != nil && (errors.Is(err, ErrBusy) || !w.body.claimWhole(size, blob.MaxSize)) {
 		w.Abort()
 		return nil, err
 	}
@@ -133,9 +132,9 @@ func (s *Spool) LoadToSend(source vfs.File, key blob.Key, size int64) (*Body, er
 }
 
 func (s *Spool) load(source vfs.File, key blob.Key, size int64, known *Outline) (*Body, error) {
-	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size, known: known}
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size, known: known}
 	switch {
-	case w.body.claimMemory(size, maxInMemory):
+	case w.body.claimWhole(size, maxInMemory):
 		defer source.Close()
 	case s.files.take(1):
 		w.body.file = &file{source, s.fs} // the bytes stay where they are, and only checksums are kept
@@ -149,15 +148,34 @@ func (s *Spool) load(source vfs.File, key blob.Key, size int64, known *Outline) 
 	return w.FinishAs(key)
 }
 
-// Adopt makes a body of up to a block of bytes, and keeps them. It returns nil if they are not the key's, or there is no room.
-func (s *Spool) Adopt(key blob.Key, bytes []byte) *Body {
-	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: int64(len(bytes)), block: bytes}
-	if len(bytes) >= blockSize || !w.body.claimMemory(w.expected, maxInMemory) {
+// Glance is Load, or LoadToSend, for a body that fits in memory. It returns nil if anything is amiss.
+func (s *Spool) Glance(source io.Reader, key blob.Key, size int64, toSend bool) *Body {
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size}
+	defer w.Abort()
+	if toSend {
+		w.known = s.outlines.recall(key, size)
+	}
+	if !w.body.claimWhole(size, maxInMemory) {
+		return nil
+	}
+	if _, err := w.ReadFrom(source); err != nil {
 		return nil
 	}
 	body, _ := w.FinishAs(key)
 	return body
 }
+
+// Adopt makes a body of up to a block of bytes, and keeps them. It returns nil if they are not the key's, or there is no room.
+func (s *Spool) Adopt(key blob.Key, bytes []byte) *Body {
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: int64(len(bytes)), page: bytes}
+	if len(bytes) >= blockSize || !w.body.claimWhole(w.expected, maxInMemory) {
+		return nil
+	}
+	body, _ := w.FinishAs(key)
+	return body
+}
+
+func (s *Spool) newBody() *Body { return &Body{spool: s, pageSize: blockSize} }
 
 // createFile gives b a file of its own, with room for size bytes.
 func (s *Spool) createFile(b *Body, size int64) error {

@@ -55,7 +55,7 @@ func fill(s *Spool, stated int64, data []byte) (*Body, error) {
 func TestBodiesReadBackFromMemoryAndFromFiles(t *testing.T) {
 	for _, memory := range []int64{0, 2 * blockSize, 1 << 20} {
 		s, _ := open(t, memory, blob.MaxSize)
-		for _, size := range []int{0, 1, blockSize/4 - 1, blockSize / 4, blockSize, blockSize + 1, 3*blockSize + 7} {
+		for _, size := range []int{0, 1, blockSize/4 - 1, blockSize / 4, blockSize, blockSize + 1, 3*blockSize + 7, leastLarge, leastLarge + 1, leastLarge + blockSize, leastLarge + blockSize + 1} {
 			for _, stated := range []int64{int64(size), UnknownSize} {
 				data := random(size)
 				body, err := fill(s, stated, data)
@@ -196,6 +196,40 @@ func TestOtherLoginsLeaveFilesAndDiskToTheOwner(t *testing.T) {
 					}
 				}
 			}()
+		}
+	}
+}
+
+func TestALargeBodyOfUnknownSizeSoonLeavesMemory(t *testing.T) {
+	s, _ := open(t, blob.MaxSize, blob.MaxSize)
+	for size, want := range map[int]bool{2 << 20: true, 4 << 20: false} {
+		body, err := fill(s, UnknownSize, random(size))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if body.InMemory() != want {
+			t.Errorf("%d bytes are in memory: %v", size, body.InMemory())
+		}
+		body.Close()
+	}
+}
+
+func TestAGlanceFindsRotInEveryBlock(t *testing.T) {
+	s, _ := open(t, 1<<20, 0)
+	data := random(leastLarge + 100)
+	key := blob.KeyOf(data)
+	for _, toSend := range []bool{false, true} { // the first leaves an outline for the second
+		sound := s.Glance(bytes.NewReader(data), key, int64(len(data)), toSend)
+		if sound == nil {
+			t.Fatal("a sound body is refused")
+		}
+		sound.Close()
+		for at := len(data) - 1; at >= 0; at -= blockSize / 2 {
+			data[at]++
+			if s.Glance(bytes.NewReader(data), key, int64(len(data)), toSend) != nil {
+				t.Fatalf("rot at %d passes", at)
+			}
+			data[at]--
 		}
 	}
 }

@@ -17,7 +17,7 @@ type Writer struct {
 	hasher   *blob.Hasher
 	expected int64
 	known    *Outline // if set, it stands in for the hash
-	block    []byte   // the one being filled
+	page     []byte   // the one being filled
 }
 
 // Write takes the next bytes.
@@ -28,8 +28,8 @@ func (w *Writer) Write(p []byte) (int, error) {
 			return len(p) - len(rest), err
 		}
 		n := copy(room, rest)
-		w.block, rest = w.block[:len(w.block)+n], rest[n:]
-		if w.body.size+int64(len(w.block)) > w.limit() {
+		w.page, rest = w.page[:len(w.page)+n], rest[n:]
+		if w.body.size+int64(len(w.page)) > w.limit() {
 			return len(p) - len(rest), ErrTooLarge
 		}
 	}
@@ -44,9 +44,9 @@ func (w *Writer) ReadFrom(r io.Reader) (total int64, err error) {
 			return total, err
 		}
 		n, err := r.Read(room)
-		w.block, total = w.block[:len(w.block)+n], total+int64(n)
+		w.page, total = w.page[:len(w.page)+n], total+int64(n)
 		switch {
-		case w.body.size+int64(len(w.block)) > w.limit():
+		case w.body.size+int64(len(w.page)) > w.limit():
 			return total, ErrTooLarge
 		case err == io.EOF:
 			return total, nil
@@ -68,7 +68,7 @@ func (w *Writer) Finish() (*Body, error) {
 	}
 	body := w.body
 	body.sum, w.body = w.hasher.Key(), nil
-	recycle(w.block)
+	recycle(w.page)
 	if w.known == nil {
 		body.spool.Remember(body.Outline)
 	}
@@ -101,7 +101,7 @@ func (w *Writer) matches(b *Body, key blob.Key) bool {
 func (w *Writer) Abort() {
 	if w.body != nil {
 		w.body.Close()
-		recycle(w.block)
+		recycle(w.page)
 		w.body = nil
 	}
 }
@@ -113,42 +113,54 @@ func (w *Writer) limit() int64 {
 	return w.expected
 }
 
-// room is the unfilled part of the current block, and never empty.
+// room is the unfilled part of the current page, and never empty.
 func (w *Writer) room() ([]byte, error) {
-	if len(w.block) == blockSize {
+	if len(w.page) == cap(w.page) {
 		if err := w.seal(); err != nil {
 			return nil, err
 		}
 	}
-	if w.block == nil {
-		w.block = newBlock(w.limit() - w.body.size)
+	if w.page == nil {
+		w.page = newPage(min(w.body.pageSize, w.limit()-w.body.size))
 	}
-	return w.block[len(w.block):cap(w.block)], nil
+	return w.page[len(w.page):cap(w.page)], nil
 }
 
-// seal hashes the current block and adds it to the body.
+// seal adds the current page to the body.
 func (w *Writer) seal() error {
-	b, block := w.body, w.block
-	if len(block) == 0 {
+	b, page := w.body, w.page
+	if len(page) == 0 {
 		return nil
 	}
-	if b.file == nil && w.expected == UnknownSize && !b.claimMemory(blockSize, maxInMemory) {
+	if b.file == nil && w.expected == UnknownSize && !b.claimMemory(blockSize, maxUnsized) {
 		if err := w.spill(); err != nil {
 			return err
 		}
 	}
-	if w.known == nil {
-		b.links = append(b.links, w.hasher.Link())
-		w.hasher.Write(block)
-	}
-	b.checksums = append(b.checksums, crc32.Checksum(block, castagnoli))
-	b.size += int64(len(block))
+	offset := b.size
+	w.digest(page)
 	if b.file == nil {
-		b.blocks, w.block = append(b.blocks, block), nil
+		b.pages, w.page = append(b.pages, page), nil
 		return nil
 	}
-	w.block = block[:0]
-	return w.toFile(len(b.checksums)-1, block)
+	w.page = page[:0]
+	return w.toFile(page, offset)
+}
+
+// digest adds bytes to the hash and the outline.
+func (w *Writer) digest(bytes []byte) {
+	for b := w.body; len(bytes) > 0; {
+		if b.size%blockSize == 0 {
+			b.links, b.checksums = append(b.links, w.hasher.Link()), append(b.checksums, 0)
+		}
+		part := bytes[:min(len(bytes), int(blockSize-b.size%blockSize))]
+		if w.known == nil {
+			w.hasher.Write(part)
+		}
+		checksum := &b.checksums[b.size/blockSize]
+		*checksum = crc32.Update(*checksum, castagnoli, part)
+		b.size, bytes = b.size+int64(len(part)), bytes[len(part):]
+	}
 }
 
 // spill moves the body so far out of memory.
@@ -158,31 +170,17 @@ func (w *Writer) spill() error {
 		return err
 	}
 	defer b.freeMemory()
-	for i, block := range b.blocks {
-		if err := w.toFile(i, block); err != nil {
+	for i, page := range b.pages {
+		if err := w.toFile(page, int64(i)*b.pageSize); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *Writer) toFile(index int, block []byte) error {
+func (w *Writer) toFile(block []byte, offset int64) error {
 	if w.body.ownFile == "" {
 		return nil
 	}
-	return w.body.file.write(block, int64(index)*blockSize)
-}
-
-// newBlock is empty. If few bytes are left it is small, with a spare byte in which an overrun shows.
-func newBlock(left int64) []byte {
-	if left < blockSize/4 {
-		return make([]byte, 0, left+1)
-	}
-	return blockPool.Get().(*[blockSize]byte)[:0]
-}
-
-func recycle(block []byte) {
-	if cap(block) == blockSize {
-		blockPool.Put((*[blockSize]byte)(block[:blockSize]))
-	}
+	return w.body.file.write(block, offset)
 }

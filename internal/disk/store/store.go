@@ -6,6 +6,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +44,7 @@ type Store struct {
 
 	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
 	// it is striped, and apart from mu.
-	naming     [64]sync.Mutex
+	naming     [1024]sync.Mutex
 	probing    sync.Mutex
 	committing sharingSyncs
 
@@ -185,6 +186,11 @@ func (s *Store) Peek(key blob.Key) ([]byte, bool) {
 		return vfs.Watch(s.fs).Peek(fileName(key, size), size)
 	}
 	return nil, false
+}
+
+// OpenCached is vfs.Watchdog.OpenCached for a copy.
+func (s *Store) OpenCached(key blob.Key, size int64) (io.ReadCloser, bool) {
+	return vfs.Watch(s.fs).OpenCached(fileName(key, size))
 }
 
 // Check is Get without the body. It needs no room in the spool, so a busy node never doubts a sound copy.
@@ -342,7 +348,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 }
 
 func (s *Store) lockName(key blob.Key) (unlock func()) {
-	lock := &s.naming[int(key[len(key)-1])%len(s.naming)] // one node's keys share their first bytes
+	lock := &s.naming[int(binary.BigEndian.Uint16(key[len(key)-2:]))%len(s.naming)] // one node's keys share their first bytes
 	lock.Lock()
 	return lock.Unlock
 }

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"driftwood/internal/host/filelock"
 )
 
 const (
@@ -58,12 +60,25 @@ const maxPeek = 32 << 10
 // Peek returns the first size bytes of a file if they are few, and can be had without waiting for the disk.
 // So it needs no Await, and may be called under a lock. Its failure says nothing about the file.
 func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
-	folder, isReal := w.FS.(osFS)
-	if !isReal || size > maxPeek {
+	if size > maxPeek {
 		return nil, false
 	}
+	file, ok := w.OpenCached(name)
+	if !ok {
+		return nil, false
+	}
+	defer file.Close()
 	bytes := make([]byte, size)
-	return bytes, folder.peek(name, bytes)
+	_, err := io.ReadFull(file, bytes)
+	return bytes, err == nil
+}
+
+// OpenCached opens a file that fails wherever it would have to wait for the disk. Close it once.
+func (w *Watchdog) OpenCached(name string) (io.ReadCloser, bool) {
+	if folder, isReal := w.FS.(osFS); isReal {
+		return folder.peeker.open(name)
+	}
+	return nil, false
 }
 
 func (o osFS) Create(name string) (File, error) {
@@ -74,8 +89,12 @@ func (o osFS) Open(name string) (File, error) { return o.open(name, os.O_RDONLY)
 func (o osFS) Edit(name string) (File, error) { return o.open(name, os.O_RDWR) }
 func (o osFS) Rename(from, to string) error   { return o.root.Rename(from, to) }
 func (o osFS) Remove(name string) error       { return o.root.Remove(name) }
-func (o osFS) Mkdir(dir string) error         { return o.root.MkdirAll(dir, 0o700) }
 func (o osFS) SyncDir(dir string) error       { return syncDir(filepath.Join(o.root.Name(), dir)) }
+
+func (o osFS) Mkdir(dir string) error {
+	mkdirApart(o.root, dir)
+	return o.root.MkdirAll(dir, 0o700)
+}
 
 func (o osFS) Free(dir string) (int64, error) {
 	free, err := freeBytes(filepath.Join(o.root.Name(), dir))
@@ -117,7 +136,7 @@ func (o osFS) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := LockFile(file); err != nil {
+	if err := filelock.Lock(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

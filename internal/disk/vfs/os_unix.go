@@ -22,12 +22,3 @@ func freeBytes(dir string) (int64, error) {
 	err := unix.Statfs(dir, &stat)
 	return int64(stat.Bavail) * int64(stat.Bsize), err
 }
-
-// LockFile claims a file until it is closed or the process ends, or returns ErrLocked.
-func LockFile(file *os.File) error {
-	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return ErrLocked
-	}
-	return err
-}

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"io"
 	"os"
 	"runtime"
 	"slices"
@@ -30,10 +31,10 @@ func newPeeker(root *os.Root) peeker {
 	return peeker{dir, unix.RWF_NOWAIT}
 }
 
-func (p peeker) peek(name string, into []byte) bool {
+func (p peeker) open(name string) (io.ReadCloser, bool) {
 	path, err := unix.BytePtrFromString(name)
 	if p.dir == nil || err != nil {
-		return false
+		return nil, false
 	}
 	defer runtime.KeepAlive(p.dir)
 	const resolveCached = 0x20 // since Linux 5.12. An older one refuses it
@@ -42,12 +43,26 @@ func (p peeker) peek(name string, into []byte) bool {
 		Resolve: resolveCached | unix.RESOLVE_BENEATH | unix.RESOLVE_NO_XDEV,
 	}
 	fd, _, errno := unix.RawSyscall6(unix.SYS_OPENAT2, p.dir.Fd(), uintptr(unsafe.Pointer(path)), uintptr(unsafe.Pointer(&how)), unix.SizeofOpenHow, 0, 0)
-	if errno != 0 {
-		return false
-	}
-	defer unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0)
+	return cachedFile{fd, p.flags}, errno == 0
+}
+
+type cachedFile struct{ fd, flags uintptr }
+
+func (f cachedFile) Read(into []byte) (int, error) {
+	const position = ^uintptr(0) // the file's own
 	buffer := unix.Iovec{Base: unsafe.SliceData(into)}
 	buffer.SetLen(len(into))
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&buffer)), 1, 0, 0, p.flags)
-	return errno == 0 && int(n) == len(into)
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&buffer)), 1, position, position, f.flags)
+	switch {
+	case errno != 0:
+		return 0, errno
+	case n == 0:
+		return 0, io.EOF
+	}
+	return int(n), nil
+}
+
+func (f cachedFile) Close() error {
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, f.fd, 0, 0) // nothing was written
+	return nil
 }

@@ -2,11 +2,14 @@
 
 package vfs
 
-import "os"
+import (
+	"io"
+	"os"
+)
 
 // A peeker never succeeds here, since the system cannot promise not to wait.
 type peeker struct{}
 
 func newPeeker(*os.Root) peeker { return peeker{} }
 
-func (peeker) peek(string, []byte) bool { return false }
+func (peeker) open(string) (io.ReadCloser, bool) { return nil, false }

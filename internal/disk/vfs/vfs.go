@@ -7,10 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"path"
+
+	"driftwood/internal/host/filelock"
 )
 
 // ErrLocked means that another process has the folder.
-var ErrLocked = errors.New("in use by another process")
+var ErrLocked = filelock.ErrLocked
 
 // FS is a folder and what lies below it. Names are relative and separated by slashes; "." is the folder.
 // A file's bytes survive a power cut only after File.Sync, and its name only after SyncDir.

@@ -69,6 +69,8 @@ func plainly(status int, refusal client.Error) plainRefusal {
 		return plainRefusal{Heading: "This is no longer available", Advice: "Its lecturer has withdrawn it, or the network's operator has removed it."}
 	case status == http.StatusUnprocessableEntity:
 		return plainRefusal{Heading: "This was not published properly", Advice: "Ask its lecturer to publish it again."}
+	case refusal.Lost:
+		return plainRefusal{Heading: "This has been lost", Advice: "Ask its lecturer to publish the course again, which brings it back."}
 	case refusal.Gap != "":
 		return plainRefusal{Heading: "This cannot be found", Advice: "Check the address. If it is right, tell the course's lecturer."}
 	case status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:

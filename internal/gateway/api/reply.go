@@ -111,11 +111,41 @@ func (w *jsonErrors) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-// ReadFrom copies a body with a pooled buffer.
+// Buffered is a body that may be in memory.
+type Buffered interface {
+	// Next is Read without the copy. Its bytes are valid until the body is closed. If it has none, Read may.
+	Next(most int64) []byte
+}
+
+// ReadFrom sends a body from where it lies in memory, or else through a pooled buffer.
 func (w *jsonErrors) ReadFrom(body io.Reader) (int64, error) {
+	sent, err := sendBuffered(w.ResponseWriter, body)
+	if err != nil {
+		return sent, err
+	}
 	buffer := copyBuffers.Get().(*copyBuffer)
 	defer copyBuffers.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{w.ResponseWriter}, body, buffer[:])
+	copied, err := io.CopyBuffer(struct{ io.Writer }{w.ResponseWriter}, body, buffer[:])
+	return sent + copied, err
+}
+
+// sendBuffered takes a part of a body, as http.ServeContent passes it.
+func sendBuffered(w io.Writer, r io.Reader) (sent int64, err error) {
+	part, isPart := r.(*io.LimitedReader)
+	if !isPart {
+		return 0, nil
+	}
+	body, isBuffered := part.R.(Buffered)
+	for isBuffered && part.N > 0 && err == nil {
+		bytes := body.Next(part.N)
+		if len(bytes) == 0 {
+			break
+		}
+		var n int
+		n, err = w.Write(bytes)
+		sent, part.N = sent+int64(n), part.N-int64(len(bytes))
+	}
+	return sent, err
 }
 
 // A copyBuffer holds whole blocks of a body, and takes a quarter of io.Copy's system calls.

@@ -31,7 +31,7 @@ func DescribeCard(c catalogue.Card) client.Edition {
 		Name: c.Name.Title, Publisher: c.Name.Publisher.String(), Number: c.Number, Time: c.Time.UTC(),
 		Title: c.Title, Lecturer: c.Lecturer, Description: c.Description, Unlisted: c.Unlisted, Withdrawn: c.IsWithdrawal(),
 	}
-	if !e.Withdrawn {
+	if !e.Withdrawn && !c.HasStubs {
 		e.Key = c.Key.String()
 	}
 	if c.SharedWith != 0 {

@@ -161,6 +161,18 @@ func TestTheOldEditionStaysUntilTheNewIsWholeAndTheNameNeverGoesBack(t *testing.
 	})
 }
 
+func TestACourseStaysStalledThroughTriesThatBringNothing(t *testing.T) {
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
+		l.publish(l.lecture("one ", "old"))
+		l.withhold("old")
+		l.follow("algebra")
+		l.after(time.Hour, client.FollowStalled, 0)
+		for range 1000 {
+			l.after(time.Second, client.FollowStalled, 0)
+		}
+	})
+}
+
 func TestInAGapTheNameLeadsToTheNewestEditionThoughItIsNotWhole(t *testing.T) {
 	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
 		l.publish(l.lecture("one ", "old"))

@@ -31,7 +31,7 @@ func convert(source []byte) (_ []byte, err error) {
 			err = fmt.Errorf("%w: %v", ErrTooIntricate, cause)
 		}
 	}()
-	work := &boundedWork{Context: parser.NewContext(), until: time.Now().Add(maxTime), delimiters: 2 * bytes.Count(source, []byte(`\|`))}
+	work := &boundedWork{Context: parser.NewContext(parser.WithIDs(anchors{})), until: time.Now().Add(maxTime), delimiters: 2 * bytes.Count(source, []byte(`\|`))}
 	document := dialect.Parser().Parse(boundedReader{text.NewReader(source), work}, parser.WithContext(work))
 	err = dialect.Renderer().Render(work, source, document)
 	return work.html.Bytes(), err

@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"html/template"
 	"regexp"
+	"strings"
 
 	"github.com/microcosm-cc/bluemonday"
 	"github.com/yuin/goldmark"
@@ -31,13 +32,17 @@ var harmless = func() *bluemonday.Policy {
 	policy := bluemonday.UGCPolicy()
 	policy.AllowAttrs("type").Matching(regexp.MustCompile(`^checkbox$`)).OnElements("input")
 	policy.AllowAttrs("checked", "disabled").OnElements("input")
+	policy.AllowAttrs("id").OnElements("h1", "h2", "h3", "h4", "h5", "h6")
 	policy.AllowElements("kbd")
 	policy.AllowDataURIImages()
 	return policy.AddTargetBlankToFullyQualifiedLinks(true)
 }()
 
 // frontMatter is the settings with which site generators begin a file.
-var frontMatter = regexp.MustCompile(`\A---\r?\n[\w-]+:(?s:.*?)\n(?:---|\.\.\.)\r?\n`)
+var frontMatter = regexp.MustCompile(`\A--- *\n[\w-]+:(?s:.*?)\n(?:---|\.\.\.) *\n`)
+
+// lineEnds has all three that CommonMark allows. The parser knows no lone CR.
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 //go:embed page.html
 var frame string
@@ -46,6 +51,7 @@ var pageTemplate = template.Must(template.New("").Parse(frame))
 
 // Render returns a whole page for a text in UTF-8.
 func Render(title string, text []byte) ([]byte, error) {
+	text = []byte(lineEnds.Replace(string(text)))
 	unsifted, err := convert(text[len(frontMatter.Find(text)):])
 	if err != nil {
 		return nil, err

@@ -15,6 +15,8 @@ func TestOrdinaryNotes(t *testing.T) {
 		"# Spring tides\r\n":                  `<h1 id="spring-tides">Spring tides</h1>`,
 		"---\ntitle: x\n---\nfirst":           "<article dir=\"auto\">\n<p>first</p>",
 		"---\nno settings\n\n---\n":           "no settings",
+		"--- \rtitle: x\r--- \r# Küste?\r":    "\"auto\">\n<h1 id=\"küste\">",
+		"# 潮\n# 潮":                            `<h1 id="潮-1">`,
 		"a|b\n-|-:\n1|2":                      `<td align="right">2</td>`,
 		"- [x] read":                          `<input checked="" disabled="" type="checkbox">`,
 		"![moon](<img/full moon.png>)":        `<img src="img/full%20moon.png" alt="moon">`,

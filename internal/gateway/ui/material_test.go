@@ -104,6 +104,7 @@ func TestAStudentReadsNotesAndGoesOnWithALecture(t *testing.T) {
 	write(t, filepath.Join(dir, "moon.svg"), `<svg xmlns="http://www.w3.org/2000/svg" width="60" height="60"><circle cx="30" cy="30" r="28" fill="tan"/></svg>`)
 	write(t, filepath.Join(dir, "lectures", "01 tides.de.srt"), "1\r\n00:00:01,000 --> 00:00:55,000\r\nDie K\xfcste\r\n")
 	write(t, filepath.Join(dir, "lectures", "01 tides.vtt"), "WEBVTT\n\n00:01.000 --> 00:55.000\nThe coast\n")
+	write(t, filepath.Join(dir, "lectures", "01 tides.en_GB.cc.vtt"), "WEBVTT\n\n00:01.000 --> 00:55.000\nThe shore\n")
 	write(t, filepath.Join(dir, "lectures", "01 tides, part 2.vtt"), "WEBVTT\n")
 	publish(t, network, dir, "tides")
 
@@ -115,7 +116,7 @@ func TestAStudentReadsNotesAndGoesOnWithALecture(t *testing.T) {
 	page.await(notes + "notes.links[0].click(); true")
 
 	page.await("const tracks = [...$('video').textTracks]; tracks.forEach(track => track.mode = 'hidden');" +
-		"tracks.map(track => track.label + ': ' + track.cues[0].text).join() == 'German: Die Küste,Captions: The coast'")
+		"tracks.map(track => track.label + ': ' + track.cues[0].text).join() == 'German: Die Küste,British English: The shore,Captions: The coast'")
 	page.await("$('video').readyState > 0 && ($('video').currentTime = 42) > 0")
 	page.await("!$('video').seeking && localStorage['driftwood-positions'].includes(':42')")
 	page.do(chromedp.Reload())

@@ -14,8 +14,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
+	"driftwood/internal/host/filelock"
 	"driftwood/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func claim(dir, name string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := vfs.LockFile(file); err != nil {
+	if err := filelock.Lock(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
 	}
 	return file, nil

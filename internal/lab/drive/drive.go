@@ -106,6 +106,13 @@ func newDriver(ctx context.Context, c Config, log *record.Log) *driver {
 	}
 	d.ctx, d.abort = context.WithCancelCause(ctx)
 	c.Fleet.Base, c.Fleet.Now, c.Fleet.Record = c.Hosts[c.Host], d.now, log.Add
+	start := time.Now().Add(-d.now()).Round(time.Second)
+	c.Fleet.OpenHours = func(n *fleet.Node) string {
+		if !d.Fleet.Closes(n.Campus, n.AlwaysOn) {
+			return ""
+		}
+		return d.Fleet.OpenHours(start)
+	}
 	d.fleet = fleet.New(c.Fleet, d.Nodes())
 	return d
 }

@@ -83,6 +83,13 @@ func playTwoHosts(t *testing.T, defect string) []string {
 	}
 	report := run.Judge(time.Millisecond)
 	t.Log(report)
+	var crossed int64
+	for _, phase := range report.Phases {
+		crossed += phase.CrossedBytes
+	}
+	if crossed == 0 || crossed%crossedByEach != 0 {
+		t.Errorf("%d bytes crossed, want %d for each process", crossed, crossedByEach)
+	}
 	return report.Broken()
 }
 

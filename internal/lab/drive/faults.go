@@ -96,9 +96,7 @@ func (d *driver) noteFault(e scenario.Timed, victims int) {
 
 // victims claims this host's part of an event's victims.
 func (d *driver) victims(r *rand.Rand, e scenario.Timed) []*fleet.Node {
-	fits := func(n *fleet.Node) bool {
-		return (e.Campus == nil || n.Campus == *e.Campus) && (n.AlwaysOn || !e.AlwaysOn)
-	}
+	fits := func(n *fleet.Node) bool { return d.Fleet.Hits(e.Event, n.Campus, n.AlwaysOn) }
 	round := r.Float64() // at random, or many small hosts would all round one way
 	return d.fleet.Claim(r, fits, func(of int) int { return d.Part(e.Count, e.Number) + int(e.Share*float64(of)+round) })
 }

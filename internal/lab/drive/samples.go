@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -14,12 +15,12 @@ import (
 // profileTime is shorter than a call's patience.
 const profileTime = 20 * time.Second
 
-// sampled returns the first lab machines that are awake, and as many laptops.
-func (d *driver) sampled() (nodes []fleet.Target) {
-	taken := map[bool]int{}
+// sampled returns the first lab machines and laptops that are awake.
+func (d *driver) sampled(labs, laptops int) (nodes []fleet.Target) {
+	wanted := map[bool]int{true: labs, false: laptops}
 	for _, t := range d.fleet.Awake() {
-		if taken[t.AlwaysOn] < d.samples {
-			taken[t.AlwaysOn]++
+		if wanted[t.AlwaysOn] > 0 {
+			wanted[t.AlwaysOn]--
 			nodes = append(nodes, t)
 		}
 	}
@@ -34,6 +35,7 @@ func kindOf(t fleet.Target) string {
 }
 
 // sampleCounters appends the sampled nodes' metrics to a file, as lines of JSON. They are evidence for people, and are not judged.
+// It takes every lab machine, since a few would seldom include the busiest.
 func (d *driver) sampleCounters() error {
 	if d.samples == 0 {
 		return nil
@@ -44,7 +46,7 @@ func (d *driver) sampleCounters() error {
 	}
 	defer file.Close()
 	for due := d.begun + meterGap/2; d.sleepUntil(due); due = max(due+meterGap, d.now()) {
-		for _, t := range d.sampled() {
+		for _, t := range d.sampled(math.MaxInt, d.samples) {
 			counters, err := t.Counters(d.ctx)
 			if err != nil { // the meters' readings put that on the record
 				continue
@@ -65,7 +67,7 @@ func (d *driver) profile(phase int) {
 	if d.samples == 0 || !d.sleepUntil(from+length/4) {
 		return
 	}
-	nodes := d.sampled()
+	nodes := d.sampled(d.samples, d.samples)
 	inParallel(len(nodes), nodes, func(t fleet.Target) {
 		profile, err := t.Profile(d.ctx, length)
 		if err == nil {

@@ -42,6 +42,9 @@ func must(err error) {
 	}
 }
 
+// crossedByEach is the bytes that each process says have come from other campuses.
+const crossedByEach = 1009
+
 type standIn struct{ id, shared, defect string }
 
 func (n standIn) api() http.Handler {
@@ -49,6 +52,9 @@ func (n standIn) api() http.Handler {
 	mux.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `{"id": %q, "round_ms": 1000}`, n.id)
+	})
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, "driftwood_maintenance_bytes_total 1\ndriftwood_crossed_bytes_total %d\n", crossedByEach)
 	})
 	mux.HandleFunc("PUT /v1/blobs/{key}", n.put)
 	mux.HandleFunc("GET /v1/blobs/{key}", n.get)

@@ -65,6 +65,7 @@ type meterReading struct {
 	at       time.Duration
 	bytes    int64
 	repaired record.ID
+	crossed  record.ID
 }
 
 // meterGap is how far apart the minutes start in which maintenance is judged.
@@ -93,11 +94,12 @@ func (d *driver) readMeters(due time.Duration) {
 			e.Flags = record.Named
 		}
 		if a.Outcome == record.OK {
-			before, now := meterReading{at: t.Since}, meterReading{d.now(), a.N, a.IDs[0]}
+			before, now := meterReading{at: t.Since}, meterReading{d.now(), a.N, a.IDs[0], a.IDs[1]}
 			if reading, ok := d.lastMeter.Swap(t.Client, now); ok {
 				before = reading.(meterReading)
 			}
-			e.Wait, e.N, e.IDs[0] = now.at-before.at, now.bytes-before.bytes, now.repaired-before.repaired
+			e.Wait, e.N = now.at-before.at, now.bytes-before.bytes
+			e.IDs[0], e.IDs[1] = now.repaired-before.repaired, now.crossed-before.crossed
 		}
 		d.log.Add(e)
 	})

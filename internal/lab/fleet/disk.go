@@ -39,7 +39,7 @@ func (f *Fleet) RollBack(n *Node) error {
 }
 
 // Copies yields the keys of n's durable copies, each with a function that tells its age. It goes by the names
-// of the files, which docs/guide/nodes.md gives as store/KEY.SIZE.
+// of the files, which docs/reference/settings.md gives as store/KEY.SIZE.
 func (f *Fleet) Copies(n *Node) iter.Seq2[string, func() time.Duration] {
 	return func(yield func(string, func() time.Duration) bool) {
 		files, _ := os.ReadDir(filepath.Join(f.path(n, "data"), "store")) // a blob with no known copy is taken to be in reach

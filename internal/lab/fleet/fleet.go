@@ -20,12 +20,13 @@ import (
 
 // Config says how to run nodes.
 type Config struct {
-	Program   string         // the driftwood program
-	Authority string         // a copy of the network's authority folder
-	Dir       string         // for credentials, data folders and logs
-	Base      netip.AddrPort // this host's address and first port
-	Args, Env []string       // added to each node's
-	Nice      bool           // nodes yield the processors to the lab
+	Program   string             // the driftwood program
+	Authority string             // a copy of the network's authority folder
+	Dir       string             // for credentials, data folders and logs
+	Base      netip.AddrPort     // this host's address and first port
+	Args, Env []string           // added to each node's
+	Nice      bool               // nodes yield the processors to the lab
+	OpenHours func(*Node) string // a node's --open-hours, or "" if it never closes
 	Now       func() time.Duration
 	Record    func(record.Entry)
 }

@@ -79,6 +79,9 @@ func (f *Fleet) command(n *Node, addr netip.AddrPort, join []netip.AddrPort) (cm
 	if n.AlwaysOn {
 		args = append(args, "--always-on")
 	}
+	if hours := f.OpenHours(n); hours != "" {
+		args = append(args, "--open-hours", hours)
+	}
 	line := slices.Concat([]string{f.Program}, args, f.Args)
 	if f.Nice {
 		line = slices.Concat([]string{"nice", "-n", "15"}, line)

@@ -70,6 +70,9 @@ func (s *Scenario) Validate() error {
 		if p.Expect.Datagrams > 0 && !hasCalm {
 			return fmt.Errorf("datagrams_times_calm needs a phase named %q", Calm)
 		}
+		if f.Evening <= 0 && slices.ContainsFunc(p.Events, func(e Event) bool { return e.Closing }) {
+			return errors.New("closing needs the fleet's evening_s")
+		}
 		if err := p.validate(); err != nil {
 			return fmt.Errorf("phase %q: %w", p.Name, err)
 		}

@@ -32,6 +32,8 @@ type Fleet struct {
 	AlwaysOnShare      float64 `json:"always_on_share"`
 	Boot               Seconds `json:"boot_s"`   // the first starts are spread over this long
 	Survey             Seconds `json:"survey_s"` // between two looks at each node's status
+	// Evening is when the labs of every second campus, which are told their hours, begin to close. With zero, none does.
+	Evening Seconds `json:"evening_s"`
 }
 
 // Blobs is the mix of sizes. Each size is uniform from half to one and a half
@@ -109,6 +111,7 @@ type Event struct {
 	Share      float64 `json:"share"`
 	Campus     *int    `json:"campus"`
 	AlwaysOn   bool    `json:"always_on"`
+	Closing    bool    `json:"closing"` // only the labs that close in the Evening
 	For        Seconds `json:"for_s"`
 	Disk       Disk    `json:"disk"`
 	NewAddress bool    `json:"new_address"`

@@ -135,13 +135,17 @@ func (s *Shelf) complete(a *arrival) {
 // forget does not block, though closing a body may wait for the disk.
 func (s *Shelf) forget(a *arrival, test func(*arrival) bool) bool {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.arriving[a.key] != a || !test(a) {
+		s.mu.Unlock()
 		return false
 	}
 	delete(s.arriving, a.key)
-	if a.handle != nil {
-		go a.handle.Close()
+	handle := a.handle
+	s.mu.Unlock()
+	if handle != nil && handle.InMemory() {
+		handle.Close()
+	} else if handle != nil {
+		go handle.Close()
 	}
 	return true
 }

@@ -50,6 +50,7 @@ type fetch struct {
 	cancel  context.CancelFunc
 
 	sink      watchedWriter
+	inMemory  bool // is where that leads
 	shares    []env.Share
 	firstByte time.Duration // after the transfer began
 }
@@ -90,7 +91,7 @@ func (f *fetch) Add(source env.Source) {
 		return
 	}
 	select {
-	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}:
+	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}:
 	default:
 	}
 }
@@ -162,6 +163,7 @@ func (f *fetch) fill(a *arrival) (*Handle, error) {
 	} else if err != nil {
 		return nil, f.blame(err)
 	}
+	f.inMemory = handle.InMemory()
 	err = f.pull(&filler{f.Shelf, a, had}, had)
 	if !a.whole() {
 		handle.Close()
@@ -216,7 +218,7 @@ func (f *fetch) pull(w io.Writer, had int) error {
 		return f.blame(spool.ErrBusy)
 	}
 
-	request := bulk.Request{Key: f.key, Size: blob.ChainSize(f.size), Had: had, Sources: f.sources, Class: f.purpose.Class()}
+	request := bulk.Request{Key: f.key, Size: blob.ChainSize(f.size), Had: had, Sources: f.sources, Class: f.purpose.Class(), Prompt: f.inMemory}
 	report, err := f.Transport.Fetch(f.ctx, request, &f.sink)
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {

@@ -54,6 +54,7 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 		return env.Offer{}, false
 	}
 	offer := env.Offer{Size: holding.Size, Arriving: !holding.Whole(), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}
+	offer.Engaged = s.Transport.Engaged()
 	if relay != nil {
 		s.noteOffered(key)
 		offer.Ticket = relay.Grant(reader)
@@ -73,12 +74,12 @@ func (s *Shelf) reluctant(key blob.Key) bool {
 }
 
 // Enclose implements env.Bodies.
-func (s *Shelf) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done func(peer.Time, env.Offer, bool)) {
+func (s *Shelf) Enclose(now peer.Time, key blob.Key, reader peer.Identity, most int64, done func(peer.Time, env.Offer, bool)) {
 	byTicket := func(now peer.Time) {
 		offer, ok := s.Offer(key, reader)
 		done(now, offer, ok)
 	}
-	if !s.encloses(key) {
+	if !s.encloses(key, most) {
 		byTicket(now)
 		return
 	}
@@ -101,9 +102,9 @@ func (s *Shelf) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done 
 }
 
 // encloses reports whether a body is to go in its offer, and if so charges it to the uplink.
-func (s *Shelf) encloses(key blob.Key) bool {
+func (s *Shelf) encloses(key blob.Key, most int64) bool {
 	holding, relay, ok := s.find(key)
-	small := ok && relay == nil && holding.Size > 0 && holding.Size <= env.MaxEnclosed
+	small := ok && relay == nil && holding.Size > 0 && holding.Size <= most
 	prompt := s.enclosing.Load() < maxEnclosing && !s.disk.Hangs()
 	return small && prompt && !s.reluctant(key) && s.Transport.Enclose(holding.Size)
 }
@@ -125,7 +126,7 @@ func (s *Shelf) UploadRate() int64 { return s.Transport.UploadRate() }
 // Upload is bulk.Config.Open.
 func (s *Shelf) Upload(key blob.Key) (bulk.Body, int64, error) {
 	part := s.arrivingBody(key) // first, for it may become whole and leave the hand at any moment
-	handle, err := s.open(key, s.Spool.LoadToSend)
+	handle, err := s.open(key, toSend)
 	switch {
 	case part == nil && err != nil:
 		return nil, 0, err

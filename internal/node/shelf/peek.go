@@ -20,6 +20,25 @@ func (s *Shelf) peek(key blob.Key) (body *spool.Body, bytes []byte) {
 	return s.Spool.Adopt(key, bytes), bytes
 }
 
+// glance is peek for a body of any usual size, and so takes too long for one who holds a lock.
+func (s *Shelf) glance(key blob.Key, purpose use) *spool.Body {
+	open := s.Store.OpenCached
+	size, found := s.Store.Size(key)
+	if !found {
+		open = s.Cache.OpenCached
+		size, found = s.Cache.Size(key)
+	}
+	if !found {
+		return nil
+	}
+	file, ok := open(key, size)
+	if !ok {
+		return nil
+	}
+	defer file.Close()
+	return s.Spool.Glance(file, key, size, purpose == toSend)
+}
+
 // peekBytes is peek for one who wants only the bytes, which may also be in hand.
 func (s *Shelf) peekBytes(key blob.Key) []byte {
 	if bytes := s.copyFromHand(key); bytes != nil {

@@ -203,7 +203,7 @@ func TestASmallBodyComesInItsOfferAndIsChecked(t *testing.T) {
 		}
 	}
 	offers := make(chan env.Offer, 1)
-	holder.Enclose(0, key, holder.id, func(_ peer.Time, o env.Offer, _ bool) { offers <- o })
+	holder.Enclose(0, key, holder.id, env.MaxEnclosed, func(_ peer.Time, o env.Offer, _ bool) { offers <- o })
 	if o := <-offers; !bytes.Equal(o.Body, body) || o.Ticket != nil {
 		t.Errorf("the offer is %+v", o)
 	}

@@ -32,6 +32,7 @@ type Transport interface {
 	Relay(key blob.Key, size int64) bulk.Relay
 	Enclose(size int64) bool
 	Busy() bool
+	Engaged() bool
 	UploadRate() int64
 	Fetch(ctx context.Context, request bulk.Request, w io.Writer) (bulk.Report, error)
 }
@@ -201,9 +202,17 @@ func (s *Shelf) use(key blob.Key, entry *shared) *Handle {
 	})}
 }
 
+// A use is what a body is opened for.
+type use uint8
+
+const (
+	toRead use = iota
+	toSend     // to a node that will hash it
+)
+
 // Open returns a sound body from anywhere on this node. If the error spool.Passes, there may be one.
 func (s *Shelf) Open(key blob.Key) (*Handle, error) {
-	handle, err := s.open(key, s.Spool.Load)
+	handle, err := s.open(key, toRead)
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +223,7 @@ func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 	return handle, nil
 }
 
-func (s *Shelf) open(key blob.Key, how spool.Loader) (*Handle, error) {
+func (s *Shelf) open(key blob.Key, purpose use) (*Handle, error) {
 	if s.IsBanned(key) {
 		return nil, fs.ErrNotExist
 	}
@@ -234,7 +243,7 @@ func (s *Shelf) open(key blob.Key, how spool.Loader) (*Handle, error) {
 		return handle, o.err
 	}
 	began := time.Now()
-	handle, err := s.load(key, how)
+	handle, err := s.load(key, purpose)
 	if took := time.Since(began); err == nil && took > slowOpening && handle.Size() >= largeBody {
 		s.linger(key, handle, leastLinger+took)
 	}
@@ -302,9 +311,13 @@ func (s *Shelf) share(key blob.Key, o *opening, first *Handle, err error) {
 	}
 }
 
-func (s *Shelf) load(key blob.Key, how spool.Loader) (*Handle, error) {
-	if body, _ := s.peek(key); body != nil {
+func (s *Shelf) load(key blob.Key, purpose use) (*Handle, error) {
+	if body := s.glance(key, purpose); body != nil {
 		return s.take(key, shared{body: body}), nil
+	}
+	how := s.Spool.Load
+	if purpose == toSend {
+		how = s.Spool.LoadToSend
 	}
 	body, err := s.loadDurable(key, how)
 	if _, cached := s.spareSize(key); cached && err != nil && !spool.Passes(err) {

@@ -62,7 +62,8 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 	})
 }
 
-func (b *bench) Busy() bool { return false }
+func (b *bench) Busy() bool    { return false }
+func (b *bench) Engaged() bool { return false }
 
 func (b *bench) Grant(blob.Key, int64, peer.Identity) []byte { return nil }
 

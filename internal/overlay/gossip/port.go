@@ -16,6 +16,8 @@ const (
 	minPatience = 250 * time.Millisecond
 	// StartUp is for how long a link that has started challenges hellos, and a little more.
 	StartUp = 4500 * time.Millisecond
+	// arrival outlasts the start of a whole fleet.
+	arrival = 2 * time.Minute
 	// lonelyWait is how long a node that gets no answer from anybody blames itself, and not its peers.
 	lonelyWait = 10 * time.Second
 	// maxExchange is the IP bytes of the largest request and reply, with a handshake.
@@ -33,6 +35,8 @@ type Port struct {
 	Round     time.Duration
 	Rand      *rand.Rand
 	Sender    peer.Sender
+	SendTap   func(to netip.AddrPort, datagram []byte)
+	Tag       func(text []byte) uint32
 	Peers     *rpc.Peers
 	Ceiling   *upkeep.Ceiling
 
@@ -49,6 +53,7 @@ type Port struct {
 	Answered peer.Time
 
 	buffer wire.Writer
+	taps   []openTap
 }
 
 // WakeAt asks for a tick no later than at. Each tick clears the alarm, so layers ask again then.
@@ -56,6 +61,9 @@ func (p *Port) WakeAt(at peer.Time) { p.Alarm = min(p.Alarm, at) }
 
 // Restarting reports whether the node is in the first seconds after a restart.
 func (p *Port) Restarting(now peer.Time) bool { return p.RanBefore && now-p.Started < StartUp }
+
+// Arriving reports whether the node is in the first minutes of its first run, when its whole neighbourhood may be new and still changing.
+func (p *Port) Arriving(now peer.Time) bool { return !p.RanBefore && now-p.Started < arrival }
 
 // Patience is how long gossip waits for a reply from a campus.
 func (p *Port) Patience(campus peer.Campus) time.Duration {
@@ -77,10 +85,10 @@ func (p *Port) Affords(now peer.Time, priority upkeep.Priority) bool {
 // GrantHaste reports whether an exchange with a neighbour may begin out of turn. The ring's floor pays for the first few dozen,
 // so a node without room still fills its views, and hears of a death, in seconds.
 func (p *Port) GrantHaste(now peer.Time, stranger bool) bool {
-	const checkBytes, handshakeBytes = 150, 650
+	const checkBytes = 150
 	bytes := checkBytes
 	if stranger {
-		bytes += handshakeBytes
+		bytes += upkeep.Handshake
 	}
 	return !p.Peers.Congested(now) && p.Ceiling.Affords(now, upkeep.Ring, maxExchange) && p.Ceiling.Grant(now, upkeep.Ring, bytes)
 }
@@ -100,7 +108,7 @@ func (p *Port) Send(now peer.Time, to peer.Contact, kind Kind, body func(*wire.W
 // Reply answers a request.
 func (p *Port) Reply(now peer.Time, request *Message, body []byte) {
 	header := Header{Kind: request.Kind + 1, Stamp: request.Stamp}
-	p.countAbout(now, request, header.Kind, p.send(now, request.ReplyTo, header, func(w *wire.Writer) { w.Raw(body) }))
+	p.Count(now, header.Kind, p.send(now, request.ReplyTo, header, func(w *wire.Writer) { w.Raw(body) }))
 }
 
 func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wire.Writer)) int {
@@ -134,11 +142,11 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 	if m.Advertised.IsValid() {
 		m.From.Addr = m.Advertised
 	}
-	m.Refused = !m.Answers() && !m.exempt() && p.Ceiling != nil && !p.Ceiling.FitsAnswer(now, upkeep.Ring, maxExchange)
+	m.Refused = !m.Answers() && p.Ceiling != nil && !p.Ceiling.FitsAnswer(now, upkeep.Ring, maxExchange)
 	if m.Refused {
 		m.Refused = !p.Ceiling.GrantAnswer(now, upkeep.Ring, 2*from.Cost)
 	}
-	p.countAbout(now, m, m.Kind, from.Cost)
+	p.Count(now, m.Kind, from.Cost)
 	if m.Kind.isReply() {
 		took := time.Duration(Stamp(now)-m.Stamp) * time.Millisecond
 		if from.Welcomed < now-took || took < minPatience { // else it may have waited for a handshake whose first hello was lost
@@ -149,23 +157,10 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 	return true
 }
 
-// exempt picks out a newcomer's first question. It goes to an address that an operator may have given
-// to thousands, and the promise allows for that. So it takes room only from work that can wait.
-func (m *Message) exempt() bool { return m.Kind == Shuffle && m.Standing == Untested }
-
 // Count charges the bytes of a message, or those that went round the link on behalf of one.
 func (p *Port) Count(now peer.Time, kind Kind, bytes int) {
 	p.Traffic[kind] += uint64(bytes)
 	if p.Ceiling != nil {
 		p.Ceiling.Charge(now, bytes)
-	}
-}
-
-// countAbout is Count for a message that was received, or for the reply to it.
-func (p *Port) countAbout(now peer.Time, m *Message, kind Kind, bytes int) {
-	if m.exempt() && p.short(now, upkeep.Puts) {
-		p.Traffic[kind] += uint64(bytes)
-	} else {
-		p.Count(now, kind, bytes)
 	}
 }

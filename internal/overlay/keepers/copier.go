@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -25,18 +26,23 @@ const (
 	firstSearch = minPause / 16
 )
 
+// pleas are the priorities with which a node taps one keeper after another, so that those with most room get the followers.
+// After the last it calls unasked, for it can do nothing without a list.
+var pleas = [...]upkeep.Priority{upkeep.Routine, upkeep.Puts, upkeep.Ring}
+
 // copier keeps the list of a node that is no keeper, by polling a source: one of the keepers after it.
 // Without a source it polls a ring neighbour, which names one.
 type copier struct {
 	port      *gossip.Port
-	neighbour func() (peer.Contact, bool)
+	neighbour func(keeper bool) (peer.Info, bool)
 
-	list    []peer.Info // clockwise from the node
-	whole   bool
-	drained drained
-	copies  uint64 // grows with each change
-	source  peer.Contact
-	lot     uint8
+	list     []peer.Info // clockwise from the node
+	whole    bool
+	drained  drained
+	copies   uint64 // grows with each change
+	source   peer.Contact
+	lot      uint8
+	listedBy ring.ID // who gave the list, and will tell of a change
 
 	asked            ring.ID     // whom the poll in flight went to
 	had              []peer.Info // the list that it described
@@ -44,6 +50,8 @@ type copier struct {
 	askedAt          peer.Time   // when the first of those left
 	polledAt, pollAt peer.Time
 	pause, search    time.Duration
+	refusals         int  // of taps, since the last reply
+	tapping          bool // it has yet to be let in
 	early            bool // the next poll is out of turn
 	inVain           bool // the last was, and brought no news
 }
@@ -102,15 +110,47 @@ func (c *copier) tick(now peer.Time) {
 	to := c.next(now)
 	c.asked, c.polledAt, c.pollAt = 0, now, now+minPause
 	if to.ID != 0 {
-		c.asked, c.had = to.ID, c.list
-		c.pollAt = now + c.port.Patience(c.port.Self.Campus)*time.Duration(1+c.misses/copySize)
-		c.port.Send(now, to, gossip.Copy, func(w *wire.Writer) {
-			w.U8(c.lot)
-			w.Uvarint(uint64(len(c.list)))
-			for _, print := range fingerprints(c.list, gossip.Stamp(now)) {
-				w.U16(print)
-			}
-		})
+		c.ask(now, to, to == c.source && c.hasChoice() && c.port.IsStranger(now, to))
+	}
+	c.port.WakeAt(c.pollAt)
+}
+
+// hasChoice reports whether another keeper would do for a source. A guest has no neighbour to name one.
+func (c *copier) hasChoice() bool {
+	return c.refusals < len(pleas) && (len(c.list) > 1 || c.port.Standing == gossip.Member)
+}
+
+// ask polls a peer, or first taps it.
+func (c *copier) ask(now peer.Time, to peer.Contact, taps bool) {
+	c.asked, c.had, c.tapping = to.ID, c.list, taps
+	c.pollAt = now + c.port.Patience(c.port.Self.Campus)*time.Duration(1+c.misses/copySize)
+	if taps {
+		c.port.Tap(now, to.Addr, gossip.Copy, pleas[c.refusals], nil, func(now peer.Time, a gossip.TapAnswer) { c.tapped(now, to, a) })
+		return
+	}
+	c.port.Send(now, to, gossip.Copy, func(w *wire.Writer) {
+		w.U8(c.lot)
+		w.Uvarint(uint64(len(c.list)))
+		for _, print := range fingerprints(c.list, gossip.Stamp(now)) {
+			w.U16(print)
+		}
+	})
+}
+
+func (c *copier) tapped(now peer.Time, to peer.Contact, answer gossip.TapAnswer) {
+	at := c.index(to.ID)
+	switch {
+	case c.asked != to.ID || !c.tapping:
+	case !answer.Keeper && at >= 0 && !c.list[at].Stable && len(c.list) > 1: // a lab must say whether it has drained
+		c.set(c.without(to.ID), c.whole)
+		c.asked, c.source, c.pollAt = 0, Source(c.list, c.port.Self.ID, c.lot).Contact, now
+	case answer.LetIn || !answer.Keeper:
+		c.ask(now, to, false)
+	default:
+		c.asked, c.source, c.lot, c.pollAt = 0, peer.Contact{}, c.lot+1, now
+		if c.refusals++; len(c.list) > 1 {
+			c.source = Source(c.list, c.port.Self.ID, c.lot).Contact
+		}
 	}
 	c.port.WakeAt(c.pollAt)
 }
@@ -133,9 +173,12 @@ func (c *copier) next(now peer.Time) peer.Contact {
 		c.source = peer.Contact{}
 	}
 	if c.source.ID == 0 {
-		if neighbour, ok := c.neighbour(); ok {
-			return neighbour
+		direct := len(c.list) == 0 && c.lot%2 == 0 && c.misses == 0
+		neighbour, _ := c.neighbour(direct)
+		if !direct || !neighbour.Keeper {
+			return neighbour.Contact
 		}
+		c.source = neighbour.Contact
 	}
 	return c.source
 }
@@ -147,6 +190,9 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 		return nil
 	}
 	wasSource := c.asked == c.source.ID
+	if wasSource {
+		c.refusals = 0
+	}
 	if c.asked = 0; !m.Role.Keeper {
 		if at := c.index(m.From.ID); at >= 0 && c.list[at].Stable && !m.From.Stable {
 			c.drained.add(c.list[at])
@@ -167,8 +213,17 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 		}
 		sortFrom(c.port.Self.ID, l.list)
 		c.set(slices.CompactFunc(l.list, func(a, b peer.Info) bool { return a.ID == b.ID }), l.whole)
-		c.source, c.search = Source(c.list, c.port.Self.ID, c.lot).Contact, firstSearch
+		c.search, c.listedBy = firstSearch, m.From.ID
+		switch {
+		case wasSource && l.keeps:
+		case c.index(m.From.ID) >= sourceChoice: // newcomers have pushed it out, and will soon do that to any but the nearest
+			c.source = Source(c.list[:sourceChoice/4], c.port.Self.ID, c.lot).Contact
+		default:
+			c.source = Source(c.list, c.port.Self.ID, c.lot).Contact
+		}
 	case wasSource && l.busy && (len(c.list) > 0 || c.search != firstSearch): // only a newcomer will not wait
+	case wasSource && !m.Role.Keeper && len(c.list) > 0: // many may have resigned, and the neighbours' lists are as old
+		c.source, c.pollAt = Source(c.list, c.port.Self.ID, c.lot).Contact, now+firstSearch
 	case wasSource: // a new source costs a handshake, so only the first is sought at once
 		c.source, c.lot, c.pollAt, c.search = peer.Contact{}, c.lot+1, now+c.search, minPause
 	case len(l.list) > 0 && l.list[0].ID != c.port.Self.ID:

@@ -68,7 +68,7 @@ type ingredients struct {
 
 // New makes the picture of a node that knows no keeper, and does not act as one until Keep.
 // It finds its first keeper through a neighbour on the ring.
-func New(port *gossip.Port, host tman.Host, neighbour func() (peer.Contact, bool), remembered []peer.Info) *Keepers {
+func New(port *gossip.Port, host tman.Host, neighbour func(keeper bool) (peer.Info, bool), remembered []peer.Info) *Keepers {
 	c := copier{port: port, neighbour: neighbour, pollAt: port.Started, pause: minPause, search: firstSearch}
 	return &Keepers{port: port, host: host, copier: c, remembered: remembered}
 }

@@ -14,6 +14,10 @@ import (
 // quieting ends within the 30 s for which a NAT lets news in to a guest.
 var quieting = gossip.Trickle{Longest: 20 * time.Second}
 
+// briskRest bounds how long a follower misses a change that comes soon after another, if the news of it is lost.
+// Where keepers are few, each matters too much for that.
+const briskRest = 10 * time.Second
+
 // maxResting is more followers than have turns within the longest rest.
 const maxResting = 40
 
@@ -35,6 +39,9 @@ func (k *Keepers) grantRest(now peer.Time, follower peer.Contact, turn time.Dura
 	r := &k.resting
 	r.followers = slices.DeleteFunc(r.followers, func(f rester) bool { return f.ID == follower.ID || now >= f.until })
 	rest := quieting.Pause(now - r.since)
+	if !k.current.Arc.IsWhole() && k.port.Peers.Met(now, follower) { // else the news would cost a handshake
+		rest = max(rest, min(minPause+2*pollGap*time.Duration(len(r.followers)+1), briskRest))
+	}
 	if rest <= turn || len(r.followers) == maxResting {
 		return 0
 	}
@@ -60,7 +67,7 @@ func (k *Keepers) wakeFollowers(now peer.Time) {
 
 // receiveNews takes the source's word that its list has changed.
 func (c *copier) receiveNews(now peer.Time, m *gossip.Message) {
-	if turn := readPause(&m.Body); m.Body.OK() && m.From.ID == c.source.ID {
+	if turn := readPause(&m.Body); m.Body.OK() && m.From.ID == c.listedBy {
 		c.pollBy(max(now+turn, c.polledAt+minPause))
 	}
 }

@@ -23,6 +23,8 @@ const (
 	pollGap  = 600 * time.Millisecond
 	minPause = 2 * time.Second
 	maxPause = 2 * time.Minute
+	// fewFollowers is well over a keeper's share where one node in ten keeps.
+	fewFollowers = 16
 	// briskTime is about how long the keepers' own views take to follow a change of many.
 	briskTime = 15 * time.Second
 )
@@ -35,6 +37,7 @@ type listing struct {
 	busy      bool          // it should, but cannot give the list just now
 	whole     bool          // list has every keeper
 	unchanged bool          // the asker's list is right, so it is left out
+	keeps     bool          // the asker may stay with this keeper, whoever has won its lot
 	pause     time.Duration // until its next turn
 	rest      time.Duration // for how long it need not poll, since it will be told of any change
 	list      []peer.Info
@@ -44,7 +47,7 @@ type listing struct {
 const spelledOut = math.MaxUint8
 
 func (l *listing) encode(theirs []uint16, salt uint16) (w wire.Writer) {
-	w.Flags(l.covers, l.busy, l.whole, l.unchanged)
+	w.Flags(l.covers, l.busy, l.whole, l.unchanged, l.keeps)
 	writePause(&w, l.pause)
 	writePause(&w, l.rest)
 	if l.unchanged {
@@ -66,7 +69,7 @@ func (l *listing) encode(theirs []uint16, salt uint16) (w wire.Writer) {
 // readListing leaves out what nobody could dial, and puts in what the sender has proved about itself.
 func readListing(m *gossip.Message, ours []peer.Info) (l listing, ok bool) {
 	r := &m.Body
-	r.Flags(&l.covers, &l.busy, &l.whole, &l.unchanged)
+	r.Flags(&l.covers, &l.busy, &l.whole, &l.unchanged, &l.keeps)
 	l.pause, l.rest = max(minPause, readPause(r)), readPause(r)
 	if l.unchanged {
 		l.list = slices.Clone(ours)
@@ -121,12 +124,15 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 	// which would make a laptop think that stable machines are scarce. But one that has no room may be learning for a minute.
 	sees := picture.Arc.IsWhole() || slices.Contains(list, k.port.Self)
 	switch covers := k.keeping && from == m.From.ID && sees; {
-	case k.keeping && k.changing, covers && !l.unchanged && k.view.Learning() && (len(theirs) == 0 || !m.Refused):
+	case k.keeping && k.changing, covers && !l.unchanged && k.view.Learning() && (len(theirs) == 0 || k.port.Ceiling.Fits(now, upkeep.Routine, 0)):
 		l = listing{busy: true, pause: k.followers.join(now, m.From.ID)}
 	case covers:
 		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list
 		l.drained = k.copier.drained.among(theirs, m.Stamp)
-		if Source(list, m.From.ID, lot).ID == k.port.Self.ID { // else the asker moves on
+		// A move costs a handshake, and a keeper with few followers gains nothing by it.
+		l.keeps = len(k.resting.followers) < fewFollowers && k.followers.end < now+fewFollowers*pollGap &&
+			slices.Contains(list[:min(len(list), sourceChoice)], k.port.Self)
+		if l.keeps || Source(list, m.From.ID, lot).ID == k.port.Self.ID { // else the asker moves on
 			l.pause = k.followers.join(now, m.From.ID)
 			l.rest = k.grantRest(now, m.ReplyTo, l.pause)
 		}

@@ -61,7 +61,7 @@ func (r *rig) Route(_ ring.ID, avoid, dead []ring.ID) chord.Hop {
 	return chord.Hop{To: info(id), Owner: r.owners}
 }
 
-// frameHead is the bytes of a frame before its message, and replyBit is in the first of them (docs/reference/protocol.md).
+// frameHead is the bytes of a frame before its message, and replyBit is in the first of them (rpc/frame.go).
 const frameHead, replyBit = 8, 1 << 6
 
 func (r *rig) Send(now peer.Time, to peer.Contact, frame []byte) int {

@@ -16,6 +16,8 @@ const (
 	parentTries = 3
 	// When so many parents in a row are silent the labs may all be off, and a node follows a stand-in for shunTime.
 	silentParents, shunTime = 3, time.Minute
+	// The stand-ins can take the followers of labsReplaced labs. On a larger campus the rest follow each other.
+	labsReplaced = 40
 	// guestPause keeps a firewall open for the parent's news.
 	guestPause = 25 * time.Second
 	// slowestPace is that of a node that has no room.
@@ -160,6 +162,8 @@ func (r *Roster) chooseParent(now peer.Time) peer.Contact {
 	var parent peer.Contact
 	switch {
 	case r.upstream.refusals > 0 && !r.isBranch():
+		parent = r.anyLaptop()
+	case now < r.upstream.shunUntil && !r.list.has(r.port.Self.ID) && r.port.Rand.IntN(labs+1) > labsReplaced:
 		parent = r.anyLaptop()
 	case now < r.upstream.shunUntil:
 		parent = r.drawParent(labs, before)

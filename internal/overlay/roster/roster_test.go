@@ -99,11 +99,23 @@ func TestOnlyStoringMembersOfTheCampusAreBelievedAboutLabs(t *testing.T) {
 		r := withLabs(t, 10, rand.New(rand.NewPCG(1, 2)))
 		victim, invented := r.list.at(5).ID, word{peer.Contact{ID: 3, Addr: someAddr}, lab}
 		m := pollWith(strike(victim), invented)
-		m.From.Campus, m.MayStore = from.campus, from.mayStore
+		m.From.Campus, m.MayStore, m.From.Stable = from.campus, from.mayStore, from.mayStore
 		r.Receive(0, m)
 		if r.list.has(victim) == from.believed || r.list.has(invented.ID) != from.believed {
 			t.Errorf("on the word of %+v, the true lab is listed: %v, and the false one: %v", from, r.list.has(victim), r.list.has(invented.ID))
 		}
+	}
+}
+
+func TestALabChecksALaptopsWordThatAnotherIsGone(t *testing.T) {
+	r := withLabs(t, 10, rand.New(rand.NewPCG(1, 2)))
+	restarted := r.list.at(5).ID
+	m := pollWith(strike(restarted))
+	m.MayStore = true
+	r.Receive(0, m)
+	hailed := slices.ContainsFunc(r.suspects, func(s suspect) bool { return s.ID == restarted })
+	if !r.list.has(restarted) || !hailed {
+		t.Errorf("the lab is listed: %v, and hailed: %v", r.list.has(restarted), hailed)
 	}
 }
 

@@ -54,6 +54,7 @@ func (r *Roster) mayAnswer(now peer.Time, m *gossip.Message, words int) bool {
 func (r *Roster) lacks(serial uint32) int { return int(min(r.list.serial-serial, pageSize)) }
 
 // takeReports believes a follower, but checks what one that may only read says of labs.
+// It also checks a laptop's strike of a lab: laptops strike them while all are off, and that word outlasts their restart.
 func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
 	if r.lonely() { // then somebody must begin
 		r.upstream.informed = true
@@ -66,8 +67,10 @@ func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
 		}
 	}
 	for _, w := range p.words {
-		switch listed := r.list.wordOn(w.ID); {
-		case m.MayStore || w.post != lab && listed.post != lab:
+		listed := r.list.wordOn(w.ID)
+		believed := m.MayStore && (m.From.Stable || w.post == lab || w.ID == m.From.ID)
+		switch {
+		case believed || w.post != lab && listed.post != lab:
 			r.report(now, w)
 		case w == listed:
 		case w.post == lab:

@@ -119,7 +119,7 @@ func (r *Roster) greet(now peer.Time) {
 		r.port.WakeAt(u.nextAt)
 	case now >= u.restUntil: // else its parent is behind with the news
 		if to := r.nextStranger(now, now); to.ID != 0 && r.takeTurn(now, hailSize) {
-			r.port.Send(now, to, gossip.Hail, r.writeHail)
+			r.port.Send(now, to, gossip.Hail, func(w *wire.Writer) { r.writeHail(w, true) })
 		}
 	}
 }

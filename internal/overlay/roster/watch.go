@@ -139,7 +139,7 @@ func (r *Roster) pursue(now peer.Time, s *suspect) (gone bool) {
 	default:
 		s.tries++
 		s.hailAt = now + patience*time.Duration(max(1, s.tries+1-hailTries))
-		r.port.Send(now, s.Contact, gossip.Hail, r.writeHail)
+		r.hail(now, s.Contact)
 		if s.tries == hailTries {
 			r.pollSoon(now) // whose answer shows that this node is not cut off
 		}
@@ -148,9 +148,16 @@ func (r *Roster) pursue(now peer.Time, s *suspect) (gone bool) {
 	return false
 }
 
-func (r *Roster) writeHail(w *wire.Writer) {
+func (r *Roster) hail(now peer.Time, to peer.Contact) {
+	r.port.Send(now, to, gossip.Hail, func(w *wire.Writer) { r.writeHail(w, r.list.wordOn(to.ID).post != standIn) })
+}
+
+// writeHail names the root only to labs. Any lab will do for a laptop, and thousands of those would swamp the root.
+func (r *Roster) writeHail(w *wire.Writer, toLab bool) {
 	words := []word{r.ownWord()}
-	if r.list.len() > 0 {
+	if !toLab && r.hasEnoughLabs() {
+		words = append(words, r.list.at(r.port.Rand.IntN(len(r.list.byPost[lab]))).word())
+	} else if r.list.len() > 0 {
 		words = append(words, r.list.at(0).word())
 	}
 	writeWords(w, words)
@@ -175,7 +182,7 @@ func (r *Roster) takeHail(now peer.Time, m *gossip.Message) {
 	}
 	if m.Kind == gossip.Hail {
 		var w wire.Writer
-		r.writeHail(&w)
+		r.writeHail(&w, m.From.Stable)
 		r.port.Reply(now, m, w)
 	}
 }

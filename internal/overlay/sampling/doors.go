@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"driftwood/internal/overlay/gossip"
-	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
@@ -24,31 +23,36 @@ const (
 // A door is a join address that others have named, by its hash.
 type door struct {
 	hash   uint16
-	triers []ring.ID
+	triers []netip.AddrPort
 }
 
-func writeDoors(w *wire.Writer, doors []netip.AddrPort) {
+// Doors has a bit for each of the join addresses that a node has named.
+type Doors uint16
+
+// Has reports whether the i'th is among them.
+func (d Doors) Has(i int) bool { return i >= 0 && d>>i&1 != 0 }
+
+// DoorPrints is how a node names its join addresses.
+func DoorPrints(doors []netip.AddrPort) (w wire.Writer) {
 	for _, addr := range doors[:min(len(doors), MaxDoors)] {
 		w.U16(gossip.AddrPrint(addr, 0))
 	}
+	return w
 }
 
-// assign ends the reply to a shuffle that names doors, with those that its sender should try.
-func (v *View) assign(m *gossip.Message, w *wire.Writer) {
-	if !m.Body.More() {
-		return
-	}
-	var theirs uint16
-	for i := 0; i < MaxDoors && m.Body.More(); i++ {
-		d := v.door(m.Body.U16())
-		if len(d.triers) < triers && !slices.Contains(d.triers, m.From.ID) {
-			d.triers = append(d.triers, m.From.ID)
+// Assign picks those of a node's join addresses that it should try.
+func (v *View) Assign(asker netip.AddrPort, prints []byte) (theirs Doors) {
+	r := wire.NewReader(prints)
+	for i := 0; i < MaxDoors && r.More(); i++ {
+		d := v.door(r.U16())
+		if len(d.triers) < triers && !slices.Contains(d.triers, asker) {
+			d.triers = append(d.triers, asker)
 		}
-		if slices.Contains(d.triers, m.From.ID) {
+		if slices.Contains(d.triers, asker) {
 			theirs |= 1 << i
 		}
 	}
-	w.U16(theirs)
+	return theirs
 }
 
 func (v *View) door(hash uint16) *door {
@@ -68,13 +72,8 @@ func (v *View) door(hash uint16) *door {
 }
 
 // Assigned picks out the doors that a reply has left to this node. It comes after Read.
-func Assigned(m *gossip.Message, doors []netip.AddrPort) (own []netip.AddrPort, told bool) {
+func Assigned(m *gossip.Message) (own Doors, told bool) {
 	told = m.Body.More()
-	bits := m.Body.U16()
-	for i, addr := range doors[:min(len(doors), MaxDoors)] {
-		if bits&(1<<i) != 0 {
-			own = append(own, addr)
-		}
-	}
+	own = Doors(m.Body.U16())
 	return own, told && m.Body.OK()
 }

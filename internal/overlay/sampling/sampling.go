@@ -24,8 +24,8 @@ const (
 	shuffleSize = 6
 	// referralSize is what a newcomer gets: a member to test it, one to walk from, and two in case those fail.
 	referralSize = 4
-	// referralsPerShuffle renews the view as fast as a crowd draws on it, or the crowd would fall on 24 members.
-	referralsPerShuffle = 32
+	// namesPerShuffle renews the view as fast as a crowd draws on it, or the crowd would fall on 24 members.
+	namesPerShuffle = 12 * referralSize
 	// memberPace and guestPace are the rounds between shuffles. Guests take without giving, so they take less.
 	// Keepers go at their pace, since a node is in as many samples as it shuffles, and a keeper has the least room.
 	memberPace, guestPace = 5, 10
@@ -47,7 +47,7 @@ type View struct {
 	sent     []ring.ID        // what it offered
 	knocked  []netip.AddrPort // where the latest knocks went, until they are answered
 	named    []netip.AddrPort // those of the last round that went by name
-	referred int              // newcomers since the last shuffle
+	referred int              // samples named to newcomers since the last shuffle
 	doors    []door
 
 	stirredAt, restsUntil peer.Time
@@ -86,7 +86,7 @@ func (v *View) Drop(id ring.ID) {
 func (v *View) Round(now peer.Time, round uint64) {
 	for _, addr := range v.named {
 		if slices.Contains(v.knocked, addr) {
-			v.Knock(now, addr)
+			v.Knock(now, peer.Contact{Addr: addr})
 		}
 	}
 	v.named = nil
@@ -115,6 +115,18 @@ func (v *View) shuffleWithOldest(now peer.Time) {
 	}
 	partner := v.oldest()
 	v.Drop(partner.ID)
+	if !v.port.IsStranger(now, partner.Contact) {
+		v.shuffleWith(now, partner)
+		return
+	}
+	v.port.Tap(now, partner.Addr, gossip.Shuffle, upkeep.Routine, nil, func(now peer.Time, answer gossip.TapAnswer) {
+		if answer.LetIn {
+			v.shuffleWith(now, partner)
+		}
+	})
+}
+
+func (v *View) shuffleWith(now peer.Time, partner sample) {
 	var offer []gossip.Descriptor
 	if v.port.Standing == gossip.Member {
 		offer = v.pick(shuffleSize-1, partner.ID)
@@ -127,23 +139,19 @@ func (v *View) shuffleWithOldest(now peer.Time) {
 func (v *View) Enquire(now peer.Time, to peer.Contact, doors ...netip.AddrPort) {
 	v.port.Send(now, to, gossip.Shuffle, func(w *wire.Writer) {
 		gossip.WriteDescriptors(w, now, nil)
-		writeDoors(w, doors)
+		w.Raw(DoorPrints(doors))
 	})
-}
-
-// Knock shuffles with whoever is now at an address that has probably gone silent. If it lies beyond a cut
-// that has healed, the samples of the two sides begin to mix, and T-Man does the rest.
-func (v *View) Knock(now peer.Time, addr netip.AddrPort, doors ...netip.AddrPort) {
-	v.knock(now, peer.Contact{Addr: addr}, doors...)
 }
 
 // KnockByName first tries the member that used to have the address, which spares a challenge and often the whole handshake.
 func (v *View) KnockByName(now peer.Time, door peer.Contact) {
 	v.named = append(v.named[max(0, len(v.named)+1-maxKnocks):], door.Addr)
-	v.knock(now, door)
+	v.Knock(now, door)
 }
 
-func (v *View) knock(now peer.Time, to peer.Contact, doors ...netip.AddrPort) {
+// Knock shuffles with a peer that has probably gone silent. If it lies beyond a cut
+// that has healed, the samples of the two sides begin to mix, and T-Man does the rest.
+func (v *View) Knock(now peer.Time, to peer.Contact, doors ...netip.AddrPort) {
 	v.knocked = append(v.knocked[max(0, len(v.knocked)+1-maxKnocks):], to.Addr)
 	v.Enquire(now, to, doors...)
 }
@@ -200,14 +208,22 @@ func (v *View) fillUp(now peer.Time, offer []gossip.Descriptor) []gossip.Descrip
 func (v *View) reply(now peer.Time, m *gossip.Message, offer []gossip.Descriptor) {
 	var w wire.Writer
 	gossip.WriteDescriptors(&w, now, offer)
-	v.assign(m, &w)
+	if m.Body.More() {
+		w.U16(uint16(v.Assign(m.ReplyTo.Addr, m.Body.Rest())))
+	}
 	v.port.Reply(now, m, w)
 }
 
 // refer names a few samples to a newcomer.
 func (v *View) refer(now peer.Time, m *gossip.Message) {
 	v.reply(now, m, v.pick(referralSize, m.From.ID))
-	if v.referred++; v.referred >= referralsPerShuffle && v.port.Standing == gossip.Member {
+	v.NoteNamed(now, referralSize)
+}
+
+// NoteNamed is told of members that the node has named to a newcomer.
+func (v *View) NoteNamed(now peer.Time, count int) {
+	v.referred += count
+	if v.referred >= namesPerShuffle && v.port.Standing == gossip.Member {
 		v.shuffleWithOldest(now)
 	}
 }

@@ -77,6 +77,7 @@ func (v *View) step(now peer.Time) {
 		v.nextAt = v.restsUntil
 	}
 	v.meetings.Spend(now, min(rank, 1))
+	partner.tapping = rank > 0 && v.mustTap(now, partner)
 	v.ask(now, partner)
 }
 
@@ -118,6 +119,11 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	thinned := (e.accused || v.port.Peers.Lagging(now)) && !lossy && !v.leads(e)
 	if thinned && e.tries >= silentTries && e.tries < v.Tries-1 && e.tries != v.Tries-3 {
 		e.tries++
+		return
+	}
+	if e.tapping {
+		e.tries++
+		v.tap(now, e)
 		return
 	}
 	// A member in doubt is asked only for a sign of life.

@@ -20,6 +20,9 @@ func (n *Nearest) mourn(now peer.Time) {
 	if live <= 0 || n.members[live-1].ID == n.mourned {
 		return
 	}
+	if n.members[live].Heard < n.members[live-1].askedAt { // it may be dead too, and one notice can name the whole row
+		return
+	}
 	if n.port.Peers.Congested(now) && n.members[live-1].tries < n.Tries {
 		return
 	}

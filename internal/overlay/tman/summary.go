@@ -84,6 +84,12 @@ func (n *Nearest) answer(now peer.Time, m *gossip.Message, known []Table) []goss
 			}
 		}
 	}
+	if n.Kind == gossip.Ring && !n.arc.Contains(m.From.ID) { // any peer will do as a step on its way
+		roomy := slices.DeleteFunc(slices.Clone(lacking), func(e *Entry) bool { return n.port.Ceiling.WasShort(now, e.ID) })
+		if len(roomy) > len(lacking)/3 {
+			lacking = roomy
+		}
+	}
 	return n.bestFor(m.From.ID, lacking)
 }
 

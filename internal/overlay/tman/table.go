@@ -12,9 +12,11 @@ import (
 type Entry struct {
 	gossip.Descriptor
 	askedAt, retryAt peer.Time     // when the first unanswered request left, and when the latest counts as missed
+	awayUntil        peer.Time     // of hearsay that has not let the node in
 	source           gossip.Source // of hearsay, or of an accusation
 	tries            uint8         // requests sent since it last spoke
 
+	tapping  bool // it is a stranger that has yet to let the node in
 	doubted  bool // it is to be asked as soon as may be
 	accused  bool // a notice has named it
 	silent   bool // it has missed several requests, while other peers have answered theirs

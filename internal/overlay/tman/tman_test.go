@@ -64,6 +64,7 @@ func newRig(members ...int) *rig {
 	port := &gossip.Port{
 		Self: info(1000), Standing: gossip.Member, Round: 2 * time.Second, Sender: r, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling),
 	}
+	port.Peers.Sessions = func(peer.Time, peer.Contact) bool { return true }
 	shape := Shape{Kind: gossip.Ring, Calm: 2, Burst: 8, Meets: 2, Priority: upkeep.Holders, Tries: memberTries, HearsayTries: hearsayTries}
 	r.Nearest = NewNearest(0, shape, 4, port, host{r})
 	r.view = &r.View

@@ -96,6 +96,9 @@ func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
 func (v *View) Members() Table { return v.members }
 
+// Hearsay lists the peers that the view has yet to meet, on the same terms.
+func (v *View) Hearsay() Table { return v.hearsay }
+
 // Changes grows whenever the members do.
 func (v *View) Changes() uint64 { return v.changes }
 
@@ -263,12 +266,11 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	if !placed && slices.ContainsFunc(v.hearsay, func(e Entry) bool { return e.tries == 1 }) {
 		return best, bestRank
 	}
-	mayMeet := placed && now >= v.MeetFrom && v.meetings.Allows(now) && (v.Priority == upkeep.Ring || v.port.Ceiling.Fits(now, v.Priority, 0))
+	hasTurn := placed && now >= v.MeetFrom && v.meetings.Allows(now)
 	for i := range v.hearsay {
 		e := &v.hearsay[i]
 		rank, _ := v.ranking.rank(&e.Info)
-		welcome := v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
-		if e.tries == 0 && (rank == 0 || mayMeet && welcome) {
+		if e.tries == 0 && (rank == 0 || hasTurn && v.mayMeet(now, e)) {
 			consider(e, rank)
 		}
 	}

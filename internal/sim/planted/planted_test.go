@@ -63,6 +63,8 @@ var stormPlants = map[string]stormPlant{
 		[]bug{{"storage/inventory/inventory.go", "v.banned[key] = true; v.Has(key)", "v.banned[key] = true; false"}}, whole.TakedownsHold, ""},
 	"skip the hash": {
 		[]bug{{"blob/blob.go", "if sum == key {", "if true {"}}, whole.RightBytes, "foul weather"},
+	"believe a home's bytes": {
+		[]bug{{"blob/blob.go", "if sum == key {", "if true {"}}, whole.RightBytes, "homes that lie"},
 	"never merge rings": {
 		[]bug{{"overlay/round.go", "o.knock(now)", ""}}, storm.OneRing, "cut"},
 	"take a history without its records": {
@@ -126,7 +128,7 @@ var scriptedPlants = map[string]scriptedPlant{
 		bug{"storage/quorum/orders.go", "func (w WriteOffs) Among(c Config) Set {\n", "func (w WriteOffs) Among(c Config) Set {\nclear(w)\n"},
 		"sim/storm", "TestTheJudgeAloneGuardsARestoreByTheManual", string(whole.NoFalse404)},
 	"delete the last surplus copies together": {
-		bug{"storage/repair/shed.go", " && !r.Inventory.Leaving(key) && ", " && "},
+		bug{"storage/repair/shed.go", "\tif placement.Hash(key, to) < ", "\treturn true\n\tif placement.Hash(key, to) < "},
 		"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
 }
 

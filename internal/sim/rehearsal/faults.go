@@ -31,7 +31,7 @@ func (p *play) leave(c scenario.Churn) {
 
 func (p *play) inject(e scenario.Timed) {
 	fit := p.world.Select(func(m *whole.Machine) bool {
-		return m.Running() && (e.Campus == nil || m.Campus == *e.Campus) && (m.AlwaysOn || !e.AlwaysOn)
+		return m.Running() && p.Fleet.Hits(e.Event, m.Campus, m.AlwaysOn)
 	})
 	p.world.Rand.Shuffle(len(fit), func(i, j int) { fit[i], fit[j] = fit[j], fit[i] })
 	fit = fit[:min(len(fit), e.Count+int(math.Round(e.Share*float64(len(fit)))))]

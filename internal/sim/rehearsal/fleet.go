@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/host/timetable"
 	"driftwood/internal/lab/record"
 	"driftwood/internal/lab/scenario"
+	"driftwood/internal/link/fake"
 	"driftwood/internal/overlay"
 	"driftwood/internal/sim/whole"
 )
@@ -60,6 +62,9 @@ func (p *play) boot() {
 
 func (p *play) add(host, campus int, alwaysOn bool) *node {
 	m := p.world.Add(whole.Spec{Campus: campus, AlwaysOn: alwaysOn, CacheSize: cacheBlobs})
+	if p.Fleet.Closes(campus, alwaysOn) {
+		m.Hours, _ = timetable.Parse(p.Fleet.OpenHours(fake.Wall(0))) // they are well formed
+	}
 	p.nodes[m] = &node{Machine: m, host: host, index: len(p.nodes), read: map[scenario.Blob]bool{}}
 	return p.nodes[m]
 }

@@ -39,10 +39,13 @@ func (s *storm) calm() {
 	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
 	s.readLost()
 	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
-	s.demand(SameRecords, s.Await(mendTime, s.checkRecords))
+	s.demand(SameRecords, s.Await(mendTime, s.checkRecords()))
 	s.finishTakedowns()
 	if s.Chance(0.2) {
 		s.retireOne()
+	}
+	if s.Chance(0.3) && s.Catalogue == 0 { // holders take their time to hear of thousands of surplus copies
+		s.squeeze(mendTime)
 	}
 	s.drill()
 	s.finishVouch()
@@ -230,22 +233,35 @@ func (s *storm) checkGets() func() error {
 
 // checkRecords demands that a key is known to all of its preference list or to none. A merge that drops one shows
 // here at once, whereas a false 404 also needs just the right keepers to fail.
-func (s *storm) checkRecords() error {
-	keepers := s.Keepers()
-	for _, b := range s.Blobs {
-		for _, key := range []blob.Key{b.Key, partition.Fallback(b.Key)} {
-			first, _ := slices.BinarySearchFunc(keepers, partition.Of(key).Start(), func(m *whole.Machine, start ring.ID) int { return cmp.Compare(m.ID, start) })
-			var unaware []*whole.Machine
-			listed := min(len(keepers), peer.WindowSize)
-			for i := range listed {
-				m := keepers[(first+i)%len(keepers)]
-				if _, known := m.Process.Storage.Index.Get(key); !known {
-					unaware = append(unaware, m)
-				}
+// Each call begins with the blob at which the last one stopped, and goes once round.
+func (s *storm) checkRecords() func() error {
+	next := 0
+	return func() error {
+		keepers := s.Keepers()
+		for range s.Blobs {
+			complaint := checkRecordsOf(s.Blobs[next], keepers)
+			if complaint != nil {
+				return complaint
 			}
-			if len(unaware) > 0 && len(unaware) < listed {
-				return fmt.Errorf("%v lack the key %.6s of %v, which the rest of its keepers have", unaware, key, b)
+			next = (next + 1) % len(s.Blobs)
+		}
+		return nil
+	}
+}
+
+func checkRecordsOf(b *whole.Blob, keepers []*whole.Machine) error {
+	for _, key := range []blob.Key{b.Key, partition.Fallback(b.Key)} {
+		first, _ := slices.BinarySearchFunc(keepers, partition.Of(key).Start(), func(m *whole.Machine, start ring.ID) int { return cmp.Compare(m.ID, start) })
+		var unaware []*whole.Machine
+		listed := min(len(keepers), peer.WindowSize)
+		for i := range listed {
+			m := keepers[(first+i)%len(keepers)]
+			if _, known := m.Process.Storage.Index.Get(key); !known {
+				unaware = append(unaware, m)
 			}
+		}
+		if len(unaware) > 0 && len(unaware) < listed {
+			return fmt.Errorf("%v lack the key %.6s of %v, which the rest of its keepers have", unaware, key, b)
 		}
 	}
 	return nil

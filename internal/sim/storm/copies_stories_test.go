@@ -147,7 +147,7 @@ func TestGetsGoOnWhileEveryDiskIsFull(t *testing.T) {
 
 // Stories of repair that is slow, or wasteful.
 
-// Storm 11682 left one machine the last copies of 20,000 blobs, and it made 265 copies a second.
+// One machine is left with the last copies of thousands of blobs.
 func TestOneHolderOfManyLastCopiesIsNotHeldUpByRoundTrips(t *testing.T) {
 	university(t, 4, 4, func(t *testing.T, s *storm) {
 		blobs := s.stocked(30_000)
@@ -369,7 +369,7 @@ func (s *storm) fillCeiling(m *whole.Machine) {
 	})
 }
 
-// Storm 3361. The partners are as busy, and share too many blobs to check them one by one.
+// The partners are as busy, and share too many blobs to check them one by one.
 func TestEmptiedPartnersAreNoticedWhileGossipFillsEveryCeiling(t *testing.T) {
 	university(t, 4, 4, func(t *testing.T, s *storm) {
 		blobs := s.stocked(3000)
@@ -380,7 +380,7 @@ func TestEmptiedPartnersAreNoticedWhileGossipFillsEveryCeiling(t *testing.T) {
 	})
 }
 
-// Storm 16837. With 90 partners, heartbeats take all of the reserve, and leave none for a comparison.
+// With 90 partners, heartbeats take all of the reserve, and leave none for a comparison.
 func TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback(t *testing.T) {
 	university(t, 4, 4, func(t *testing.T, s *storm) {
 		const heartbeat = 450 // bytes
@@ -400,7 +400,7 @@ func TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback(t *testing.T) {
 	})
 }
 
-// Storm 15776. No view tells a holder of the deaths of partners that are far from it.
+// No view tells a holder of the deaths of partners that are far from it.
 func TestFarPartnersAreMissedWhileGossipFillsTheCeiling(t *testing.T) {
 	s := story(t, shape{Campuses: 1, AlwaysOn: 1})
 	for i, id := range []ring.ID{1 << 56, 7 << 60, 8 << 60, 9 << 60} { // the first is across the ring from the others
@@ -441,7 +441,7 @@ func TestABlobAtRiskSoonFindsALittleRoom(t *testing.T) {
 	})
 }
 
-// Storm 3361 again. With so many puts the partners always have news for each other.
+// With so many puts the partners always have news for each other.
 func TestARollbackIsNoticedWhileCopiesKeepArriving(t *testing.T) {
 	university(t, 4, 4, func(t *testing.T, s *storm) {
 		s.stocked(3000)
@@ -488,7 +488,7 @@ func TestRepairKeepsUpWhileEveryHolderKeepsRestarting(t *testing.T) {
 	})
 }
 
-// Storm 3716. The two newcomers are told of holders behind a cut, and cannot know that those have restarted since.
+// The two newcomers are told of holders behind a cut, and cannot know that those have restarted since.
 func TestHoldersThatWereOnlyHeardOfAreCheckedWhenTheyFirstAnswer(t *testing.T) {
 	university(t, 4, 4, func(t *testing.T, s *storm) {
 		s.stocked(3000)
@@ -511,7 +511,7 @@ func TestHoldersThatWereOnlyHeardOfAreCheckedWhenTheyFirstAnswer(t *testing.T) {
 	})
 }
 
-// Storm 1065. A holder that is not ready repairs nothing.
+// A holder that is not ready repairs nothing.
 func TestALateStarterIsReadyThoughNobodyHasRoom(t *testing.T) {
 	university(t, 12, 3, func(t *testing.T, s *storm) {
 		late := s.Machines[11]

@@ -19,7 +19,7 @@ func (s *storm) lists() (epoch uint32, largestList int) {
 	return epoch, largestList
 }
 
-// Campuses 0 and 1 both reach campus 2. Each side's leaders used to drop the other's members, for ever.
+// Campuses 0 and 1 both reach campus 2. Each side's leaders must not keep dropping the other's members.
 func TestListsKeepMembersBehindACutUntilTheyDie(t *testing.T) {
 	university(t, 15, 3, func(t *testing.T, s *storm) {
 		s.Sever(func(from, to *whole.Machine) bool { return from.Campus+to.Campus == 1 })

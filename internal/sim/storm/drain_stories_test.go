@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // A node that is being cut off may make a proposal that nobody else hears of, and so nobody can confirm.
@@ -75,7 +76,7 @@ func TestADrainedMachineIsNotMissedWithoutItsLeader(t *testing.T) {
 	}
 }
 
-// Storm 702331. No leader believes the one that has the proposal, and without it and the draining machine only three are left.
+// No leader believes the one that has the proposal, and without it and the draining machine only three are left.
 func TestADrainEndsInASmallFleetDespiteAnothersProposalThatNobodyBelieves(t *testing.T) {
 	university(t, 5, 1, func(t *testing.T, s *storm) {
 		keepers := s.Keepers()
@@ -205,7 +206,7 @@ func TestADrainedMachineIsNotMissedWhenACampusIsLost(t *testing.T) {
 	})
 }
 
-// Storm 11000014. One keeper of four has resigned, and only it and a leader know of a proposal that names it.
+// One keeper of four has resigned, and only it and a leader know of a proposal that names it.
 // The other two do not believe them, and are too few for a list that would outbid it.
 func TestADrainThatLeavesThreeKeepersEndsDespiteAProposalThatNobodyBelieves(t *testing.T) {
 	university(t, 4, 1, func(t *testing.T, s *storm) {
@@ -280,4 +281,16 @@ func TestADrainEndsOnAVolumeThatTakesNoWrite(t *testing.T) {
 	} else if !sick.Process.Drained() {
 		t.Error("the drain does not end")
 	}
+}
+
+// Storm 52000582. Holders compared surplus copies for minutes, which is routine, as it is to drop one dead laptop from a full list.
+func TestADrainDoesNotWaitBehindRoutineUpkeep(t *testing.T) {
+	s := story(t, shape{Size: 28, Campuses: 3})
+	s.Run(time.Minute)
+	busy := s.Machines[1].Process
+	s.Poisson(20, func() {
+		busy.Do(func(now peer.Time) { busy.Ceiling.Charge(now, max(0, busy.Ceiling.Room(now, upkeep.Routine)+5000)) })
+	})
+	s.Run(time.Minute)
+	s.drainAll(s.Machines[5:6])
 }

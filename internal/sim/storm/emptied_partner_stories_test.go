@@ -10,7 +10,7 @@ import (
 	"driftwood/internal/storage/placement"
 )
 
-// Storm 12004670. Each flap of the cut has most partners asked anew, and the emptied ones, whose ids are highest, must not wait behind them.
+// Each flap of the cut has most partners asked anew, and the emptied ones, whose ids are highest, must not wait behind them.
 func TestEmptiedPartnersAreNoticedThoughACutFlapsAndCeilingsAreFull(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()

@@ -54,7 +54,7 @@ func TestEmptiedDisksDenyNothingWithThoseThatMissedThePut(t *testing.T) {
 	}
 }
 
-// Storm 7065. The machines that are written off joined after the loss, and never had a record. One dies, and five live on.
+// The machines that are written off joined after the loss, and never had a record. One dies, and five live on.
 func TestAWriteOffOfABystanderStartsNoHistoryAfresh(t *testing.T) {
 	university(t, 8, 1, func(t *testing.T, s *storm) {
 		blobs := s.mustPut(s.Machines, 40)

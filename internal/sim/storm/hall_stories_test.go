@@ -80,6 +80,10 @@ func (h *lectureHall) studentsBut(m *whole.Machine) []*whole.Machine {
 	return slices.DeleteFunc(slices.Clone(h.students), func(other *whole.Machine) bool { return other == m })
 }
 
+func (h *lectureHall) cutOff() {
+	h.Sever(func(from, to *whole.Machine) bool { return (from.Campus == hallCampus) != (to.Campus == hallCampus) })
+}
+
 const once = 1.15
 
 func TestAClassSharesOneFetch(t *testing.T) {
@@ -180,7 +184,7 @@ func TestACampusThatIsCutOffServesWhatItsLaptopsHave(t *testing.T) {
 	h := hallOf(t, 1, 6, whole.Spec{})
 	h.labs[0].CacheSize = 0
 	h.read(h.students[:3]...)
-	h.Sever(func(from, to *whole.Machine) bool { return (from.Campus == hallCampus) != (to.Campus == hallCampus) })
+	h.cutOff()
 	h.students[1].CutPower()
 	h.students[2].CutPower()
 	h.Run(time.Minute)
@@ -189,6 +193,105 @@ func TestACampusThatIsCutOffServesWhatItsLaptopsHave(t *testing.T) {
 	h.labs[0].CutPower() // and with it, the list of who has the lecture
 	h.Run(time.Minute)
 	h.read(h.students[4:]...)
+}
+
+// hallWithCopies has three laptops read the lecture in turn, and their lab drop it.
+func hallWithCopies(t *testing.T) *lectureHall {
+	h := hallOf(t, 1, 4, whole.Spec{})
+	h.labs[0].CacheSize = 0
+	each(h.students[:3], func(m *whole.Machine) { h.read(m) })
+	h.Run(10 * time.Second)
+	return h
+}
+
+// The times are simulated. One laptop needs 170 ms to send the lecture, and a silent one is given up after 200.
+func (h *lectureHall) readWithin(m *whole.Machine, most time.Duration) {
+	h.t.Helper()
+	waiting := 1
+	m.Get(h.blob, func(a whole.Answer) {
+		waiting--
+		if a.Err != nil || a.Wait > most {
+			h.t.Errorf("after %v: %v", a.Wait, a.Err)
+		}
+	})
+	h.awaitAnswers(&waiting)
+	h.demandCrossings(once)
+}
+
+func TestALenderThatHasLeftCostsNoTime(t *testing.T) {
+	h := hallWithCopies(t)
+	h.students[2].CutPower()
+	h.readWithin(h.students[3], 300*time.Millisecond)
+}
+
+func TestTheOnlyLenderIsSoonFoundToHaveLeft(t *testing.T) {
+	h := hallOf(t, 1, 2, whole.Spec{})
+	h.labs[0].CacheSize = 0
+	h.read(h.students[0])
+	h.Run(10 * time.Second)
+	h.students[0].CutPower()
+	before := h.crossings()
+	h.students[1].Get(h.blob, func(whole.Answer) {})
+	h.Run(290 * time.Millisecond)
+	if h.crossings() == before {
+		t.Error("the home is still waiting for it")
+	}
+}
+
+func TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries(t *testing.T) {
+	h := hallOf(t, 1, 6, whole.Spec{})
+	h.labs[0].LimitDownload(lecture / 16)
+	waiting := len(h.students) + len(h.labs)
+	for _, m := range slices.Concat(h.students, h.labs) {
+		m.Get(h.blob, func(a whole.Answer) {
+			waiting--
+			if a.Wait > 11*time.Second {
+				t.Errorf("after %v: %v", a.Wait, a.Err)
+			}
+		})
+	}
+	h.awaitAnswers(&waiting)
+	h.Run(8 * time.Second)
+	h.read(h.students...)
+	h.demandCrossings(once)
+}
+
+func TestALabDrawsOnSeveralLaptopsAtOnce(t *testing.T) {
+	h := hallWithCopies(t)
+	h.readWithin(h.labs[0], 120*time.Millisecond)
+}
+
+func TestAHomeWhoseCopyHasRottedFindsALaptopsCopy(t *testing.T) {
+	h := hallOf(t, 2, 6, whole.Spec{})
+	h.read(h.students[0])
+	h.Run(10 * time.Second)
+	h.home().RotCache()
+	h.cutOff()
+	h.read(h.students[1:]...)
+}
+
+// The first few take longer, since the home can still afford second opinions and quorum reads.
+func TestGetsBehindACutAreSoonRefusedWithinTwoSeconds(t *testing.T) {
+	h := hallOf(t, 1, 12, whole.Spec{})
+	h.cutOff()
+	for i, m := range h.students {
+		waiting := 1
+		m.Get(h.blob, func(a whole.Answer) {
+			waiting--
+			if a.Err == nil || i >= len(h.students)/2 && a.Wait > 2*time.Second {
+				t.Errorf("after %v: %v", a.Wait, a.Err)
+			}
+		})
+		h.awaitAnswers(&waiting)
+	}
+}
+
+func TestAReaderIsServedWhenOnlyItsHomeIsCutOff(t *testing.T) {
+	h := hallOf(t, 1, 3, whole.Spec{})
+	h.Sever(func(from, to *whole.Machine) bool { return from == h.labs[0] && to.Campus != hallCampus })
+	if err := h.answerOf(h.students[0].Get, h.blob); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAHomeLendsNothingThatItKnowsToBeTakenDown(t *testing.T) {

@@ -4,19 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
 // Bounds on datagrams that calls met before there were homes and enclosed bodies.
 
 func TestATinyPutAmongBusyKeepersTakesTwentyDatagrams(t *testing.T) {
-	known.Issue(t, `a put took 2\d datagrams`)
 	putAllAtOnce(t, 1000, 20)
 }
 
 func TestNoGetTakesOverEightDatagramsOfOffers(t *testing.T) {
-	known.Issue(t, `a get took \d+ datagrams`)
 	s := story(t, shape{Size: 30, Campuses: 5, AlwaysOn: 1})
 	s.Run(time.Minute)
 	b := s.NewBlob(smallBlob)

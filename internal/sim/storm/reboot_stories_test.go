@@ -9,6 +9,8 @@ import (
 
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 // Stories of what a restart and a reboot each cost.
@@ -264,4 +266,28 @@ func TestPutsAreBackAtOnceAfterAVouchForTwoPowerCuts(t *testing.T) {
 		s.Run(serviceTime)
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
+}
+
+// Storm 52101603. Two of five keepers have a proposal that the others would not take on their word. Those three could
+// retire the list, but one has rebooted, so they cannot open the next one without the two.
+func TestKeepersWhoseVotesAreNeededAreBelieved(t *testing.T) {
+	s := story(t, shape{Size: 5, Campuses: 1, AlwaysOn: 1})
+	s.Run(time.Minute)
+	keepers := s.Keepers()
+	led, rebooting, tellers := partition.At(keepers[0].ID), keepers[2], keepers[3:]
+	lone := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100}}
+	for _, m := range keepers[2:] {
+		lone.Members = append(lone.Members, m.Process.Storage.Index.Member)
+	}
+	rebooting.ShutDown()
+	for _, m := range tellers {
+		m.Process.Storage.Index.Amend(partition.Span{First: led, Last: led}, func(h quorum.History) quorum.History { return h.With(lone) })
+	}
+	for _, m := range tellers { // so that neither can confirm the other's word
+		m.Process.Pause()
+		rebooting.Start()
+		s.Run(20 * time.Second)
+		m.Process.Resume()
+	}
+	s.demand(NoOperator, s.Await(serviceTime, s.checkUnaidedService))
 }

@@ -217,7 +217,7 @@ func (s *storm) cutPowerAndLoseOne(campus int) {
 	}
 }
 
-// Storm 12003136. A leader that is close to the limit on upkeep retires the old list, and then puts its next review off.
+// A leader that is close to the limit on upkeep retires the old list, and then puts its next review off.
 func TestALeaderThatSavesUpkeepReportsNoDoubtThatHasEnded(t *testing.T) {
 	university(t, 30, 3, func(t *testing.T, s *storm) {
 		s.isolate(s.Machines[21:], time.Hour)

@@ -225,7 +225,7 @@ func TestARecordLeadsAGetToCopiesBeyondThePreferenceList(t *testing.T) {
 	}
 }
 
-// The only store of a third campus fills up. It used to delete what it had just taken, and then take it again.
+// The only store of a third campus fills up. It must not delete what it has just taken, and then take it again.
 func TestAFullStoreKeepsTheOnlyCopiesOfItsCampus(t *testing.T) {
 	s := story(t, shape{Size: 8, Campuses: 2, AlwaysOn: 1})
 	for range 60 {

@@ -313,7 +313,7 @@ func TestAKeeperThatWasGivenUpAndARestoredCampusTakeNoPuts(t *testing.T) {
 	}
 }
 
-// Storm 4387. Four of the only campus's six keepers are cut off, and their clones start beside the other two.
+// Four of the only campus's six keepers are cut off, and their clones start beside the other two.
 func TestClonesOfFourKeepersOfSixTakeNoPuts(t *testing.T) {
 	university(t, 6, 1, func(t *testing.T, s *storm) {
 		others, originals := slices.Clone(s.Machines[:2]), slices.Clone(s.Machines[2:])
@@ -347,7 +347,7 @@ func TestDataFoldersThatArePutBackUnderRunningMachinesDenyNothing(t *testing.T) 
 	}
 }
 
-// Storm 19000750, in which a vouch was asked for and none could be given. Six of nine reboot, and have handed their
+// A vouch that is asked for must be one that can be given. Six of nine reboot, and have handed their
 // list off when the operator learns that some of them were restored.
 func TestAWriteOffOfRestoredKeepersLeavesNoGapThatAsksInVainForAVouch(t *testing.T) {
 	t.Parallel()

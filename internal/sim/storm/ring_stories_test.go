@@ -8,7 +8,7 @@ import (
 	"driftwood/internal/sim/whole"
 )
 
-// Storm 7071. The last two machines have each other's address, and remember only the dead besides.
+// The last two machines have each other's address, and remember only the dead besides.
 func TestTwoMachinesThatKeepCallingEachOtherAtOnceMeet(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {

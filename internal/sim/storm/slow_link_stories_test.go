@@ -98,6 +98,15 @@ func TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime(t *testing.T) {
 	}
 }
 
+// A keeper that is asked late has the body at once, from a holder. That says nothing of the publisher's link.
+func TestAHundredSmallPutsAreTakenAtOneMegabit(t *testing.T) {
+	for _, a := range putAtOnce(t, 100, 20_000) {
+		if a.Err != nil {
+			t.Fatalf("a put is refused: %v", a.Err)
+		}
+	}
+}
+
 // The link is fast, and the line waits for keepers that hang. That wait is a part of a put's ten seconds.
 func TestABurstOfSmallPutsThatCannotBeStoredIsRefusedInTime(t *testing.T) {
 	university(t, 5, 3, func(t *testing.T, s *storm) {

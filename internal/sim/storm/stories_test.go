@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	// tell shows why a story fails; there is no gain to measure. It is off because it prints a great deal. No journal entry covers it.
+	// tell shows why a story fails; there is no gain to measure. It is off because it prints a great deal. See journal/decisions/switches.md.
 	tell  = flag.Bool("tell", false, "print all that happens in a story")
 	seeds = flag.Int("seeds", 1, "on how many seeds to play each story of a university")
 	shift = flag.Uint64("shift", 0, "add this to every story's seed, to show whether it passes by luck")

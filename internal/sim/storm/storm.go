@@ -24,6 +24,7 @@ const (
 	FullCopies  whole.Promise = "full copies"
 	GetsWork    whole.Promise = "gets work again"
 	SameRecords whole.Promise = "same records"
+	SurplusGoes whole.Promise = "surplus copies make room"
 	DrainEnds   whole.Promise = "a drain ends"
 	PutsWork    whole.Promise = "puts and 404s work again"
 	NoOperator  whole.Promise = "no needless operator"
@@ -56,6 +57,9 @@ type shape struct {
 	AlwaysOn, Guests, Tight float64 // shares of the machines
 	Catalogue               int     // blobs that are there before the storm
 }
+
+// isLargeAndSpread reports whether it has more labs than a view holds, on many campuses, as the consortium has.
+func (f shape) isLargeAndSpread() bool { return f.AlwaysOn*float64(f.Size) > 53 && f.Campuses >= 8 }
 
 const (
 	// The first machines are those that everybody joins by. They keep their addresses, and come back.
@@ -138,6 +142,9 @@ func (s *storm) assemble() {
 		s.stock()
 	}
 	s.counts[fmt.Sprint("fleet: with a least margin of ", s.Lists().Margin())]++
+	if s.isLargeAndSpread() {
+		s.counts["fleet: large and spread"]++
+	}
 	s.WatchRepair()
 }
 

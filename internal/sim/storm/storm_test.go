@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"runtime"
 	"testing"
+
+	"driftwood/internal/sim/whole"
 )
 
 // The race detector makes a seed ten times dearer and has nothing to find in one, so `make test` plays
@@ -18,6 +20,29 @@ func TestAFewSeedsKeepEveryPromise(t *testing.T) {
 	for _, answer := range []string{"put acknowledged", "get served", "get not found"} {
 		if summary.Counts["answer: "+answer] == 0 {
 			t.Errorf("there was no %s", answer)
+		}
+	}
+}
+
+func TestTheUsualSeedsHaveEveryFaultAndFleetsThatAreLargeAndSpread(t *testing.T) {
+	const seeds, least = 300, 5
+	large, storms := 0, map[string]int{}
+	for seed := range uint64(seeds) {
+		s := &storm{World: whole.New(1 + seed)}
+		s.plan()
+		if s.isLargeAndSpread() {
+			large++
+		}
+		for _, f := range s.mix {
+			storms[f.name]++
+		}
+	}
+	if large < least {
+		t.Errorf("only %d fleets are large and spread", large)
+	}
+	for _, f := range faults {
+		if storms[f.name] < least {
+			t.Errorf("only %d storms have %s", storms[f.name], f.name)
 		}
 	}
 }

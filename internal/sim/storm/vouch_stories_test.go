@@ -35,7 +35,7 @@ func TestAVouchBehindACutNamesFarKeepersToo(t *testing.T) {
 	s.mustNameAsSilent(t, desk.Process, others)
 }
 
-// Storm 2000666. To those beyond the cut, such a vouch looks like one from before their reboot, so it must not cover them.
+// To those beyond the cut, such a vouch looks like one from before their reboot, so it must not cover them.
 func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
 	campuses(t, []int{6, 6}, func(t *testing.T, s *storm) {
 		desk, others := s.Machines[0].Process, s.Machines[1:]
@@ -67,7 +67,7 @@ func TestAMachineThatMissedTheVouchBringsNoGapBack(t *testing.T) {
 	})
 }
 
-// Storm 3000950. The order names a machine that is running, which is then nobody's heir.
+// The order names a machine that is running, which is then nobody's heir.
 func TestAVouchCoversARunThatIsThenWrittenOff(t *testing.T) {
 	campuses(t, []int{6}, func(t *testing.T, s *storm) {
 		s.reboot(s.Machines)

@@ -51,7 +51,7 @@ func TestAWriteOffWaitsForNoFollowersBudget(t *testing.T) {
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }
 
-// Storm 12006388. Only a laptop that keeps no more still has the list of keepers, and it tells nobody until an order comes.
+// Only a laptop that keeps no more still has the list of keepers, and it tells nobody until an order comes.
 // So nobody knew that the list also waits for two machines that run, with emptied disks.
 func TestOneWriteOffNamesTheEmptiedKeepersOfAListThatOnlyALaptopKnows(t *testing.T) {
 	known.Issue(t, "the first order left out 2 machines")
@@ -80,7 +80,7 @@ func TestOneWriteOffNamesTheEmptiedKeepersOfAListThatOnlyALaptopKnows(t *testing
 	})
 }
 
-// Storm 5300. One keeper gave up a list that the others went on to retire by its members' own word. They take its gap for a forgery.
+// One keeper gave up a list that the others went on to retire by its members' own word. They take its gap for a forgery.
 func TestAKeeperThatAloneHasAWriteOffsGapGetsItsVotesBack(t *testing.T) {
 	t.Parallel()
 	for _, layout := range [][]int{{3}, {4}, {4, 4, 4}, {9, 9, 9}} {

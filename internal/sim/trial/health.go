@@ -13,7 +13,7 @@ import (
 )
 
 // mostForHealth is what any number of askers may cost one machine, in bytes a second.
-const mostForHealth = 25_000
+const mostForHealth = 5000
 
 func (f *fleet) health() {
 	f.assembleStocked()

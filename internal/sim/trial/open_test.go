@@ -58,14 +58,29 @@ func (f *fleet) oneRingInTime() error {
 	return nil
 }
 
+// resizeUplinks keeps their shares of a sum of bytes a second.
+func (s *strained) resizeUplinks(rate int64) {
+	var sum int64
+	for _, u := range s.Uplinks {
+		sum += u.Out.Rate + u.In.Rate
+	}
+	for i := range s.Uplinks {
+		u := &s.Uplinks[i]
+		u.Out.Rate, u.In.Rate = u.Out.Rate*rate/sum, u.In.Rate*rate/sum
+	}
+}
+
 // This is the trial busy-uplinks, with the calm's load kept up after the heal. About one seed in sixteen is late, so on some deals none is.
 func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
 	t.Parallel()
 	const mostLate = 4
+	// allUplinks was 70% busy in the calm before there were homes. It is fixed, so that a cheaper calm does not shrink the links under the same failures.
+	const allUplinks = 57_000
 	var late []error
 	search(t, func(f *fleet) error {
 		s := f.strain()
 		defer s.calm((*strained).uplinks, true)()
+		s.resizeUplinks(allUplinks)
 		s.crowd(s.anyThree)
 		s.loseAFifth()
 		heal := s.Sever(acrossTheSplit)

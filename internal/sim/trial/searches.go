@@ -9,8 +9,8 @@ import (
 
 // searches makes the listings that readers of the catalogue do. They all go to the keepers of the same few labels.
 func (f *fleet) searches() {
-	// Each of 60,000 students searches twice an hour, and each time needs all four levels of the tree and two batches.
-	const consortiumRate, labels, length = 33, 6, 2 * time.Minute
+	// Each of 60,000 students searches twice an hour, and each time needs all four levels of the tree, two of them in halves, and two batches.
+	const consortiumRate, labels, length = 33, 8, 2 * time.Minute
 	f.assemble()
 	f.churn()
 	f.begin("churn")

@@ -18,6 +18,7 @@ type bodies struct {
 	arrivals map[blob.Key]*arrival
 	cached   map[blob.Key]bool
 	cache    []blob.Key // the same, the oldest first
+	rotten   []blob.Key // those of them that will turn out bad when they are sent
 	banned   []blob.Key
 }
 
@@ -32,6 +33,9 @@ func newBodies(p *Process) *bodies {
 
 // busyAbove is the backlog on its uplink from which a source says that it is busy.
 const busyAbove = 300 * time.Millisecond
+
+// twoReaders is the slowest link that has room for a second reader, in bytes a second.
+const twoReaders = 160e6 / 8
 
 func matches(key blob.Key, content []byte) bool {
 	h := blob.NewHasher()
@@ -81,6 +85,17 @@ func (s *bodies) keepInCache(key blob.Key) {
 	}
 }
 
+// RotCache spoils all that a running machine has cached. Like a real one, it still offers those copies.
+func (m *Machine) RotCache() { m.Process.bodies.rotten = slices.Clone(m.Process.bodies.cache) }
+
+func (s *bodies) dropIfRotten(key blob.Key) {
+	if i := slices.Index(s.rotten, key); i >= 0 {
+		s.rotten = slices.Delete(s.rotten, i, i+1)
+		s.cache = slices.DeleteFunc(s.cache, func(other blob.Key) bool { return other == key })
+		delete(s.cached, key)
+	}
+}
+
 func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
 	s.keepForTicket(key)
 	return s.describe(key)
@@ -103,19 +118,27 @@ func (s *bodies) describe(key blob.Key) (env.Offer, bool) {
 		return env.Offer{}, false
 	}
 	offer := env.Offer{Size: held.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove, Arriving: !held.Whole()}
+	offer.Engaged = m.uplink.freeAt > m.w.now && m.uplink.rate < twoReaders
 	if m.Conduct.boasts() && m.w.Chance(0.25) {
 		offer.Size = blob.MaxSize
 	}
 	return offer, true
 }
 
-func (s *bodies) Enclose(now peer.Time, key blob.Key, _ peer.Identity, done func(peer.Time, env.Offer, bool)) {
+func (s *bodies) Enclose(now peer.Time, key blob.Key, _ peer.Identity, most int64, done func(peer.Time, env.Offer, bool)) {
 	offer, ok := s.describe(key)
-	if ok && offer.Size <= env.MaxEnclosed && s.p.m.Conduct != Drips {
+	m := s.p.m
+	if m.uplink.freeAt > m.w.now {
+		most = min(most, env.MaxEnclosed)
+	}
+	if ok && offer.Size <= most && s.p.m.Conduct != Drips {
 		b := s.p.m.w.byKey[key]
 		if content := s.serve(b); content != nil {
 			offer.Ticket, offer.Body = nil, enclosed(b, content)
 		}
+	}
+	if len(offer.Body) > env.MaxEnclosed {
+		m.uplink.carry(m.w.now, offer.Size)
 	}
 	if offer.Ticket != nil {
 		s.keepForTicket(key)
@@ -125,7 +148,7 @@ func (s *bodies) Enclose(now peer.Time, key blob.Key, _ peer.Identity, done func
 
 // enclosed pads a body to the room that it takes in a message.
 func enclosed(b *Blob, content []byte) []byte {
-	return append(bytes.Clone(content), make([]byte, max(0, min(int(b.Size), env.MaxEnclosed)-len(content)))...)
+	return append(bytes.Clone(content), make([]byte, max(0, int(b.Size)-len(content)))...)
 }
 
 func (s *bodies) Holds(key blob.Key) (env.Holding, bool) {

@@ -114,4 +114,11 @@ func TestAKeeperCanListOnlyTheKeysNearItsPlace(t *testing.T) {
 	if keys := learnt(far); keys > 0 {
 		t.Errorf("a keeper on the far side of the ring has told it %d keys", keys)
 	}
+	far.Kill()
+	far.Start()
+	for range 10 {
+		if keys := learnt(far); keys > 0 {
+			t.Fatalf("that keeper has told it %d keys while it made its view anew", keys)
+		}
+	}
 }

@@ -44,10 +44,11 @@ func (s *bodies) serve(b *Blob) []byte {
 	case Denies:
 		return nil
 	}
+	s.dropIfRotten(b.Key)
 	return s.read(b.Key)
 }
 
-// Where the fields lie that a hostile member tampers with (docs/reference/protocol.md).
+// Where the fields lie that a hostile member tampers with.
 const (
 	frameHeader = 7
 	queryTarget = frameHeader + 2

@@ -74,7 +74,7 @@ func (p *Process) noteAnswer(from *Machine, frame []byte) {
 	}
 }
 
-// replyFrame is in a reply's first byte, beside the kind. See docs/reference/protocol.md for the frames.
+// replyFrame is in a reply's first byte, beside the kind. See rpc/frame.go.
 const replyFrame = 1 << 6
 
 func isQuestion(head byte) bool {

@@ -23,7 +23,7 @@ func TestOnlyStrangersOnAnIslandAreNotExpectedToMeet(t *testing.T) {
 	}
 }
 
-// Storm 4303. A machine that is destroyed was in reach when it was last looked at.
+// A machine that is destroyed was in reach when it was last looked at.
 func TestStrangersAreIntroducedNeitherByTheDeadNorInHindsight(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 3)

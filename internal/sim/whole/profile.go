@@ -48,7 +48,7 @@ type Cost struct {
 }
 
 func causeOf(layer mux.LayerID, message []byte) Cause {
-	const frameBits = 3 << 6 // docs/reference/protocol.md
+	const frameBits = 3 << 6 // as in rpc/frame.go
 	switch layer {
 	case mux.Orders:
 		return Orders
@@ -131,7 +131,7 @@ func (l labelling) Send(now peer.Time, to peer.Contact, message []byte) int {
 	return cost
 }
 
-// noteQuery finds a query's origin by the layout in docs/reference/protocol.md.
+// noteQuery finds a query's origin by the layout in lookup/messages.go.
 func (w *World) noteQuery(message []byte) {
 	const targetAndFlags, idAttemptAndHops = 9, 10
 	r := wire.NewReader(message[min(len(message), queryTarget+targetAndFlags):])

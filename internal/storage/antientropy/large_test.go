@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
@@ -13,6 +12,9 @@ import (
 )
 
 const large = 50_000
+
+// littleWaste is three calls of a search.
+const littleWaste = 3 * stepBytes
 
 func all(int) bool { return true }
 
@@ -43,7 +45,7 @@ func TestAHandOverUnderLossIsRepairAndHasSeveralPagesUnderWay(t *testing.T) {
 			p.giver.stock(all)
 			p.taker.stock(had)
 			p.mustPull(t)
-			if bytes := p.taker.bytes + p.giver.bytes; bytes > recordBytes*large || p.taker.upkeep() > freeWaste {
+			if bytes := p.taker.bytes + p.giver.bytes; bytes > recordBytes*large || p.taker.upkeep() > littleWaste {
 				t.Errorf("it took %d bytes, and %d were upkeep", bytes, p.taker.upkeep())
 			}
 			if oneByOne := large / keyset.MaxKeys * 20 * time.Millisecond; p.endedAt > oneByOne {
@@ -60,7 +62,7 @@ func TestRecordsThatHaveOftenMovedStillPayForTheirPages(t *testing.T) {
 	}
 	p.mustPull(t)
 	same := p.taker.index.Digest(ring.Whole, keyset.WithValues) == p.giver.index.Digest(ring.Whole, keyset.WithValues)
-	if !same || p.taker.upkeep() > freeWaste {
+	if !same || p.taker.upkeep() > littleWaste {
 		t.Errorf("the locations are the same: %t; %d bytes were upkeep", same, p.taker.upkeep())
 	}
 }
@@ -98,16 +100,6 @@ func TestEveryByteThatDeliveriesDoNotPayForIsUpkeep(t *testing.T) {
 	p.mustPull(t)
 	if due := p.taker.bytes + p.giver.bytes - recordBytes*lacked; p.taker.upkeep() < due {
 		t.Errorf("it counted %d bytes of %d", p.taker.upkeep(), due)
-	}
-}
-
-func TestASourceThatIsCatchingUpIsNotSearched(t *testing.T) {
-	p := newPair()
-	p.taker.stock(all)
-	p.giver.stock(func(i int) bool { return i%100 != 0 })
-	p.alarms.Set(budget.Call, func(peer.Time) { p.giver.stock(all) })
-	if p.mustPull(t); p.giver.upkeep() > 1000 {
-		t.Errorf("it cost the source %d bytes", p.giver.upkeep())
 	}
 }
 

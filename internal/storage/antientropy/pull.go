@@ -29,6 +29,7 @@ type Source struct {
 	Keys, Located keyset.Digest   // without and with the locations
 	Serial        uint32          // see keyindex.Index
 	Priority      upkeep.Priority // of the search for keys
+	Shared        bool            // a whole list may be about to pull from it
 	Refused       func()          // may be nil. It is called before a pull fails because the source takes this node for a stranger
 }
 
@@ -41,7 +42,7 @@ type Puller struct {
 	locateAt peer.Time // when the search for locations may go on
 
 	// MayList, if set, reports whether a member may be told the keys of a partition.
-	MayList func(id ring.ID, p partition.ID) bool
+	MayList func(now peer.Time, id ring.ID, p partition.ID) bool
 }
 
 type pull struct {
@@ -58,7 +59,7 @@ type pull struct {
 	freshAt peer.Time     // when the source last described the whole span
 	seconds int           // how many of the preference list have been asked to second the source
 
-	yieldsUntil peer.Time // see yield; zero once it searches
+	startAt peer.Time // of the search for locations
 }
 
 type difference struct {
@@ -76,8 +77,8 @@ const (
 	listBelow = 96
 	// stepBytes is about what one call of a search takes.
 	stepBytes = 1000
-	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
-	freeWaste = 3000
+	// vitalWaste finds a few records, such as those of puts in flight. A longer search waits for room, whatever it is for.
+	vitalWaste = 3 * stepBytes
 	// locateRate is the bytes a second at which locations are searched for. A repair may leave hours of that to do.
 	locateRate = 150
 	// longestTurn is for how long one source is asked about a span before another is. That one must first search
@@ -98,13 +99,15 @@ func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
 // Pull reports success once this node has every key that the source had. An urgent one goes to the front of
 // the line. It may call done before it returns.
 func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now peer.Time, ok bool)) {
+	if from.Keys.Count < p.index.Count(from.Span.Arc()) {
+		from.Located = keyset.Digest{} // a search for locations would only find the keys that it lacks
+	}
 	next := newPull(from, keyset.KeysAlone, from.Keys, done)
 	if next.freshAt = now; from.Keys.Count == 0 || p.isAhead(next) {
 		p.pullLocations(now, from)
 		done(now, true)
 		return
 	}
-	p.spare(now, next)
 	queued := p.count(func(other *pull) bool { return other.ID == from.ID && other.depth == keyset.KeysAlone })
 	switch {
 	case queued >= maxCalling || len(p.pulls) >= maxPulls:
@@ -126,6 +129,9 @@ func newPull(from Source, depth keyset.Depth, theirs keyset.Digest, done func(pe
 func (p *Puller) pullLocations(now peer.Time, from Source) {
 	from.Refused, from.Priority = nil, upkeep.Routine
 	next := newPull(from, keyset.WithValues, from.Located, func(peer.Time, bool) {})
+	if from.Shared { // its locations may be the older ones, and it should first have the time to pull them itself
+		next.startAt = now + budget.Call + time.Duration(p.Rand.Int64N(int64(2*budget.Settle)))
+	}
 	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(next.overlaps) && !p.isAhead(next) {
 		p.pulls = append(p.pulls, next)
 		p.Alarms.Set(now, p.Advance)
@@ -137,6 +143,15 @@ func (p *Puller) Pulling(from peer.Contact, span partition.Span) bool {
 	return p.has(func(other *pull) bool {
 		return other.depth == keyset.KeysAlone && other.ID == from.ID && other.Span.Overlaps(span)
 	})
+}
+
+// Hasten gives the pulls that Pulling finds the priority of a later call from their source, which waits for them.
+func (p *Puller) Hasten(from Source) {
+	for _, other := range p.pulls {
+		if other.depth == keyset.KeysAlone && other.ID == from.ID && other.Span.Overlaps(from.Span) && from.Priority < other.Priority {
+			other.Priority, other.wasted = from.Priority, 0
+		}
+	}
 }
 
 func (next *pull) overlaps(other *pull) bool { return next.Span.Overlaps(other.Span) }
@@ -169,13 +184,13 @@ func (p *Puller) Advance(now peer.Time) {
 	}
 }
 
-// mayCall reports whether both ends have room for a pull's next call. It then goes through, since a pull cannot take "later".
+// mayCall reports whether both ends have room for a pull's next call. One that is flowing needs none.
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.Priority, stepBytes)
 	if next.depth == keyset.KeysAlone {
-		return (room || next.wasted < freeWaste) && now >= next.yieldsUntil
+		return room
 	}
-	return room && now >= p.locateAt && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
+	return room && now >= max(p.locateAt, next.startAt) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }
 
 // complete drops the differences that are gone by now, and reports whether none is left.
@@ -204,7 +219,7 @@ func (p *Puller) isAhead(next *pull) bool {
 
 // step makes a pull's next call.
 func (p *Puller) step(now peer.Time, next *pull) {
-	calling := p.yield(now, next) || p.seekSecond(now, next) || p.lookAgain(now, next)
+	calling := p.seekSecond(now, next) || p.lookAgain(now, next)
 	if !calling {
 		p.ask(now, next)
 	}
@@ -219,8 +234,11 @@ func (p *Puller) ask(began peer.Time, next *pull) {
 	}
 	d := next.take(1)[0]
 	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Count(arc), d.theirs.Count) {
-		rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(arc), next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
-			p.stepped(now, next, now-began, reply.Cost, reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests))
+		p.split(began, next, next.Contact, split{keyset.Arc(arc), next.depth}, func(_ peer.Time, m parts, reply rpc.Reply) bool {
+			if reply.Later {
+				next.todo = append(next.todo, d)
+			}
+			return reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests)
 		})
 		return
 	}
@@ -240,6 +258,15 @@ func (next *pull) take(count int) []difference {
 	taken := slices.Clone(next.todo[rest:])
 	next.todo = next.todo[:rest]
 	return taken
+}
+
+// split asks for digests, and leaves to judge whether the pull goes on. It does if one end had no room.
+func (p *Puller) split(began peer.Time, next *pull, to peer.Contact, s split, judge func(peer.Time, parts, rpc.Reply) bool) {
+	const digestBytes = 300
+	rpc.Attempt(p.Calls, began, to, rpc.Split, next.Priority, s, digestBytes, func(now peer.Time, m parts, reply rpc.Reply) {
+		ok := judge(now, m, reply)
+		p.stepped(now, next, now-began, max(1, reply.Cost), ok || reply.Later)
+	})
 }
 
 // list asks for a page, learns its records, and leaves to judge what is still to do, and whether the pull goes on.
@@ -269,7 +296,7 @@ func (p *Puller) lookAgain(began peer.Time, next *pull) (calling bool) {
 	}
 	whole := keyset.Arc(next.Span.Arc())
 	next.calls, next.freshAt = next.calls+1, began
-	rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{whole, next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
+	p.split(began, next, next.Contact, split{whole, next.depth}, func(_ peer.Time, m parts, reply rpc.Reply) bool {
 		arcs := whole.Split()
 		ok := reply.OK && m.serial == next.Serial && len(m.digests) == len(arcs)
 		for i, arc := range arcs {
@@ -277,7 +304,7 @@ func (p *Puller) lookAgain(began peer.Time, next *pull) (calling bool) {
 				next.todo = slices.DeleteFunc(next.todo, func(d difference) bool { return arc.First <= d.arc().First && d.last <= arc.Last })
 			}
 		}
-		p.stepped(now, next, now-began, reply.Cost, ok)
+		return ok
 	})
 	return true
 }
@@ -295,12 +322,13 @@ func (p *Puller) seekSecond(began peer.Time, next *pull) (calling bool) {
 	}
 	arc := next.Span.Arc()
 	next.calls++
-	rpc.Call(p.Calls, began, list[next.seconds].Contact, rpc.Split, split{keyset.Arc(arc), keyset.KeysAlone}, func(now peer.Time, m parts, reply rpc.Reply) {
+	p.split(began, next, list[next.seconds].Contact, split{keyset.Arc(arc), keyset.KeysAlone}, func(now peer.Time, m parts, reply rpc.Reply) bool {
 		lacking := int(m.count()) - int(p.index.Count(arc))
-		if p.Budget.Charge(now, next.ID, budget.Hearsay, -max(0, lacking)); lacking < lowQuota {
+		p.Budget.Charge(now, next.ID, budget.Hearsay, -max(0, lacking))
+		if lacking < lowQuota && (!reply.Later || p.Ceiling.Affords(now, next.Priority, stepBytes)) {
 			next.seconds++
 		}
-		p.stepped(now, next, now-began, reply.Cost, true)
+		return true
 	})
 	return true
 }
@@ -340,7 +368,11 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 	if next.flowing {
 		took /= flowingTurns * time.Duration(next.calls)
 	}
-	next.calls, next.turn, next.wasted = next.calls-1, next.turn+took, next.wasted+wasted
+	next.calls, next.turn = next.calls-1, next.turn+took
+	next.wasted += wasted
+	if next.wasted > vitalWaste {
+		next.Priority = max(next.Priority, upkeep.Puts)
+	}
 	p.Ceiling.Grant(now, next.Priority, wasted) // only now is the price known
 	if next.depth == keyset.WithValues {
 		p.locateAt = max(p.locateAt, now) + time.Duration(wasted)*time.Second/locateRate
@@ -378,7 +410,7 @@ func (p *Puller) serveList(now peer.Time, from peer.Identity, l listing, respond
 		m = p.answerFingerprints(l)
 	}
 	m.serial = p.index.Serial
-	if p.MayList != nil && slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !p.MayList(from.ID, partition.Of(r.Key)) }) {
+	if p.MayList != nil && slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !p.MayList(now, from.ID, partition.Of(r.Key)) }) {
 		m = page{refused: true}
 	}
 	p.Calls.Wasted(now, max(l.sketchBytes(), rpc.Size(l)+rpc.Size(m)-worth(m.records)))

@@ -144,13 +144,12 @@ func TestAPullDoesNotWaitForLocationsThatDiffer(t *testing.T) {
 	}
 }
 
-// The pull has used up its free search, and others keep the budget in debt.
+// Others keep the budget in debt.
 func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	p := newPair()
 	for i := range 100_000 {
 		p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
 	}
-	p.alarms.Set(budget.Beat, func(peer.Time) { p.taker.pulls[0].wasted = freeWaste })
 	var spend func(peer.Time)
 	spend = func(now peer.Time) {
 		p.taker.Ceiling.Charge(now, 1<<30)

@@ -4,10 +4,7 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/rpc"
-	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
-	"driftwood/internal/upkeep"
 )
 
 // A keeper that has been away lacks a few keys among very many. To find each by splits would cost ten times its
@@ -19,11 +16,8 @@ const (
 	// Counts show too little where each side has keys that the other lacks. So a sketch that fails is followed by one
 	// that is so many times larger, and after maxSketches the extent is split.
 	sketchGrowth, maxSketches = 4, 2
-
-	// farBehind is more keys than puts in flight explain.
-	farBehind = 32
-	// A source that is far behind is first looked at again after firstLook, and is searched after longestYield.
-	firstLook, longestYield = 2 * budget.Call, 2 * budget.Refresh
+	// A sketch may fail, so it is used only where there are so many records for each that it expects.
+	sketchGain = 8
 )
 
 // scattered counts how many of the next differences, which adjoin, one sketch should cover, and the keys that it should expect.
@@ -47,7 +41,7 @@ func (p *Puller) scattered(next *pull) (count, expected int) {
 		}
 		count, expected, records = count+1, expected+gap, records+mine
 	}
-	if records <= maxFingerprints { // those never fail
+	if records <= min(listBelow+sketchGain*expected, maxFingerprints) {
 		return 0, 0
 	}
 	return count, expected
@@ -104,45 +98,4 @@ func (p *Puller) answerSketch(l listing) (m page) {
 	}
 	m.withheld = withheld.Digest()
 	return m
-}
-
-func isFarBehind(count, other uint32) bool {
-	return count > maxFingerprints && other > count && other-count > farBehind
-}
-
-// IsFarBehind reports whether a source's pull from this node would yield, so that this node must pull first.
-func (p *Puller) IsFarBehind(of Source) bool {
-	return isFarBehind(p.index.Count(of.Span.Arc()), of.Keys.Count)
-}
-
-// spare holds a new pull back if its source has a large index, and fewer keys than this node.
-func (p *Puller) spare(now peer.Time, next *pull) {
-	mine, theirs := p.index.Count(next.Span.Arc()), next.Keys.Count
-	if theirs > maxFingerprints && theirs < mine {
-		next.Located = keyset.Digest{} // a search for locations would only find the keys that it lacks
-	}
-	if isFarBehind(theirs, mine) && next.Priority > upkeep.Puts {
-		next.yieldsUntil = now + firstLook
-	}
-}
-
-// yield lets a source that is far behind catch up before it is searched. Two dozen searches would else each find
-// all that it lacks, at its cost. It is looked at ever less often.
-func (p *Puller) yield(began peer.Time, next *pull) (calling bool) {
-	if next.yieldsUntil == 0 {
-		return false
-	}
-	whole := next.todo[0]
-	next.calls++
-	rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(whole.arc()), next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
-		ok, waited := reply.OK && m.serial == next.Serial, now-next.freshAt
-		if isFarBehind(m.count(), p.index.Count(whole.arc())) && waited < longestYield {
-			next.yieldsUntil = now + min(waited, budget.Refresh/2)
-		} else {
-			next.yieldsUntil, next.freshAt, next.todo = 0, now, nil
-			ok = ok && next.takeDigests(whole, m.digests)
-		}
-		p.stepped(now, next, now-began, reply.Cost, ok)
-	})
-	return true
 }

@@ -46,13 +46,14 @@ type Parts struct {
 type Service struct {
 	Parts
 	// Door is for the host to ask before it begins a get or a put.
-	Door      admission.Door
-	gets      int // under way
-	large     int // those of them that have begun a large body
-	uplink    uplink
-	window    window
-	enclosing []*put
-	wary      wariness
+	Door       admission.Door
+	gets       int // under way
+	large      int // those of them that have begun a large body
+	downlink   downlink
+	uplink     uplink
+	window     window
+	enclosures enclosures
+	wary       wariness
 
 	verifications int // under way
 

@@ -28,11 +28,13 @@ var (
 type deadline struct {
 	at      peer.Time
 	lookAt  peer.Time     // when watch is next due
+	carried int64         // by the downlink, when the get began
 	starved time.Duration // for how long the processors have held the get up
 }
 
 func (g *get) setDeadline(now peer.Time) {
-	g.deadline = deadline{at: now + timeLimit, lookAt: now + budget.Call/2}
+	g.downlink.age(now)
+	g.deadline = deadline{at: now + timeLimit, lookAt: now + budget.Call/2, carried: g.downlink.carried}
 	g.Alarms.SetUnless(g.deadline.at, g.fetch.Over, g.expire)
 	g.Alarms.SetUnless(g.deadline.lookAt, g.fetch.Over, g.watch)
 }

@@ -66,7 +66,7 @@ type get struct {
 
 // Pending is a get that is under way.
 type Pending struct {
-	// WireTime tells the most that the body which is on its way may need, or zero if none is.
+	// WireTime tells what the body which is on its way may need on this node's link, or zero if none is.
 	WireTime func() time.Duration
 	// Cancel stops its transfer, and ends it with an error at once.
 	Cancel func(peer.Time)
@@ -88,7 +88,7 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) Pe
 		g.setDeadline(now)
 		g.turn(now, exhausted)
 	}
-	return Pending{g.wireTime, func(now peer.Time) { g.fetch.Abandon(now, errCancelled) }}
+	return Pending{g.linkTime, func(now peer.Time) { g.fetch.Abandon(now, errCancelled) }}
 }
 
 func (g *get) phase() phase {
@@ -140,6 +140,7 @@ func (g *get) finish(now peer.Time, err error) {
 		err = env.ErrLost
 	}
 	g.searching = finished
+	g.downlink.note(now, g.fetch.Received(), now-g.result.Offered)
 	g.gets--
 	if g.isLarge {
 		g.large--

@@ -61,10 +61,12 @@ type put struct {
 	stage int       // counts the steps that have succeeded
 	tries int       // of a step that has failed
 
-	crowded bool // as the uplink last said
-	slow    bool // its body was still on its way after some seconds
-	turn    turn
-	held    bool // as the window last said
+	chained  bool // its body leaves this node once, before the other holders are asked
+	crowded  bool // as the uplink last said
+	slow     bool // its body was still on its way after some seconds
+	turn     turn
+	enclosed int64 // the bytes that its requests have carried
+	held     bool  // as the window last said
 
 	doubters []peer.Info // keepers that will store it only if it insists
 	insists  bool
@@ -123,6 +125,7 @@ func (p *put) joinLine(now peer.Time) {
 // start ends the wait for the uplink.
 func (p *put) start(now peer.Time) {
 	p.followLine(now)
+	p.chained = p.size > chainAbove && !p.uplink.isAmple(now)
 	p.began, p.until = now, now+timeLimit+p.timeAt(crawlRate)-p.inquired
 	p.findKeepers(now)
 }
@@ -174,7 +177,7 @@ func (p *put) watch(now peer.Time) {
 			p.followWindow(now)
 		}
 		if p.window.isFull(now) && (p.stores == nil || p.unsent() > 0) {
-			p.due = max(p.due, now+timeLimit)
+			p.due, p.until = max(p.due, now+timeLimit), max(p.until, now+timeLimit) // it still ends if its own bytes stand still
 		}
 	}
 	if p.over {
@@ -291,7 +294,7 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 
 // lent notes a keeper that is about to fetch the body of a put.
 func (s *Service) lent(now peer.Time, key blob.Key, to ring.ID) {
-	for _, sending := range [][]*put{s.uplink.sending, s.window.sending} {
+	for _, sending := range [][]*put{s.uplink.sending, s.window.sending, s.enclosures.puts} {
 		for _, p := range sending {
 			if p.key == key && p.stores != nil && placement.Includes(p.stores.Waiting(), to) {
 				p.lentAt[to] = now
@@ -302,7 +305,11 @@ func (s *Service) lent(now peer.Time, key blob.Key, to ring.ID) {
 
 // arrived tells the line of a new holder. One that had the body already says nothing of the link.
 func (p *put) arrived(now peer.Time, at ring.ID) {
-	switch lentAt, sent := p.lentAt[at]; {
+	lentAt, sent := p.lentAt[at]
+	if sent && at != p.Self.ID {
+		p.enclosures.stored(now, p, now-lentAt)
+	}
+	switch {
 	case at == p.Self.ID:
 	case p.isSmall() && sent:
 		p.window.stored(now, p, now-lentAt)
@@ -322,14 +329,20 @@ func (p *put) width() int {
 	switch {
 	case len(p.candidates) < placement.SafeCopies: // it would only leave copies of a blob that was refused
 		return 0
-	case len(p.stores.Waiting()) >= maxStoring, p.crowded, p.overflowed():
+	case len(p.stores.Waiting()) >= maxStoring, p.crowded, p.overflowed(), p.metACrowd():
 		return 0
-	case p.size > chainAbove && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
+	case p.chained && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
 		return 0
 	case p.held:
 		return missing - len(p.stores.Waiting()) + len(p.stores.Expected())
 	}
 	return missing
+}
+
+// metACrowd reports whether a tiny put, which has waited in no line, had better pause than go round busy keepers.
+// It does so only once, since a few keepers may always say that they are busy.
+func (p *put) metACrowd() bool {
+	return p.size <= tinySize && p.tries == 0 && p.refusals[intake.Busy] > 1
 }
 
 // ranked puts the nearest first among the keepers that will all be asked in the end. Those that are overdue still take
@@ -400,6 +413,8 @@ func (p *put) recordInFallback(now peer.Time) {
 func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs()), Proof: p.proof}
 	poll := p.newPoll(key, rpc.Write, write{record: record})
+	// A holder that missed the record would take its copy for the only one, and make more.
+	poll.calls.MustReach = func(id ring.ID) bool { return placement.Includes(p.holders, id) }
 	poll.progress = func(now peer.Time) {
 		switch {
 		case poll.tally.Recorded(), len(poll.reserve) == 0 && poll.tally.Seconded().Recorded():

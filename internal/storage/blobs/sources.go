@@ -49,6 +49,8 @@ const (
 	maxReads = 3
 	// readCalls is what one costs the budget for extra work.
 	readCalls = peer.WindowSize
+	// secondTryTime is for a search that the home has just made in vain. It succeeds only if the home alone is cut off.
+	secondTryTime = 3 * budget.Answer / 2
 )
 
 var (
@@ -82,7 +84,11 @@ func (g *get) tryLikelyHolders(now peer.Time) bool {
 		return false
 	}
 	g.reached, g.searching = LikelyHolders, locating
-	g.fetch.Hopeless = g.visit.Missed() // unless it was only the home that could not reach them
+	g.fetch.OffCampus = g.visit.TriedHolder()
+	if g.visit.Missed() {
+		g.fetch.Hopeless = true
+		g.Alarms.SetUnless(now+secondTryTime, g.fetch.Over, g.endSecondTry)
+	}
 	keepers := g.Directory.Guess(now, partition.Of(g.key))
 	if g.visit.Denied() { // the home has just asked them
 		g.keepers = keepers
@@ -97,6 +103,14 @@ func (g *get) tryLikelyHolders(now peer.Time) bool {
 	g.Alarms.SetUnless(now+budget.Answer, func() bool { return g.searching != locating }, g.fetch.Slow)
 	g.locate(now)
 	return true
+}
+
+// endSecondTry ends a get that has heard from no holder, just like its home.
+func (g *get) endSecondTry(now peer.Time) {
+	unanswered := g.fetch.FirstOffer == 0 && !g.fetch.Denied()
+	if unanswered && g.phase() == asking && !g.fetch.Expecting() && !g.Peers.Congested(now) {
+		g.fetch.Finish(now, errNoHolder)
+	}
 }
 
 func (g *get) locate(now peer.Time) {

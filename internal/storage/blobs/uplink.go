@@ -16,6 +16,7 @@ type uplink struct {
 	waiting, sending []*put
 	carried          int64 // bytes a second, as of the last put that was sent; zero before the first
 	movedAt          peer.Time
+	delivered        meter
 }
 
 const (
@@ -23,6 +24,8 @@ const (
 	fairShare, firstGuess = 256 << 10, crawlRate
 	// A put that is overtakes times smaller than all that are being sent waits for none of them.
 	overtakes = 4
+	// ampleBytes in an ampleSpan is more than a gigabit carries, and as much as one command can publish.
+	ampleBytes, ampleSpan = 48 << 20, 250 * time.Millisecond
 )
 
 // taken leaves out the puts that have had time to show that they use the link, and do not.
@@ -53,6 +56,10 @@ func (u *uplink) full(now peer.Time) bool {
 	taken := u.taken(now)
 	return taken > 0 && taken+fairShare > max(u.guess(), seen)
 }
+
+// isAmple reports whether the link need not be spared. To send all three copies from here then saves a step, and the holders' processors.
+// If that slows the puts down too far, it is no longer so.
+func (u *uplink) isAmple(now peer.Time) bool { return u.delivered.lately(now, ampleSpan) >= ampleBytes }
 
 // sharing is rpc.Canvass.Sharing. It has a keeper count as slow at a quarter of its share of the link, or less on a fast one.
 func (u *uplink) sharing() int { return int(4 * int64(max(len(u.sending), 1)) * fairShare / u.guess()) }
@@ -94,6 +101,7 @@ func (u *uplink) sent(now peer.Time, p *put) {
 		}
 		alone := p.size * int64(time.Second) / int64(max(now-p.began, time.Millisecond))
 		u.carried, u.movedAt = max(alone*int64(len(u.sending)), least), now
+		u.delivered.add(now, ampleSpan, p.size*int64(ampleSpan)/int64(max(now-p.began, ampleSpan)))
 		u.leave(now, p)
 	}
 }

@@ -70,7 +70,7 @@ func (m *machine) Holds(blob.Key) (env.Holding, bool) {
 	return env.Holding{Size: 1 << 20, Proven: 1 << 20}, m.has
 }
 
-func (m *machine) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, done func(peer.Time, env.Offer, bool)) {
+func (m *machine) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, _ int64, done func(peer.Time, env.Offer, bool)) {
 	done(now, env.Offer{Size: 1 << 20}, m.has)
 }
 

@@ -31,6 +31,8 @@ const (
 	labSlots, laptopSlots = 16, 1
 	// A reader that is behindBy bytes behind the home has a bad source, and not only a distant one.
 	behindBy = 512 << 10
+	// So many readers at once are a crowd.
+	crowd = 4
 )
 
 // source returns nil if the reader is to cross. One that is served stays where it is, unless that is slow or overloaded.
@@ -102,6 +104,21 @@ func (c choice) cheapest(behind bool) (best *seat) {
 		consider(c.own(true))
 	}
 	return best
+}
+
+// spares lists more laptops to ask beside one, the latest readers first. Any may have left or dropped its copy, and
+// none can fill a lab machine's link. A crowd gets none: its lenders are fresh, and each one's load must be counted.
+func (c choice) spares(source *seat) (list fetch.Referrals) {
+	const reserve = 128 // of the reader's quota of names
+	if source.wired || !source.whole || len(c.hall.reading) >= crowd || c.Budget.Left(c.now, c.reader.ID, budget.Referrals) < reserve {
+		return nil
+	}
+	for _, s := range slices.Backward(c.hall.having) {
+		if s != source && !s.wired && c.usable(s.ID) && !c.isFull(s) && len(list) < maxSpares {
+			list = append(list, s.Referral)
+		}
+	}
+	return list
 }
 
 func (c choice) own(whole bool) *seat {

@@ -97,7 +97,8 @@ func (c *Campus) admit(now peer.Time, r request) {
 		own.lender = c.describe()
 	}
 
-	source := choice{c, now, h, r, reader}.source()
+	choice := choice{c, now, h, r, reader}
+	source := choice.source()
 	if r.served && source != nil && source.ID == reader.source {
 		r.answer(now, answer{verdict: stay})
 		return
@@ -109,18 +110,32 @@ func (c *Campus) admit(now peer.Time, r request) {
 	case source.ID == c.Self.ID:
 		c.serve(now, r)
 	default:
-		if !source.wired && r.from.ID != c.Self.ID {
-			c.Budget.Charge(now, r.from.ID, budget.Referrals, 1)
-		}
-		r.answer(now, answer{verdict: referred, next: source.Referral})
+		c.refer(now, r, source, choice.spares(source))
 	}
+}
+
+// refer names a reader's lenders. If those are only a laptop or two that read the key long ago, the home probes them
+// meanwhile, and so has its own word ready should the reader find them silent.
+func (c *Campus) refer(now peer.Time, r request, source *seat, spares fetch.Referrals) {
+	if !source.wired && r.from.ID != c.Self.ID {
+		c.Budget.Charge(now, r.from.ID, budget.Referrals, 1+len(spares))
+	}
+	stale := !source.wired && source.whole && now-source.heard > seatLife
+	a := answer{verdict: referred, next: source.Referral, spares: spares, doubted: stale && len(spares) <= 1 && len(r.late) == 0}
+	if a.doubted {
+		laptops := []peer.Contact{source.Contact}
+		for _, spare := range spares {
+			laptops = append(laptops, spare.Contact)
+		}
+		c.probe(now, laptops, func(peer.Time) {})
+	}
+	r.answer(now, a)
 }
 
 // serve has the home itself be a reader's source. If it is too busy to try, or fails a crowd, one reader tries for the rest.
 func (c *Campus) serve(now peer.Time, r request) {
 	relayed := r
 	relayed.answer = func(now peer.Time, a answer) {
-		const crowd = 4
 		handOver := a.verdict == cross || a.verdict == missed && len(c.halls.of(r.key).reading) >= crowd
 		if handOver && !slices.Contains(r.bad, c.Self.ID) {
 			r.bad = append(r.bad, c.Self.ID)

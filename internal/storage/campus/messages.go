@@ -1,6 +1,8 @@
 package campus
 
 import (
+	"slices"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -29,6 +31,8 @@ const (
 	maxSlots = 200
 	// maxBlamed bounds each of a want's lists.
 	maxBlamed = 16
+	// maxSpares is how many more lenders a referral may name.
+	maxSpares = 3
 	// maxHeld makes a have fit one datagram.
 	maxHeld = 20
 )
@@ -121,8 +125,10 @@ const (
 type answer struct {
 	verdict verdict
 	offer   env.Offer
-	afar    bool           // the offered body comes from another campus, on the asker's account
-	next    fetch.Referral // whom to ask
+	afar    bool            // the offered body comes from another campus, on the asker's account
+	next    fetch.Referral  // whom to ask
+	spares  fetch.Referrals // more laptops that have all of it
+	doubted bool            // they may have left, and the home is finding out
 }
 
 // keepsSeat reports whether a home that has given this answer waits to hear how the get ends.
@@ -140,6 +146,8 @@ func (m answer) Write(w *wire.Writer) {
 		w.U64(uint64(m.next.ID))
 		w.Addr(m.next.Addr)
 		w.U64(uint64(m.next.Pass))
+		m.spares.Write(w)
+		w.Flags(m.doubted)
 	}
 }
 
@@ -154,7 +162,10 @@ func (m *answer) Read(r *wire.Reader) {
 		m.offer.Read(r)
 	case referred, elsewhere:
 		m.next.ID, m.next.Addr, m.next.Pass = ring.ID(r.U64()), r.Addr(), fetch.Pass(r.U64())
-		if m.next.ID == 0 || !m.next.Addr.IsValid() {
+		m.spares.Read(r)
+		r.Flags(&m.doubted)
+		lacksAddr := func(to fetch.Referral) bool { return !to.Addr.IsValid() }
+		if m.next.ID == 0 || lacksAddr(m.next) || len(m.spares) > maxSpares || slices.ContainsFunc(m.spares, lacksAddr) {
 			r.Fail()
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"driftwood/internal/storage/placement"
 )
 
-// A Visit is one get's dealings with its campus. It asks one machine at a time, and gives the offers to the get's fetch.
+// A Visit is one get's dealings with its campus. It asks one home at a time, and gives the offers to the get's fetch.
 type Visit struct {
 	*Campus
 	key     blob.Key
@@ -28,11 +28,15 @@ type Visit struct {
 	served  bool         // the source that it named has made an offer
 	pace    pace
 
+	wellServed bool // the last call has brought an offer that will do alone
+	complained bool // of one that would not
+
 	calling     bool
 	calls       int // made so far. Only the answer to the last counts
 	setbacks    int
 	late, bad   []ring.ID // as in a want
 	retried     ring.ID   // the last machine that was asked although it had been late
+	forgiven    bool      // a home has taken back its offer, and was asked again
 	triedHolder bool
 	missed      bool
 
@@ -89,6 +93,9 @@ func (v *Visit) Denied() bool { return v.miss == denied }
 
 // Missed reports whether a member that may store has just made the whole search for this node, in vain.
 func (v *Visit) Missed() bool { return v.missed }
+
+// TriedHolder reports whether the likely holder on this campus has been asked in vain.
+func (v *Visit) TriedHolder() bool { return v.triedHolder }
 
 // Deny notes that this node has found so, for those who wait for it.
 func (v *Visit) Deny() { v.miss = denied }
@@ -155,6 +162,9 @@ func (v *Visit) failed(now peer.Time, id ring.ID, fault env.Fault) {
 	case v.stage != onCampus:
 	case fault == env.Silent:
 		v.noteLate(now, id)
+	case fault == env.Refused && id == v.home.ID && !v.forgiven:
+		// It has found its copy rotten, or has just evicted it. It is still the one that knows of the campus's others.
+		v.forgiven = true
 	default:
 		v.noteBad(id)
 	}
@@ -179,6 +189,7 @@ func (v *Visit) noteBad(id ring.ID) {
 // adopt passes over the homes that a reader has found to be of no use, or this node would only ask them again for it.
 // A node that has become the key's home while it was reading takes a source from its own hall.
 func (v *Visit) adopt(now peer.Time, w want) {
+	v.triedHolder = v.triedHolder || w.triedHolder && w.part == asHome && len(w.late) == 0
 	for _, id := range w.bad {
 		if id != v.Self.ID && !slices.Contains(v.bad, id) && len(v.bad) < maxBlamed {
 			v.bad = append(v.bad, id)
@@ -267,11 +278,9 @@ func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
 	if slices.Contains(v.late, to.ID) {
 		v.retried = to.ID
 	}
-	v.calls++
-	v.calling = true
-	number := v.calls
+	isCurrent := v.beginCall()
 	heard := func(now peer.Time, a answer, reply rpc.Reply) {
-		if v.stage == onCampus && v.calls == number {
+		if isCurrent() {
 			v.calling = false
 			v.hear(now, to, w.part, a, reply)
 		}
@@ -288,6 +297,14 @@ func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
 	} else {
 		rpc.CallNear(v.Calls, now, to, rpc.Want, v.patienceWith(now, to.ID), w, heard)
 	}
+}
+
+// beginCall returns a test of whether the call's answers still count.
+func (v *Visit) beginCall() (isCurrent func() bool) {
+	v.calls++
+	v.calling, v.wellServed = true, false
+	number := v.calls
+	return func() bool { return v.stage == onCampus && v.calls == number }
 }
 
 // confide tells a key only to a member whose certificate lets it store, and so might have been asked for the blob anyway.
@@ -334,16 +351,10 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Duration) {
 	switch a.verdict {
 	case offered:
-		v.served, v.pace.servedAt = true, now
-		rtt := min(took, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited
-		v.fetch.Borrow(now, env.Source{Contact: from, Offer: a.offer, RTT: rtt, Campus: v.Self.Campus, Near: true, Patience: v.patienceWith(now, from.ID)}, a.afar)
+		v.take(now, from, a, took)
+		v.review(now)
 	case referred:
-		v.served = false
-		as := asLender
-		if a.next.Pass == 0 {
-			as = asDeputy
-		}
-		v.call(now, a.next.Contact, v.want(as, a.next.Pass))
+		v.follow(now, a)
 	case elsewhere:
 		v.setbacks++
 		v.call(now, a.next.Contact, v.want(asHome, v.passToShare(v.key)))

@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -16,6 +17,9 @@ import (
 
 // blockSizes are in partitions. The smallest is about what one preference list keeps among 6,000 keepers.
 var blockSizes = [...]int{1 << 8, 1 << 12, 1 << 16}
+
+// leastClaims leave each board a few dozen readers.
+var leastClaims = [len(blockSizes)]int{1, 1 << 7, 1 << 12}
 
 const (
 	maxBlocks = 3
@@ -57,7 +61,7 @@ func (d *Directory) post(now peer.Time, span partition.Span) {
 		}
 		for place := first * size; place < (last+1)*size; place += size / boardsEach {
 			d.findBoard(now, place, func(now peer.Time, board peer.Contact) {
-				rpc.Call(d.Calls, now, board, rpc.Post, spanMessage{span}, func(peer.Time, rpc.Raw, rpc.Reply) {})
+				rpc.Maintain(d.Calls, now, board, rpc.Post, upkeep.Vital, spanMessage{span}, 0, func(peer.Time, rpc.Raw, rpc.Reply) {})
 			})
 		}
 		return
@@ -65,12 +69,18 @@ func (d *Directory) post(now peer.Time, span partition.Span) {
 }
 
 // Posters calls found with one member from each board that has a notice of a partition. Tries take a block's boards in turn.
-func (d *Directory) Posters(now peer.Time, p partition.ID, try int, found func(peer.Time, peer.Contact)) {
-	for _, size := range blockSizes {
+// claim is for how many partitions the caller would act.
+func (d *Directory) Posters(now peer.Time, p partition.ID, claim, try int, found func(peer.Time, peer.Contact)) {
+	for i, size := range blockSizes {
+		if claim < leastClaims[i] {
+			return
+		}
 		d.findBoard(now, int(p)/size*size+try%boardsEach*size/boardsEach, func(now peer.Time, board peer.Contact) {
-			rpc.Call(d.Calls, now, board, rpc.Poster, spanMessage{partition.Span{First: p, Last: p}}, func(now peer.Time, posters rpc.Contacts, _ rpc.Reply) {
+			rpc.Maintain(d.Calls, now, board, rpc.Poster, upkeep.Vital, spanMessage{partition.Block(p, 1)}, 0, func(now peer.Time, posters rpc.Contacts, reply rpc.Reply) {
 				if len(posters) > 0 {
 					found(now, posters[0])
+				} else if reply.OK && size < partition.Everything.Len() { // it may have fetched its whole block's history
+					found(now, board)
 				}
 			})
 		})

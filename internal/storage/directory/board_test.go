@@ -34,7 +34,7 @@ func TestAReaderAsksABoardThatEachPosterOfItsPartitionUses(t *testing.T) {
 		first := dice.IntN(partition.Everything.Len() - length + 1)
 		span, p := partition.Span{First: partition.ID(first), Last: partition.ID(first + length - 1)}, partition.ID(first+dice.IntN(length))
 		posted := boardsOf(func(d *Directory) { d.Post(0, []partition.Span{span}) })
-		read := boardsOf(func(d *Directory) { d.Posters(0, p, dice.IntN(10), nil) })
+		read := boardsOf(func(d *Directory) { d.Posters(0, p, partition.Everything.Len(), dice.IntN(10), nil) })
 		if len(posted) > maxBlocks*boardsEach || !slices.ContainsFunc(posted, func(place ring.ID) bool { return slices.Contains(read, place) }) {
 			t.Fatalf("%v is posted at %v, and %v is sought at %v", span, posted, p, read)
 		}

@@ -17,6 +17,7 @@ type Directory struct {
 	atlas       atlas
 	surveyAt    peer.Time   // before which it begins no survey
 	view        []peer.Info // as of the last Follow
+	copied      bool        // that view
 	lost        []lost      // the latest last
 	whereabouts map[ring.ID]*whereabouts
 	queue       []ring.ID // searches that wait for one of the running to end

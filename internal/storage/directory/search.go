@@ -19,6 +19,7 @@ type whereabouts struct {
 	addr      netip.AddrPort // where it last was, if that is known
 	seenAt    peer.Time
 	leftAt    peer.Time // the view
+	wasLost   bool      // and that was this node's own, not a copy
 	found     bool      // by the last search
 	until     peer.Time // when that search is out of date
 	misses    int
@@ -53,12 +54,12 @@ func (d *Directory) Follow(now peer.Time) {
 		if !placement.Includes(view, k.ID) {
 			if w := d.entry(now, k.ID); w != nil {
 				w.addr, w.seenAt, w.found, w.until, w.misses = k.Addr, now, false, 0, 0
-				w.leftAt = now
+				w.leftAt, w.wasLost = now, !d.copied
 			}
 		}
 	}
 	d.noteLost(now, d.Overlay.Keepers())
-	d.view = slices.Clone(view)
+	d.view, d.copied = slices.Clone(view), d.Overlay.Keepers().Copied
 }
 
 // Address is where a member is, or was within the last few minutes. It is not valid if that is unknown.
@@ -86,6 +87,11 @@ func (d *Directory) LeftAt(id ring.ID) peer.Time {
 		return w.leftAt
 	}
 	return 0
+}
+
+// WasLost reports whether a member has ever left this node's own view.
+func (d *Directory) WasLost(id ring.ID) bool {
+	return d.whereabouts[id] != nil && d.whereabouts[id].wasLost
 }
 
 func (d *Directory) entry(now peer.Time, id ring.ID) *whereabouts {

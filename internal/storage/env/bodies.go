@@ -24,8 +24,8 @@ const (
 type Bodies interface {
 	// Offer lets reader fetch a body that is in the store, in the cache, being put from here, or arriving ForClient.
 	Offer(key blob.Key, reader peer.Identity) (Offer, bool)
-	// Enclose is Offer, but a whole body of up to MaxEnclosed comes in place of a ticket. Its done may be called at once.
-	Enclose(now peer.Time, key blob.Key, reader peer.Identity, done func(peer.Time, Offer, bool))
+	// Enclose is Offer, but a whole body of up to most bytes comes in place of a ticket. Its done may be called at once.
+	Enclose(now peer.Time, key blob.Key, reader peer.Identity, most int64, done func(peer.Time, Offer, bool))
 	// Holds says how much there is of a body that could be offered.
 	Holds(key blob.Key) (Holding, bool)
 	// Size is that of a copy in the store.
@@ -59,11 +59,12 @@ type Offer struct {
 	Ticket   []byte // admits the reader to the transfer
 	Body     []byte // in place of a ticket: see Bodies.Enclose
 	Busy     bool   // its uplink has a backlog: use it only if nobody else will do
+	Engaged  bool   // it is sending to others, and has less than a laptop's link left for one more
 	Arriving bool   // the source is still fetching it
 }
 
 func (m Offer) Write(w *wire.Writer) {
-	w.Flags(m.Busy, m.Arriving, len(m.Body) > 0)
+	w.Flags(m.Busy, m.Arriving, len(m.Body) > 0, m.Engaged)
 	w.Uvarint(uint64(m.Size))
 	if len(m.Body) > 0 {
 		w.Bytes(m.Body)
@@ -75,7 +76,7 @@ func (m Offer) Write(w *wire.Writer) {
 func (m *Offer) Read(r *wire.Reader) {
 	const maxTicket = 128
 	var enclosed bool
-	r.Flags(&m.Busy, &m.Arriving, &enclosed)
+	r.Flags(&m.Busy, &m.Arriving, &enclosed, &m.Engaged)
 	size := r.Uvarint()
 	if size > blob.MaxSize {
 		r.Fail()
@@ -99,9 +100,10 @@ func (h Holding) Whole() bool { return h.Proven == h.Size }
 type Source struct {
 	peer.Contact
 	Offer
-	RTT    time.Duration // zero if unknown
-	Campus peer.Campus   // the transport remembers the round trip to each
-	Near   bool          // on this node's campus
+	RTT      time.Duration // zero if unknown
+	UsualRTT time.Duration // of messages to its campus; zero if unknown
+	Campus   peer.Campus   // the transport remembers the round trip to each
+	Near     bool          // on this node's campus
 	// Patience is how long it may give no sign of life. Zero leaves that to the transport, which allows a client's source a second.
 	// One that waits for its own source, its disk or its uplink says so, and is alive. A relay may bring nothing for six seconds.
 	Patience time.Duration

@@ -24,6 +24,7 @@ type asking struct {
 	referrals int       // all the leads that there have been
 	unplaced  []ring.ID // holders that were named without an address
 	placed    bool      // one was named with an address
+	onLaptops bool      // its likeliest holder is no lab machine
 	searching bool
 	exists    bool // somebody has the body
 	late      bool // it has had its usualTime
@@ -81,6 +82,9 @@ func (f *Fetch) Disowned() bool {
 // Missing reports whether nobody knows an address of any holder that the record names. It may be old, or forged.
 func (f *Fetch) Missing() bool { return !f.placed }
 
+// Expecting reports whether somebody has been asked, and is not yet overdue.
+func (f *Fetch) Expecting() bool { return len(f.asks.Expected()) > 0 || f.searching }
+
 // Recorded reports whether anybody has named the key's holders.
 func (f *Fetch) Recorded() bool { return len(f.named) > 0 }
 
@@ -97,6 +101,9 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 	f.ranked = placement.Rank(f.key, keepers, nil, 2*placement.Copies)
 	likely := f.ranked[:min(len(f.ranked), placement.Copies)]
 	distance := func(k peer.Info) time.Duration {
+		if k.Campus == f.n.Self.Campus && f.OffCampus {
+			return peer.Never
+		}
 		if k.Campus == f.n.Self.Campus {
 			return 0
 		}
@@ -106,6 +113,7 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 		return 3 * f.n.Peers.Timeout(k.Campus)
 	}
 	slices.SortStableFunc(likely, func(a, b peer.Info) int { return cmp.Compare(distance(a), distance(b)) })
+	f.onLaptops = len(likely) > 0 && !likely[0].Stable
 	for _, k := range likely {
 		f.guesses = append(f.guesses, Referral{Contact: k.Contact})
 	}
@@ -132,7 +140,7 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 	}
 	f.exists = f.exists || a.Has || a.Withheld
 	if a.Has {
-		f.take(now, env.Source{Contact: reply.From.Contact, Offer: a.Offer, RTT: reply.RTT, Campus: reply.From.Campus, Near: reply.From.Campus == f.n.Self.Campus})
+		f.take(now, env.Source{Contact: reply.From.Contact, Offer: a.Offer, RTT: reply.RTT, UsualRTT: 2 * f.n.Peers.OneWay(reply.From.Campus), Campus: reply.From.Campus, Near: reply.From.Campus == f.n.Self.Campus})
 	}
 }
 
@@ -170,11 +178,14 @@ func (f *Fetch) widen(now peer.Time) {
 	if f.Hopeless && len(f.leads) > 0 {
 		f.guesses = nil
 	}
-	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
+	isIdle := func(c candidate) bool { return f.rank(now, c) == idle }
 	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0
+	if f.onLaptops && len(f.leads) > 0 { // those who have yet to answer may well have left
+		hopeful = false
+	}
 	// Under congestion every body is slow, and more sources would only add to the work. A transfer that stalls still ends.
 	slow := f.late && (f.transfer == nil || !f.n.Peers.Congested(now))
-	if slow || !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
+	if slow || !hopeful && !slices.ContainsFunc(f.offers, isIdle) && !slices.ContainsFunc(f.sources, isIdle) {
 		if !slow && f.askNearestLead(now) {
 			return
 		}

@@ -25,6 +25,8 @@ type Fetch struct {
 	Done func(peer.Time, error)
 	// Hopeless has each silent node asked only twice, and nobody on a guess once holders are named.
 	Hopeless bool
+	// OffCampus has a likely holder on this campus asked last, and not first.
+	OffCampus bool
 
 	// FirstOffer is when the first node that the fetch asked made an offer, or zero. Size is that of the body being fetched.
 	FirstOffer peer.Time

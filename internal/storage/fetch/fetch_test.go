@@ -85,3 +85,39 @@ func TestAHolderOnTheCampusIsHelpedFromAfarOnlyOnceItIsSlow(t *testing.T) {
 		t.Errorf("a second after it slowed down, the body is left to %v", h.sources)
 	}
 }
+
+func TestAClientPassesOverAHolderThatIsSendingToAnother(t *testing.T) {
+	n, h := newFetcher()
+	f := n.New(blob.Key{}, env.ForClient)
+	offer(f, 1, 1, here)
+	f.offers[0].Engaged = true
+	offer(f, 1, 2, far)
+	f.Advance(1)
+	if !slices.Equal(h.sources, []ring.ID{2}) {
+		t.Errorf("the body is left to %v", h.sources)
+	}
+}
+
+func TestASecondSourceBeyondAFullUplinkWaitsUntilTheFirstStalls(t *testing.T) {
+	n, h := newFetcher()
+	f, now := n.New(blob.Key{}, env.ForClient), peer.Time(1)
+	offer(f, now, 1, far)
+	f.Advance(now)
+	f.late, h.received = true, 1
+	offer(f, now, 2, far) // with no round trip, as if its question had been lost
+	f.Advance(now)
+	for range 10 {
+		now, h.received = now+time.Second/10, h.received+100_000
+		n.Alarms.Ring(now)
+	}
+	if len(h.sources) != 1 {
+		t.Fatalf("a source that is sending shares the body with %v", h.sources)
+	}
+	for range 10 {
+		now += time.Second / 10
+		n.Alarms.Ring(now)
+	}
+	if len(h.sources) != 2 {
+		t.Errorf("a second after it stalled, the body is left to %v", h.sources)
+	}
+}

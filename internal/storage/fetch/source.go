@@ -89,7 +89,7 @@ func (n *Fetcher) Offer(now peer.Time, key blob.Key, to peer.Identity, done func
 		case n.Inventory.Banned(key), !informed && now >= limit:
 			done(now, env.Offer{}, false)
 		case informed:
-			n.Bodies.Enclose(now, key, to, done)
+			n.Bodies.Enclose(now, key, to, env.MaxEnclosed, done)
 		default:
 			n.Alarms.Set(now+poll, look)
 		}

@@ -16,29 +16,42 @@ type moving struct {
 	offers []candidate
 	liars  []ring.ID
 
-	transfer  env.Transfer
-	sources   []candidate // of the transfer, that the fetch has asked
-	borrowed  *candidate  // and the one that it was given
-	successor *candidate  // waits for the transfer to end
-	crawling  bool        // the transfer is slow
-	yielding  bool        // it was cancelled for a smaller offer, through no known fault of theirs
-	attempts  int
-	received  int64 // by the transfers that have ended
+	transfer   env.Transfer
+	sources    []candidate // of the transfer, that the fetch has asked
+	borrowed   []candidate // and those that it was given
+	successors []candidate // wait for the transfer to end
+	watched    bool
+	crawling   bool // the transfer is slow
+	yielding   bool // it was cancelled for a smaller offer, through no known fault of theirs
+	attempts   int
+	received   int64 // by the transfers that have ended
 }
 
 type candidate struct {
 	env.Source
 	afar bool // its bytes cross into this campus for this fetch
+	// Its offer was asked for because the transfer is slow, and has met a queue as well. So the campus's uplink is full,
+	// and a second source would only send some blocks twice.
+	queued bool
 }
 
 const (
 	// choosiness is how long a busy or suspect source waits for a better one: about a round trip.
 	choosiness = 80 * time.Millisecond
-	// A holder on this campus is helped from afar only if it brings under leastStep bytes in a stepTime.
-	leastStep, stepTime = 512 << 10, 500 * time.Millisecond
+	// A body of up to smallBody comes soon enough from a source that is engaged.
+	smallBody = 512 << 10
 	// maxAttempts is more sources than fail any honest fetch, one after another.
 	maxAttempts = 16
 )
+
+// A step is what a transfer must bring, again and again, if the offers that were held back are to stay so.
+type step struct {
+	bytes int64
+	time  time.Duration
+}
+
+// One is for a holder on this campus, and one for a source beyond a full uplink.
+var nearStep, queuedStep = step{512 << 10, 500 * time.Millisecond}, step{64 << 10, 300 * time.Millisecond}
 
 // Transferring reports whether bytes may be flowing.
 func (f *Fetch) Transferring() bool { return f.transfer != nil }
@@ -53,7 +66,8 @@ func (f *Fetch) Received() int64 {
 
 // FromAfar reports whether the body comes, or has come, from another campus.
 func (f *Fetch) FromAfar() bool {
-	return f.Afar > 0 || f.borrowed != nil && f.borrowed.afar || slices.ContainsFunc(f.sources, func(c candidate) bool { return c.afar })
+	isAfar := func(c candidate) bool { return c.afar }
+	return f.Afar > 0 || slices.ContainsFunc(f.borrowed, isAfar) || slices.ContainsFunc(f.sources, isAfar)
 }
 
 // LastAttempt has the fetch end with the transfer that is under way.
@@ -62,13 +76,38 @@ func (f *Fetch) LastAttempt() { f.attempts = maxAttempts }
 // Borrow uses a source that the fetch's owner has found, in place of any other. The bytes so far stay.
 // Its offer is no sign that the blob exists.
 func (f *Fetch) Borrow(now peer.Time, source env.Source, afar bool) {
+	if f.transfer != nil && f.attempts >= maxAttempts { // no transfer would follow this one
+		f.BorrowToo(source, afar)
+		return
+	}
 	if f.transfer != nil {
-		f.successor = &candidate{source, afar}
+		f.successors = []candidate{{Source: source, afar: afar}}
 		f.transfer.Cancel()
 		return
 	}
-	f.borrowed = &candidate{source, afar}
+	f.borrowed = []candidate{{Source: source, afar: afar}}
 	f.begin(now, source)
+}
+
+// BorrowToo adds such a source to the transfer that is under way, if there is one and they agree on the size.
+func (f *Fetch) BorrowToo(source env.Source, afar bool) {
+	switch {
+	case len(f.successors) > 0:
+		f.successors = append(f.successors, candidate{Source: source, afar: afar})
+	case f.transfer != nil && source.Size == f.Size:
+		f.borrowed = append(f.borrowed, candidate{Source: source, afar: afar})
+		f.transfer.Add(source)
+	}
+}
+
+// Relayed reports whether such a source was still fetching the body when it made its offer.
+func (f *Fetch) Relayed() bool {
+	return slices.ContainsFunc(f.borrowed, func(c candidate) bool { return c.Arriving })
+}
+
+// Borrows reports whether a node is such a source.
+func (f *Fetch) Borrows(id ring.ID) bool {
+	return len(f.successors) == 0 && slices.ContainsFunc(f.borrowed, func(c candidate) bool { return c.ID == id })
 }
 
 func (f *Fetch) take(now peer.Time, source env.Source) {
@@ -77,17 +116,28 @@ func (f *Fetch) take(now peer.Time, source env.Source) {
 		return
 	}
 	f.FirstOffer = cmp.Or(f.FirstOffer, now)
-	f.offers = append(f.offers, candidate{source, !source.Near})
+	f.offers = append(f.offers, candidate{Source: source, afar: !source.Near, queued: f.late && f.metQueue(source)})
 }
+
+// metQueue goes by an offer's round trip, which is unknown if its question had to be repeated.
+func (f *Fetch) metQueue(source env.Source) bool {
+	const telling = 10 * time.Millisecond
+	return f.purpose == env.ForClient && !source.Near && (source.RTT == 0 || source.RTT > 2*f.n.Peers.OneWay(source.Campus)+telling)
+}
+
+// The ranks of sources.
+const idle, engaged, busy, suspect = 0, 1, 2, 3
 
 // rank is lower for a better source.
 func (f *Fetch) rank(now peer.Time, c candidate) int {
-	const idle, busy, suspect = 0, 1, 2
 	if strikes := f.n.strikesOf(now, c.ID); strikes > 0 {
 		return suspect + strikes
 	}
 	if c.Busy {
 		return busy
+	}
+	if c.Engaged && f.purpose == env.ForClient && c.Size > smallBody {
+		return engaged
 	}
 	return idle
 }
@@ -98,7 +148,7 @@ func (f *Fetch) choose(now peer.Time) {
 		return cmp.Or(f.rank(now, a)-f.rank(now, b), cmp.Compare(a.Size, b.Size))
 	})
 	first, wait := f.offers[0], f.FirstOffer+choosiness
-	if f.rank(now, first) > 0 && len(f.asks.Expected()) > 0 && now < wait {
+	if f.rank(now, first) > idle && len(f.asks.Expected()) > 0 && now < wait {
 		f.n.Alarms.Set(wait, f.Advance)
 		return
 	}
@@ -114,10 +164,10 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 		}
 	}
 	f.attempts++
-	f.Size, f.crawling, f.yielding = first.Size, false, false
+	f.Size, f.watched, f.crawling, f.yielding = first.Size, false, false, false
 	f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first, f.transferred)
 	if f.keepsToCampus() {
-		f.watch(now, f.transfer, 0)
+		f.watch(now, nearStep)
 	}
 	f.reinforce(now)
 	if f.Began != nil {
@@ -131,14 +181,19 @@ func (f *Fetch) keepsToCampus() bool {
 }
 
 // watch notices a transfer that crawls. The holder may be on a bad link, or drip on purpose.
-func (f *Fetch) watch(now peer.Time, t env.Transfer, had int64) {
+func (f *Fetch) watch(now peer.Time, least step) {
+	if f.watched {
+		return
+	}
+	f.watched = true
+	t, had := f.transfer, f.transfer.Received()
 	moot := func() bool { return f.Over() || f.transfer != t }
-	f.n.Alarms.SetUnless(now+stepTime, moot, func(now peer.Time) {
-		if has := t.Received(); has-had >= leastStep {
-			f.watch(now, t, has)
-		} else {
-			f.crawling = true
+	f.n.Alarms.SetUnless(now+least.time, moot, func(now peer.Time) {
+		f.watched, f.crawling = false, t.Received()-had < least.bytes
+		if f.crawling {
 			f.Advance(now)
+		} else {
+			f.watch(now, least)
 		}
 	})
 }
@@ -154,7 +209,9 @@ func (f *Fetch) reinforce(now peer.Time) {
 			dissenters++
 			smaller = smaller || c.Size < f.Size && asGood(c)
 		case c.afar && f.keepsToCampus():
-		case asGood(c) || f.crawling:
+		case c.queued && !f.crawling && f.transfer.Received() > 0:
+			f.watch(now, queuedStep)
+		case asGood(c), f.crawling, f.late && f.rank(now, c) == engaged:
 			f.sources = append(f.sources, c)
 			f.transfer.Add(c.Source)
 			continue
@@ -173,14 +230,15 @@ func (f *Fetch) reinforce(now peer.Time) {
 }
 
 func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
-	sources, borrowed, successor := f.sources, f.borrowed, f.successor
+	sources, borrowed, successors := f.sources, f.borrowed, f.successors
 	f.received = f.Received()
-	f.transfer, f.sources, f.borrowed, f.successor, f.Body = nil, nil, nil, nil, result.Body
-	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || f.attempts >= maxAttempts
-	if borrowed != nil {
-		fault := f.account(now, *borrowed, result)
-		if fault == env.Lied || !over && successor == nil {
-			f.Failed(now, borrowed.ID, fault)
+	f.transfer, f.sources, f.borrowed, f.successors, f.Body = nil, nil, nil, nil, result.Body
+	last := f.attempts >= maxAttempts && len(successors) == 0
+	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || last
+	for _, lender := range borrowed {
+		fault := f.account(now, lender, result)
+		if fault == env.Lied || !over && len(successors) == 0 {
+			f.Failed(now, lender.ID, fault)
 		}
 	}
 	for _, source := range sources {
@@ -196,8 +254,11 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	switch {
 	case over:
 		f.Finish(now, result.Err)
-	case successor != nil && !f.Over():
-		f.Borrow(now, successor.Source, successor.afar)
+	case len(successors) > 0 && !f.Over():
+		f.Borrow(now, successors[0].Source, successors[0].afar)
+		for _, next := range successors[1:] {
+			f.BorrowToo(next.Source, next.afar)
+		}
 	default:
 		f.Advance(now)
 	}

@@ -2,7 +2,7 @@
 //
 // The question goes down a fixed tree over arcs of the ring (tree.go). At its leaves each keeper audits the partitions that it leads
 // (audit.go), by asking those who hold their blobs (holder.go). Every answer is kept for a while, so the fleet does the same work
-// for one asker as for thousands. docs/design/health.md has the model.
+// for one asker as for thousands. docs/design/replication.md has the model.
 package health
 
 import (

@@ -2,6 +2,7 @@ package health
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	maxKept = 32
 	// standIns is how many keepers in a row are tried as the head of a branch.
 	standIns = 3
+	// sharers is how many keepers in a row share the askers that lie before them.
+	sharers = 16
 )
 
 // A branch is the positions that share their first bits. Its head is the first keeper from its start.
@@ -140,18 +143,32 @@ func (s *Service) workOut(began peer.Time, q question, k *kept) {
 	}
 }
 
-// above is where the fleet's sum comes from: two levels up, so that a head has some 64 to pass it to.
+// above is where the fleet's sum comes from. A small fleet skips the levels that would have a head for every few nodes.
 func (s *Service) above(q question) question {
-	const stride = 2
-	if q.depth <= stride || s.Self.MayStore && s.Overlay.Population() < 1<<(stride*fanoutBits) {
+	levels := uint8(math.Log2(max(s.Overlay.Population(), 1<<fanoutBits)) / fanoutBits)
+	depth := min(q.depth, levels)
+	switch {
+	case q.depth > maxDepth && (!s.Self.MayStore || levels > 1):
+		return question{ofFleet, branchAt(q.first.Start(), maxDepth)}
+	case depth <= 1:
 		return question{of: ofBranch}
 	}
-	return question{ofFleet, branchAt(q.first.Start(), q.depth-stride)}
+	return question{ofFleet, branchAt(q.first.Start(), depth-1)}
 }
 
+// askHead has the fleet's sum passed down by the keeper a third of the way into a branch. The one at its start heads several sums already.
+// The last step is shared among several, since some keepers have many more laptops before them than others.
 func (s *Service) askHead(now peer.Time, q question, done func(peer.Time, Sum)) {
-	s.Directory.Locate(now, q.first, func(now peer.Time, found directory.Located) {
-		heads := s.Peers.SilentLast(now, slices.Clone(found.Keepers))
+	at, arc := q.first, q.arc()
+	if q.of == ofFleet {
+		at = partition.At(arc.First + (arc.Last-arc.First)/3)
+	}
+	s.Directory.Locate(now, at, func(now peer.Time, found directory.Located) {
+		heads := found.Keepers
+		if q.of == ofFleet && q.depth == maxDepth && len(heads) >= sharers+standIns {
+			heads = heads[s.Self.ID%sharers:]
+		}
+		heads = s.Peers.SilentLast(now, slices.Clone(heads))
 		s.askInTurn(now, heads[:min(len(heads), standIns)], q, done)
 	})
 }

@@ -140,10 +140,13 @@ func (m *Keys) Read(r *wire.Reader) {
 }
 
 // Where asks one question of each key.
-func (m Keys) Where(test func(blob.Key) bool) Bits {
-	bits := make(Bits, (len(m)+7)/8)
-	for i, key := range m {
-		if test(key) {
+func (m Keys) Where(test func(blob.Key) bool) Bits { return BitsOf(m, test) }
+
+// BitsOf asks one question of each item.
+func BitsOf[T any](items []T, test func(T) bool) Bits {
+	bits := make(Bits, (len(items)+7)/8)
+	for i, item := range items {
+		if test(item) {
 			bits[i/8] |= 1 << (i % 8)
 		}
 	}

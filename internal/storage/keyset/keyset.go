@@ -92,10 +92,19 @@ func (t *Table[V]) find(key blob.Key) (pageIndex, keyIndex int, found bool) {
 	if len(t.pages) == 0 {
 		return 0, 0, false
 	}
-	pageIndex, _ = slices.BinarySearchFunc(t.pages, key, func(p *page[V], k blob.Key) int { return p.last().Compare(k) })
-	pageIndex = min(pageIndex, len(t.pages)-1)
-	keyIndex, found = slices.BinarySearchFunc(t.pages[pageIndex].keys, key, blob.Key.Compare)
-	return pageIndex, keyIndex, found
+	pageIndex = sort.Search(len(t.pages)-1, func(i int) bool {
+		keys := t.pages[i].keys
+		return atLeast(&keys[len(keys)-1], &key)
+	})
+	keys := t.pages[pageIndex].keys
+	keyIndex = sort.Search(len(keys), func(i int) bool { return atLeast(&keys[i], &key) })
+	return pageIndex, keyIndex, keyIndex < len(keys) && keys[keyIndex] == key
+}
+
+// atLeast compares keys where they lie. Their first eight bytes nearly always decide.
+func atLeast(a, b *blob.Key) bool {
+	first, other := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])
+	return first > other || first == other && string(a[:]) >= string(b[:])
 }
 
 // Get returns a key's value, if the table has the key.

@@ -3,6 +3,7 @@ package outage
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -10,8 +11,11 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // maxLooks is how often a blob is asked after, since its other copies may be on their way.
@@ -24,6 +28,8 @@ type hearing struct {
 	respond rpc.Respond
 	opinion opinion
 
+	asked    muster
+	retired  map[superseded]int // by so many stayers
 	running  []quorum.Member
 	stayers  map[ring.ID]stayer
 	doubtful keyset.Keys // have no copy that a digest has shown
@@ -44,7 +50,7 @@ func (s *Service) serveStop(now peer.Time, from peer.Identity, plan Plan, respon
 		respond(now, opinion{obstacle: Busy})
 		return
 	}
-	h := &hearing{Service: s, plan: plan, respond: respond, stayers: map[ring.ID]stayer{}}
+	h := &hearing{Service: s, plan: plan, respond: respond, stayers: map[ring.ID]stayer{}, asked: muster{configs: s.allSuperseded()}, retired: map[superseded]int{}}
 	one := rpc.Countdown(now, len(witnesses), h.judge)
 	for _, witness := range witnesses {
 		if !witness.Addr.IsValid() && s.Budget.Grant(now, from.ID, budget.Scans, rpc.LookupCalls*budget.ScansPerCall) {
@@ -60,7 +66,7 @@ func (h *hearing) muster(now peer.Time, witness peer.Contact, done func(peer.Tim
 		done(now)
 		return
 	}
-	rpc.Call(h.Calls, now, witness, rpc.Muster, keyset.Keys{}, func(now peer.Time, m presence, reply rpc.Reply) {
+	rpc.Call(h.Calls, now, witness, rpc.Muster, h.asked, func(now peer.Time, m presence, reply rpc.Reply) {
 		if reply.OK {
 			h.note(reply.From, m)
 		}
@@ -71,8 +77,8 @@ func (h *hearing) muster(now peer.Time, witness peer.Contact, done func(peer.Tim
 // witnesses are those who share a blob or a configuration with this node. In a fleet that has grown, some are beyond its view, and have no address.
 func (s *Service) witnesses() (witnesses []peer.Contact) {
 	ids := s.Inventory.Partners()
-	for _, history := range s.Reconfig.Duties() {
-		for _, m := range history.Pending() {
+	for _, duty := range s.Reconfig.Duties() {
+		for _, m := range duty.Value.Pending() {
 			ids = append(ids, m.ID)
 		}
 	}
@@ -85,22 +91,36 @@ func (s *Service) witnesses() (witnesses []peer.Contact) {
 	return witnesses
 }
 
-func (s *Service) serveMuster(now peer.Time, from peer.Identity, keys keyset.Keys, respond rpc.Respond) {
+func (s *Service) serveMuster(now peer.Time, from peer.Identity, asked muster, respond rpc.Respond) {
 	role := s.Role.Current()
 	respond(now, presence{
-		disk: s.Index.Member.Disk, incarnation: s.Index.Member.Incarnation, keeps: (role.Keeper || role.Stable) && !s.Role.Draining,
-		shared: s.Inventory.Shared(from.ID), has: keys.Where(s.Inventory.Has),
+		disk: s.Index.Member.Disk, incarnation: s.Index.Member.Incarnation, keeps: (role.Keeper || role.Stable) && !s.Role.Draining, recovers: s.recovers(now),
+		shared: s.Inventory.Shared(from.ID), has: asked.keys.Where(s.Inventory.Has), retired: keyset.BitsOf(asked.configs, s.hasRetired),
 	})
+}
+
+// recovers reports whether this node's reboot still takes much of its minute's upkeep. A second campus's would then pass the limit.
+func (s *Service) recovers(now peer.Time) bool {
+	const calmRoom = 70_000 // bytes; a calm minute leaves nearly twice as many
+	return s.Index.Start == keyindex.Reboot && now-s.Reconfig.StartedAt < time.Minute && !s.Ceiling.Fits(now, upkeep.Routine, calmRoom)
 }
 
 func (h *hearing) note(from peer.Identity, m presence) {
 	h.running = append(h.running, quorum.Member{ID: from.ID, Campus: from.Campus, Disk: m.disk, Incarnation: m.incarnation})
+	if m.recovers && h.plan.isCampus() {
+		h.object(Unsettled)
+	}
 	_, inView := h.Directory.InView(from.ID)
 	switch stops := h.plan.stops(from.ID, from.Campus); {
 	case stops && !inView && len(h.opinion.mates) < peer.WindowSize:
 		h.opinion.mates = append(h.opinion.mates, from.Contact)
 	case !stops && m.keeps:
 		h.stayers[from.ID] = stayer{from.Contact, m.shared == h.Inventory.Shared(from.ID)}
+		for i, c := range h.asked.configs {
+			if m.retired.Has(i) {
+				h.retired[c]++
+			}
+		}
 	}
 }
 
@@ -108,6 +128,7 @@ func (h *hearing) object(obstacle Obstacle) { h.opinion.obstacle = max(h.opinion
 
 func (h *hearing) judge(now peer.Time) {
 	h.judgeVotes()
+	h.opinion.leavesFew = h.Role.Current().Keeper && len(h.stayers) < placement.SafeCopies
 	for _, lab := range h.Partners.Missed(now) {
 		if h.plan.ForGood && h.plan.stops(lab.ID, lab.Campus) && !h.isAccountedFor(lab.ID) {
 			h.object(Unlisted)
@@ -116,25 +137,45 @@ func (h *hearing) judge(now peer.Time) {
 	env.Scan(h.Env, now, h.Inventory.From, ring.Whole, h.judgeCopy, func(now peer.Time) { h.askAfterDoubtful(now, maxLooks) })
 }
 
-func (h *hearing) isAccountedFor(id ring.ID) bool {
-	return h.Index.Orders.Gone[id] != 0 || slices.ContainsFunc(h.running, func(m quorum.Member) bool { return m.ID == id })
+func (h *hearing) isAccountedFor(id ring.ID) bool { return h.Index.Orders.Gone[id] != 0 || h.runs(id) }
+
+func (h *hearing) runs(id ring.ID) bool {
+	return slices.ContainsFunc(h.running, func(m quorum.Member) bool { return m.ID == id })
 }
 
 func (h *hearing) judgeVotes() {
 	if h.Role.Current().Keeper && !h.Reconfig.Voting() {
 		h.object(Unsettled)
 	}
-	stops := func(m quorum.Member) bool { return h.plan.stops(m.ID, m.Campus) }
-	vouchedFor := h.Index.Orders.Standing && !h.plan.ForGood
-	for _, history := range h.Reconfig.Duties() {
-		records, retires := history.Without(h.Index.Member, stops, h.running, h.Index.Orders)
-		if !records {
-			h.object(StopsPuts)
+	for _, duty := range h.Reconfig.Duties() {
+		history := h.withoutRetired(duty)
+		obstacle := h.obstacleIn(history, h.running)
+		if obstacle != NoObstacle && h.obstacleIn(history, h.everyRunOfTheRunning(history)) == NoObstacle {
+			obstacle = Early
 		}
-		if !retires && !vouchedFor {
-			h.object(NeedsVouch)
-		}
+		h.object(obstacle)
 	}
+}
+
+// everyRunOfTheRunning is who would vote, had no machine that runs now been rebooted or emptied.
+func (h *hearing) everyRunOfTheRunning(history quorum.History) (runs []quorum.Member) {
+	for _, c := range history.Active {
+		runs = append(runs, c.Members...)
+	}
+	return slices.DeleteFunc(runs, func(m quorum.Member) bool { return !h.runs(m.ID) })
+}
+
+func (h *hearing) obstacleIn(history quorum.History, voters []quorum.Member) Obstacle {
+	stops := func(m quorum.Member) bool { return h.plan.stops(m.ID, m.Campus) }
+	records, retires := history.Without(h.Index.Member, stops, voters, h.Index.Orders)
+	vouchedFor := h.Index.Orders.Standing && !h.plan.ForGood
+	switch {
+	case !records:
+		return StopsPuts
+	case !retires && !vouchedFor:
+		return NeedsVouch
+	}
+	return NoObstacle
 }
 
 func (h *hearing) judgeCopy(key blob.Key, others []ring.ID) {
@@ -181,7 +222,7 @@ func (h *hearing) askAfterDoubtful(now peer.Time, looks int) {
 		h.Alarms.Set(now, func(now peer.Time) { h.askAfterDoubtful(now, looks-1) })
 	})
 	for _, id := range slices.Sorted(maps.Keys(questions)) {
-		rpc.Call(h.Calls, now, h.stayers[id].Contact, rpc.Muster, questions[id], func(now peer.Time, m presence, _ rpc.Reply) {
+		rpc.Call(h.Calls, now, h.stayers[id].Contact, rpc.Muster, muster{keys: questions[id]}, func(now peer.Time, m presence, _ rpc.Reply) {
 			for i, key := range questions[id] {
 				found[key] = found[key] || m.has.Has(i)
 			}

@@ -58,7 +58,7 @@ func (p Plan) stops(id ring.ID, campus peer.Campus) bool {
 	return p.isCampus() && campus == p.Campus || slices.Contains(p.Machines, id)
 }
 
-// An Obstacle is a reason not to go ahead. The later are the graver, and those before NeedsVouch are only doubts.
+// An Obstacle is a reason not to go ahead. The later are the graver, and those before Early are only doubts.
 type Obstacle uint8
 
 const (
@@ -67,13 +67,14 @@ const (
 	Silent              // the machine does not answer
 	Busy                // it has been asked too often
 	Unsettled           // its copies or its votes are changing
+	Early               // it would take a quorum with it, until machines that run have their votes back
 	NeedsVouch          // it would take a quorum with it
 	StopsPuts           // it would leave none
 	Strands             // some of its blobs would have no copy in reach
 )
 
 // IsDoubt reports whether the plan may be safe all the same.
-func (o Obstacle) IsDoubt() bool { return o < NeedsVouch }
+func (o Obstacle) IsDoubt() bool { return o < Early }
 
 // An Objection is an obstacle at one machine, unless that is zero.
 type Objection struct {
@@ -86,6 +87,7 @@ type Ruling struct {
 	Objections []Objection
 	Machines   int  // that were asked
 	LeavesOne  bool // some blob may be down to one copy
+	LeavesFew  bool // too few machines stay for a put
 }
 
 // inquiry puts a plan to its machines.
@@ -160,6 +162,7 @@ func (q *inquiry) ask(now peer.Time, machine peer.Contact) {
 				}
 			}
 			q.ruling.LeavesOne = q.ruling.LeavesOne || m.leavesOne
+			q.ruling.LeavesFew = q.ruling.LeavesFew || m.leavesFew
 			q.hear(now, Objection{m.obstacle, at.ID})
 		})
 	}

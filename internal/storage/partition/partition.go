@@ -2,6 +2,7 @@
 package partition
 
 import (
+	"math/bits"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -57,6 +58,21 @@ func (s Span) Overlaps(other Span) bool { return s.First <= other.Last && other.
 
 // Arc is the positions of the span's keys.
 func (s Span) Arc() ring.Arc { return ring.Arc{First: s.First.Start(), Last: (s.Last + 1).Start() - 1} }
+
+// Block is the partitions that share a block with p, when the ring is cut into blocks of a size that is a power of two.
+func Block(p ID, size int) Span { return Span{p &^ ID(size-1), p | ID(size-1)} }
+
+// Roundness is the size of the largest Block that begins with the partition.
+func (s ID) Roundness() int { return 1 << bits.TrailingZeros16(uint16(s)) }
+
+// Roundest is the span's partition of the greatest Roundness.
+func (s Span) Roundest() ID {
+	p := s.Last
+	for p > 0 && p&(p-1) >= s.First {
+		p &= p - 1
+	}
+	return p
+}
 
 // StartingOn returns the partitions whose start lies on arc: none, one span, or two if it wraps.
 func StartingOn(arc ring.Arc) []Span {

@@ -22,6 +22,7 @@ type watcher struct{ *Table }
 type pulse struct {
 	beatAt    peer.Time // zero if there is news of it
 	heldFrom  peer.Time // since when that news has waited for the ceiling, or zero
+	startedAt peer.Time // when this node, already settled, heard of its restart; or zero
 	askedAt   peer.Time // when it was last sent a heartbeat, or heard
 	owedFrom  peer.Time // when the first heartbeat began that it has been let off since it was heard, or zero
 	early     bool      // it fell silent in this node's first seconds, and has not been asked since
@@ -30,6 +31,7 @@ type pulse struct {
 	inView    bool
 	young     bool // by its gossip, since it was last heard here
 	calling   bool
+	needed    bool // a third copy waits to learn whether it is there
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
 	restarted bool // or may have, either of the two, since their digests last agreed or were compared
@@ -44,6 +46,8 @@ const (
 	startUp = 4 * budget.Settle
 	// A run asks each partner first between these times. In its first seconds the link challenges every hello.
 	firstHeartbeat, lastFirstHeartbeat = budget.Settle * 4 / 10, budget.Settle * 8 / 10
+	// longestHeld is how long a heartbeat waits for room, if the partner's copies count as live.
+	longestHeld = budget.Settle
 	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
 	longestGap = 10 * time.Minute
 	// A node with oversleep between two beats has slept. It is then deaf until it has asked for the authority's orders.
@@ -88,7 +92,19 @@ func (t *Table) Restarted(id ring.ID) {
 	if p := t.find(id); p != nil {
 		p.restarted = true
 		p.suspect()
+		if t.settled() {
+			p.startedAt, t.ChangedAt = t.now, t.now
+		}
 	}
+}
+
+// settled reports whether this node has run for long enough to repair.
+func (t *Table) settled() bool { return t.now-t.openedAt >= budget.Settle }
+
+// Starting reports whether a partner has restarted so lately that it repairs nothing yet.
+func (t *Table) Starting(id ring.ID) bool {
+	p := t.find(id)
+	return p != nil && p.startedAt != 0 && t.now-p.startedAt < budget.Settle
 }
 
 // suspect has a partner asked at once, and its blobs compared.
@@ -120,6 +136,7 @@ func (w watcher) beat(now peer.Time) {
 	wary := w.Peers.Lagging(now) && (w.lost > 0 || slices.ContainsFunc(w.list, func(p *partner) bool { return p.owedFrom != 0 }))
 	prompt := w.viewIsPrompt(now)
 	for _, p := range w.list {
+		p.needed = p.needed && w.unasked(p)
 		if now >= p.beatAt && prompt && w.isQuiet(now, p) {
 			p.beatAt = now + budget.Call
 		}
@@ -142,13 +159,24 @@ func (w watcher) beat(now peer.Time) {
 // the partner is up by then, gossip has paid for the handshake, and one of the two has spared the other its call.
 func (w watcher) putsOff(now peer.Time, p *partner) bool { return !p.tried && now < p.firstAt }
 
+// urgency is the priority of a heartbeat that is due. An account can stay in debt for as long as machines keep failing,
+// so a copy that may be gone is not counted on for want of room.
+func (p *partner) urgency(now peer.Time) upkeep.Priority {
+	dueAt := cmp.Or(p.beatAt, p.heldFrom, now)
+	switch {
+	case p.needed, !p.silent && now-dueAt > longestHeld:
+		return upkeep.Vital
+	case p.silent && !p.inView && p.beatAt != 0 && now-p.absentFrom > budget.Settle:
+		return upkeep.Routine
+	}
+	return upkeep.Holders
+}
+
 // call reports whether it could begin. A partner that may have moved beyond the view is looked up first.
 func (w watcher) call(now peer.Time, p *partner) bool {
-	at, priority := p.Contact, upkeep.Holders
+	at, priority := p.Contact, p.urgency(now)
 	if k, inView := w.Directory.InView(p.ID); inView {
 		at = k.Contact
-	} else if p.silent && p.beatAt != 0 && now-p.absentFrom > budget.Settle {
-		priority = upkeep.Routine
 	}
 	beyond := !w.Overlay.Keepers().Arc.Contains(p.ID)
 	if !p.sought && (!at.Addr.IsValid() || p.silent && p.beatAt != 0 && beyond) {
@@ -201,6 +229,9 @@ func (w watcher) isLate(now peer.Time, p *partner) bool {
 }
 
 func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool {
+	if w.Role.Current().Keeper && w.Overlay.Keepers().Copied && now-w.openedAt < budget.Settle { // its own view will soon show most
+		return false
+	}
 	if w.Directory.NeedsLookup(now, p.ID) {
 		if !w.Ceiling.Fits(now, priority, budget.LookupBytes) {
 			return false
@@ -259,6 +290,8 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	gap := min(max(3*(now-p.absentFrom), budget.Call), longestGap)
 	if p.inView {
 		gap = min(gap, w.gap)
+	} else if view := w.Overlay.Keepers(); view.Arc.Contains(p.ID) && !view.Copied { // the view has missed it too, and will tell of its return
+		gap = max(gap, budget.Refresh)
 	}
 	settled := w.openedAt + budget.Settle // which is when repair begins
 	if p.early = now < settled && p.absentFrom >= w.openedAt; p.early {
@@ -305,8 +338,13 @@ func (t *Table) sure(p *partner) bool {
 	if t.view.slow && p.silent && !p.inView {
 		return false
 	}
+	return !t.unasked(p)
+}
+
+// unasked reports whether it takes one more heartbeat to be sure of a partner.
+func (t *Table) unasked(p *partner) bool {
 	missing := !p.inView && t.Overlay.Keepers().Arc.Contains(p.ID)
-	return p.tried && !(p.silent && p.early && !missing && t.now-t.openedAt < startUp)
+	return !p.tried || p.silent && p.early && !missing && t.now-t.openedAt < startUp
 }
 
 func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {

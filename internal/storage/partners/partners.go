@@ -67,7 +67,11 @@ type partner struct {
 	books
 }
 
-const maxPartners = 4096
+const (
+	maxPartners = 4096
+	// A partner that has been away for longAbsence is taken to be so still after a restart.
+	longAbsence = 2 * budget.Settle
+)
 
 // New begins to serve.
 func New(parts Parts) *Table {
@@ -75,6 +79,7 @@ func New(parts Parts) *Table {
 	t.Log.Attach(t)
 	rpc.Handle(t.Calls, rpc.Heartbeat, watcher{t}.serve)
 	rpc.Handle(t.Calls, rpc.Compare, reconciler{t}.serveCompare)
+	rpc.Handle(t.Calls, rpc.Sift, reconciler{t}.serveSift)
 	rpc.Handle(t.Calls, rpc.Share, reconciler{t}.serveShare)
 	rpc.Handle(t.Calls, rpc.Check, reconciler{t}.serveCheck)
 	return t
@@ -92,7 +97,7 @@ func (t *Table) Open(now peer.Time) {
 		p.firstAt = now + firstHeartbeat + time.Duration(t.Rand.Int64N(int64(lastFirstHeartbeat-firstHeartbeat)))
 		if p.absentFrom != 0 {
 			p.absentFrom += now
-			if now-p.absentFrom > 2*budget.Settle { // a restart has better uses for the ceiling, and the view shows most that are back
+			if now-p.absentFrom >= longAbsence { // a restart has better uses for the ceiling, and the view shows most that are back
 				p.silent, p.beatAt = true, now+budget.Refresh
 				t.judge(now, p)
 			}
@@ -223,16 +228,31 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 func (t *Table) LatelyLost() int { return t.lost }
 
 // Others appends a blob's other copies that are not Out. It is not sure until each of their holders has been tried.
+// If the blob may be short of live copies, those that have yet to be are asked whatever the room.
 func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Copy, sure bool) {
-	sure = true
+	var unsure []*partner
+	live := 1 // this node's
 	for _, id := range t.Inventory.Others(key) {
-		if p := t.find(id); p == nil { // forgotten
+		p := t.find(id)
+		switch {
+		case p == nil: // forgotten
 			t.Inventory.Note(key, id, false)
-		} else if sure = sure && t.sure(p); p.state != placement.Out {
+			continue
+		case !t.sure(p):
+			unsure = append(unsure, p)
+		case p.state >= placement.Leaving:
+			live++
+		}
+		if p.state != placement.Out {
 			copies = append(copies, placement.Copy{Info: p.Info, State: p.state})
 		}
 	}
-	return copies, sure
+	if live < placement.SafeCopies && t.settled() {
+		for _, p := range unsure {
+			p.needed = true
+		}
+	}
+	return copies, len(unsure) == 0
 }
 
 // Beat sends what is due, and lets time tell on those that are absent.
@@ -243,6 +263,7 @@ func (t *Table) Beat(now peer.Time) {
 	if now-t.now > oversleep {
 		t.wokeAt = now
 	}
+	t.logAbsences(now)
 	t.now = now
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
@@ -260,6 +281,17 @@ func (t *Table) Beat(now peer.Time) {
 			t.lost++
 		}
 		reconciler{t}.advance(now, p)
+	}
+}
+
+// logAbsences saves each absence as it becomes long, and half way there, since the next heartbeat may be a minute off.
+// Otherwise a node that keeps restarting would take every partner that ever died for news, in every run.
+func (t *Table) logAbsences(now peer.Time) {
+	for _, p := range t.list {
+		reaches := func(d time.Duration) bool { return t.now-p.absentFrom < d && now-p.absentFrom >= d }
+		if p.silent && (reaches(longAbsence/2) || reaches(longAbsence)) {
+			t.Log.Append(p.entry(now))
+		}
 	}
 }
 

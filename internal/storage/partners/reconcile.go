@@ -30,6 +30,7 @@ type books struct {
 	yield     yield
 	waiting   bool      // for a reply
 	compareAt peer.Time // no new comparison begins before
+	overdueAt peer.Time // when a thorough comparison stops waiting for room, since third copies may hang on it
 	newsAt    peer.Time // nor does a page of news go that is not full
 }
 
@@ -45,16 +46,14 @@ const (
 const (
 	// fewKeys cost as much as one more comparison.
 	fewKeys = 16
-	// oneCall is as many blobs as are checked at once after a restart, which waits for no ceiling.
-	oneCall = 4 * fewKeys
+	// handful is as many keys as cost less to check than to sift first.
+	handful = 6
 	// newsGap gathers the news of a repair into full datagrams.
 	newsGap = time.Second
 	// digestsSize is the reply to a comparison, and callSize about the other IP bytes of any call.
 	digestsSize, callSize = 300, 250
 	// creditPerFind is the bytes of searching that count as repair for each copy that is found missing.
 	creditPerFind = 1000
-	// smallShare is as many blobs as may be checked one by one, for want of room for a comparison.
-	smallShare = 1000
 	// sumAtOnce is as many blobs as can be summed up without holding the node up.
 	sumAtOnce = 10_000
 )
@@ -70,14 +69,18 @@ func differAllOver(a, b keyset.Digest) bool {
 }
 
 func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
-	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= oneCall
+	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= handful
 	p.books = books{news: p.news, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: wholesale, thorough: p.restarted, compareAt: now + leastGap}
+	p.overdueAt = now + budget.Settle
 	if mine.Count > sumAtOnce {
 		p.arcs = keyset.Arc(ring.Whole).Split()
 	}
 }
 
-func (b *books) priority() upkeep.Priority {
+func (b *books) priority(now peer.Time) upkeep.Priority {
+	if b.thorough && (b.checks.Len() > 0 || now >= b.overdueAt) {
+		return upkeep.Vital
+	}
 	if b.yield == barren && !b.thorough {
 		return upkeep.Routine
 	}
@@ -107,14 +110,14 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 	case news >= keyset.MaxKeys || news > 0 && now >= p.newsAt:
 		p.newsAt = now + newsGap
 		r.share(now, p, &p.news, keyset.MaxKeys, rpc.Share)
-	case p.checks.Len() > 0 && (p.yield == rich || p.thorough):
+	case p.checks.Len() > 0 && p.yield == rich:
 		r.share(now, p, &p.checks, keyset.MaxKeys, rpc.Share)
+	case p.checks.Len() > 0 && p.thorough:
+		r.share(now, p, &p.checks, 4*fewKeys, rpc.Check)
 	case p.checks.Len() > 0:
 		r.share(now, p, &p.checks, map[yield]int{untold: fewKeys, barren: 4 * fewKeys}[p.yield], rpc.Check)
 	case len(p.arcs) > 0 && !p.wholesale:
 		r.compare(now, p)
-		// With many partners the heartbeats leave no room for that. Most of those share few blobs, whose checks wait for nothing.
-		p.wholesale = !p.waiting && p.thorough && now > p.compareAt-leastGap+budget.Settle && r.Inventory.Shared(p.ID).Count <= smallShare
 	}
 }
 
@@ -136,7 +139,11 @@ func (r reconciler) checkAll(p *partner, arc ring.Arc) {
 func (r reconciler) compare(now peer.Time, p *partner) {
 	last := len(p.arcs) - 1
 	arc := keyset.Arc(p.arcs[last])
-	p.waiting = rpc.Maintain(r.Calls, now, p.Contact, rpc.Compare, p.priority(), arc, digestsSize, func(now peer.Time, theirs keyset.Digests, reply rpc.Reply) {
+	if mine, few := r.fewShared(p.ID, arc); few {
+		r.sift(now, p, arc, mine)
+		return
+	}
+	p.waiting = rpc.Maintain(r.Calls, now, p.Contact, rpc.Compare, p.priority(now), arc, digestsSize, func(now peer.Time, theirs keyset.Digests, reply rpc.Reply) {
 		defer r.ended(now, p, reply)
 		parts := arc.Split()
 		if len(p.arcs) != last+1 || !reply.OK {
@@ -146,7 +153,7 @@ func (r reconciler) compare(now peer.Time, p *partner) {
 		for i, mine := range r.digests(p.ID, arc)[:min(len(parts), len(theirs))] {
 			switch part := parts[i]; {
 			case mine == theirs[i] || mine.Count < theirs[i].Count && !p.thorough:
-			case mine.Count > fewKeys && !differAllOver(mine, theirs[i]) && part.First != part.Last:
+			case mine.Count > handful && (mine.Count <= siftable || !differAllOver(mine, theirs[i])) && part.First != part.Last:
 				p.arcs = append(p.arcs, part)
 			default:
 				r.checkAll(p, part)
@@ -211,7 +218,7 @@ func (r reconciler) share(now peer.Time, p *partner, from *keyset.Table[keyset.N
 	mine := holdings{keys, keys.Where(r.Inventory.Has)}
 	if p.waiting = kind == rpc.Share; p.waiting {
 		rpc.Call(r.Calls, now, p.Contact, kind, mine, done)
-	} else if p.waiting = rpc.Maintain(r.Calls, now, p.Contact, kind, p.priority(), mine, len(mine.held), done); !p.waiting {
+	} else if p.waiting = rpc.Maintain(r.Calls, now, p.Contact, kind, p.priority(now), mine, len(mine.held), done); !p.waiting {
 		return
 	}
 	for _, key := range keys {

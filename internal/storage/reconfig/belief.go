@@ -6,15 +6,18 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // Histories are not signed, and what is merged cannot be taken back. But to ignore a report is always safe,
 // for it might have been lost. So a node ignores those that would put it at the mercy of their sender:
 //
 //  1. A report must be about partitions that one of the two nodes may lead, and come from near them.
+//     While the node sees keepers multiply, that may be a block whose configuration is sparse (growth.go).
 //  2. A history is sound if the keepers of the list, as this node has met them, could retire all of it without
 //     the sender, or meet every quorum of it. A sound one takes no configuration that they could not retire,
 //     unless two keepers of the list have that too.
@@ -23,7 +26,7 @@ import (
 //
 // Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
 // A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
-// or have nothing sound to set against. One that has met too few of them cannot judge, and takes any at all.
+// or to which no witness opposes a sound one. One that has met too few of them cannot judge, and takes any at all.
 
 const (
 	// Views differ for a while, so any of a list's first few keepers may lead it.
@@ -61,8 +64,26 @@ func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Membe
 	return members
 }
 
+// judges lists those who must be able to retire a configuration. Just after growth the keepers have yet to meet, and a block's members
+// are not all on each of its lists. So its members that are in view are presumed present. A wrong guess shows when one is a witness.
+func (x *exchanger) judges(r *rumour, c quorum.Config) []quorum.Member {
+	members := x.present(r.First, r.teller)
+	if !r.presumes {
+		return members
+	}
+	for _, m := range c.Members {
+		met, hasMet := x.met[m.ID]
+		_, inView := x.Directory.InView(m.ID)
+		isThere := inView && (!hasMet || met == m) && !x.silent(r.First, m.ID)
+		if isThere && m.ID != r.teller && !hasID(members, m.ID) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
 // hasSay is the first rule. Beyond its view a node cannot tell, and hears anybody on the histories that it has, or that wait for it.
-func (x *exchanger) hasSay(theirs *report) bool {
+func (x *exchanger) hasSay(now peer.Time, theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
 	if !view.Arc.Contains(span.First.Start()) {
 		awaitsSelf := func(told run) bool {
@@ -75,14 +96,17 @@ func (x *exchanger) hasSay(theirs *report) bool {
 	}
 	list, _ := placement.PreferenceList(view, span.First)
 	leads := func(id ring.ID) bool {
-		start := span.First.Start()
-		return span.Last <= partition.LedFrom(span.First, id).Last &&
-			(len(list) < mayLead || start.DistanceTo(id) <= start.DistanceTo(list[mayLead-1].ID))
+		return isAmongFirst(id, span.First, list) && span.Last <= partition.LedFrom(span.First, id).Last
 	}
 	needsIt := func(mine run) bool {
 		return mine.Value.History.Includes(teller) || !mine.Value.History.SoundAmong(x.present(mine.First, teller.ID))
 	}
-	return leads(teller.ID) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
+	return leads(teller.ID) || x.isFromHead(now, theirs) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
+}
+
+// isAmongFirst reports whether a keeper, on a partition's list or not, is near enough to its start to lead it.
+func isAmongFirst(id ring.ID, p partition.ID, list []peer.Info) bool {
+	return len(list) < mayLead || p.Start().DistanceTo(id) <= p.Start().DistanceTo(list[mayLead-1].ID)
 }
 
 // A rumour is a run of a report that is merged only if witnesses confirm some of its configurations.
@@ -93,13 +117,23 @@ type rumour struct {
 	gap       bool // it tells of a write-off's gap, which this node's orders do not explain
 	present   []quorum.Member
 	needy     bool // this node's own history is not sound
+	contested bool // a witness has a sound one, without the configurations
+	presumes  bool // see judges
 	witnesses []witness
 	needed    int
+	unjudged  bool // there was no room to ask one of them
 
 	next []func(peer.Time) // see joinInquiry
 
 	byLeader    bool
+	inFullList  bool
 	dispensable bool // this node's own history can be retired without the teller
+}
+
+// isSound leaves out the configurations of a network's first few keepers once there are many. Those have met too few of them to judge.
+func (r *rumour) isSound(h quorum.History, among []quorum.Member) bool {
+	isEarly := r.inFullList && len(h.Current().Members) < smallestConfig/2
+	return h.SoundAmong(among) && !isEarly
 }
 
 type witness struct {
@@ -108,10 +142,15 @@ type witness struct {
 }
 
 // rumourIn returns the first that a report has, or nil.
-func (x *exchanger) rumourIn(theirs *report) *rumour {
+func (x *exchanger) rumourIn(now peer.Time, theirs *report) *rumour {
+	fromHead := x.isFromHead(now, theirs)
+	presumes := x.growth.lately(now, budget.Refresh) && !fromHead
 	for _, told := range theirs.runs {
 		for _, mine := range x.Index.In(told.Span) {
-			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member); r != nil {
+			if (fromHead || theirs.isReply) && x.isAtBirth(now, mine.Value.History) && !told.Value.History.WrittenOff {
+				continue
+			}
+			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member, presumes); r != nil {
 				return r
 			}
 		}
@@ -119,23 +158,32 @@ func (x *exchanger) rumourIn(theirs *report) *rumour {
 	return nil
 }
 
-func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *rumour {
+// isAtBirth reports whether a history still waits for a network's first few keepers, while many more arrive.
+// Only they know what has been proposed to them, so nobody could confirm it.
+func (x *exchanger) isAtBirth(now peer.Time, h quorum.History) bool {
+	size := len(oldest(h).Members)
+	return x.growth.lately(now, headTime) && size > 0 && size < smallestConfig
+}
+
+func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, presumes bool) *rumour {
 	merged := had.Merge(told.Value.History)
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
-	r := &rumour{run: told, teller: teller.ID, present: x.present(told.First, teller.ID), needed: 2}
+	r := &rumour{run: told, teller: teller.ID, presumes: presumes, needed: 2}
+	r.present = x.judges(r, had.Current())
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
-	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !had.SoundAmong(r.present)
-	r.dispensable = !r.needy && !slices.ContainsFunc(had.Active, func(c quorum.Config) bool { return !c.RetirableBy(r.present) })
+	r.inFullList = len(list) == peer.WindowSize
+	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !r.isSound(had, r.present)
+	r.dispensable = !r.needy && x.canOutbid(had, r.present, teller)
 	for _, c := range merged.Active {
 		if had.Knows(c.ConfigID) {
 			continue
 		}
-		helpers := r.present
+		helpers := x.judges(r, c)
 		// Nobody can confirm a leader's new proposal, and a teller that is needed cannot be outbid. So their lists need only be of real nodes.
 		if r.byLeader || !r.dispensable && !r.needy {
-			if helpers = x.real(c); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(c, helpers, teller) {
+			if helpers = x.real(c, presumes); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(c, helpers, teller) {
 				helpers = nil
 			}
 		}
@@ -166,6 +214,17 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 	return r
 }
 
+// canOutbid reports whether some keepers could replace all of a history without the teller. Heirs can help to retire it,
+// but to open its successor takes votes, and the teller's may be the one that is lacking.
+func (x *exchanger) canOutbid(h quorum.History, keepers []quorum.Member, teller quorum.Member) bool {
+	current := h.Current()
+	_, opens := current.Backers(x.asMembers(current, keepers))
+	if !opens && slices.Contains(current.Members, teller) && x.hasRebooted(h) {
+		return false
+	}
+	return !slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return !c.RetirableBy(keepers) })
+}
+
 // believesGap reports whether a write-off's gap needs no witness. A node that cannot do without the teller asks less of the orders.
 func (x *exchanger) believesGap(had quorum.History, r *rumour) bool {
 	needsTeller := r.needy || had.HeirsNeedMoreThan(r.present)
@@ -182,14 +241,15 @@ func (x *exchanger) outlasts(c quorum.Config, real []quorum.Member, leader quoru
 }
 
 // real lists the members of a configuration as this node has met them. Those that it has not met count if it
-// has believed another list with them: neighbouring lists share most of theirs.
-func (x *exchanger) real(c quorum.Config) (members []quorum.Member) {
+// has believed another list with them: neighbouring lists share most of theirs. For presumes, see judges.
+func (x *exchanger) real(c quorum.Config, presumes bool) (members []quorum.Member) {
 	for _, m := range c.Members {
+		_, inView := x.Directory.InView(m.ID)
 		if met, has := x.met[m.ID]; has {
 			members = append(members, met)
 		} else if m.ID == x.Self.ID {
 			members = append(members, x.Index.Member)
-		} else if x.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Includes(m) }) {
+		} else if presumes && inView || x.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Includes(m) }) {
 			members = append(members, m)
 		}
 	}
@@ -197,12 +257,22 @@ func (x *exchanger) real(c quorum.Config) (members []quorum.Member) {
 }
 
 // inquire is the second rule. It calls done once.
-func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, confirmed bool)) {
-	x.Rand.Shuffle(len(r.witnesses), func(i, j int) { r.witnesses[i], r.witnesses[j] = r.witnesses[j], r.witnesses[i] })
-	if i := slices.IndexFunc(r.witnesses, func(w witness) bool { return w.named }); i >= 0 { // the likeliest to know
-		r.witnesses[0], r.witnesses[i] = r.witnesses[i], r.witnesses[0]
+func (x *exchanger) inquire(now peer.Time, r *rumour, priority upkeep.Priority, done func(now peer.Time, confirmed bool)) {
+	// The likeliest to know are one that is named, and the first of the list. That one has a history if any has.
+	rest := r.witnesses
+	if r.needy && len(rest) > 0 {
+		rest = rest[1:]
+	}
+	x.Rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	if i := slices.IndexFunc(rest, func(w witness) bool { return w.named }); i >= 0 {
+		rest[0], rest[i] = rest[i], rest[0]
 	}
 	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil).asQuestion()
+	question.priority = min(max(priority, x.haste(now)), upkeep.Puts)
+	isBusy := func(w witness) bool { return !x.Ceiling.Welcomes(now, w.ID, question.priority) }
+	if free := slices.DeleteFunc(slices.Clone(r.witnesses), isBusy); len(free) >= witnesses {
+		r.witnesses = free
+	}
 	x.inquiries = append(x.inquiries, r)
 	var ask func(peer.Time, []witness)
 	ask = func(now peer.Time, unasked []witness) {
@@ -214,12 +284,18 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			}
 			return
 		}
+		question.putOff = func(now peer.Time) {
+			r.unjudged = true
+			ask(now, unasked[1:])
+		}
 		x.call(now, unasked[0].Contact, question, func(now peer.Time, its *report) {
 			var h quorum.History
 			if its != nil {
 				h = its.runs[0].Value.History
 			}
-			if (r.confirmedBy(h) || r.needy && !h.SoundAmong(r.present)) && (!r.gap || h.WrittenOff) {
+			confirmed := r.confirmedBy(h)
+			r.contested = r.contested || !confirmed && r.isSound(h, x.judges(r, h.Current()))
+			if (confirmed || r.needy && !r.contested) && (!r.gap || h.WrittenOff) {
 				r.needed--
 			}
 			ask(now, unasked[1:])

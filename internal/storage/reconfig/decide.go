@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -44,9 +45,9 @@ func (l *leader) pieces() (pieces []piece) {
 func (l *leader) decide(now peer.Time) {
 	l.fold()
 	l.writeOff()
-	pieces := l.pieces()
+	pieces := slices.DeleteFunc(l.pieces(), l.skips)
 	l.count(pieces)
-	next := l.nextConfig(pieces)
+	next := l.nextConfig(now, pieces)
 	var replaceable, lost []piece
 	for _, p := range pieces {
 		newest := p.history().Newest()
@@ -78,13 +79,15 @@ func (l *leader) decide(now peer.Time) {
 		return
 	}
 	replaceable, next = l.spareDistant(replaceable, next)
-	if l.shrinksTooFar(replaceable, next) || !l.due(now, replaceable, next) {
+	if l.shrinksTooFar(replaceable, next) || l.gathers(now, replaceable, pieces) || !l.due(now, replaceable, next) {
 		if !refounding {
 			l.dueAt = 0
 		}
 		return
 	}
-	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now, l.oldestReport(pieces, next))) && sought {
+	mayBeCut := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.listed && f.silent }) // and its view has yet to show it
+	harmless := differsLittle(replaceable, next) && !mayBeCut
+	if sought := l.hasSought(now); (harmless || l.reportsFresh(now, l.oldestReport(pieces, next))) && sought {
 		l.propose(now, replaceable, next)
 	}
 	l.busyUntil = now + budget.Call
@@ -105,8 +108,12 @@ func (l *leader) writeOff() {
 
 // count notes how many partitions fall short.
 func (l *leader) count(pieces []piece) {
-	l.refusing, l.doubting, l.unvouched = 0, 0, 0
+	if l.guessing && slices.ContainsFunc(l.followers, (*follower).hasOnlyBeenScouted) {
+		return
+	}
+	l.refusing, l.doubting, l.unvouched, l.guessing = 0, 0, 0, false
 	for _, p := range pieces {
+		p = l.withBusy(p)
 		if p.refuses() {
 			l.refusing += p.span.Len()
 		}
@@ -117,6 +124,17 @@ func (l *leader) count(pieces []piece) {
 			l.unvouched += p.span.Len()
 		}
 	}
+}
+
+// withBusy is a piece as clients would find it: a member that has no room for the leader's call still answers theirs. No step rests on it.
+func (l *leader) withBusy(p piece) piece {
+	p.votes = slices.Clip(p.votes)
+	for _, m := range p.history().Pending() {
+		if f := find(l.followers, m.ID); f != nil && f.putOffAt != 0 && f.report == nil && !l.seemsGone(m) {
+			p.votes = append(p.votes, quorum.Vote{Member: cmp.Or(l.met[m.ID], m), History: p.history()})
+		}
+	}
+	return p
 }
 
 // propose enters a configuration for all of some pieces, so that they become one run.
@@ -162,15 +180,20 @@ func (l *leader) isAboutToResign(f *follower) bool {
 }
 
 // nextConfig is what a proposal would be now: the keepers of the list that have caught up.
-func (l *leader) nextConfig(pieces []piece) quorum.Config {
+func (l *leader) nextConfig(now peer.Time, pieces []piece) quorum.Config {
 	next := quorum.Config{Members: []quorum.Member{l.Index.Member}, AsOf: l.writeOffs.asOf()}
 	for _, f := range l.followers {
 		room := f.listed || len(next.Members) < smallestConfig
 		isCurrent := func(p piece) bool { return p.history().Current().Includes(f.report.member) }
+		if f.report == nil && f.listed && l.passesOver(now, f) {
+			next.Members = append(next.Members, l.seatOf(f.ID)...)
+		}
 		if f.report == nil || !f.report.keeper || l.isAboutToResign(f) {
 			continue
 		}
-		if room && (!f.report.catchingUp || slices.ContainsFunc(pieces, isCurrent)) {
+		// Among many newcomers some have no view yet, and each that was left out would bring about another change.
+		soonReady := l.lacksFewKeys(f.report) && l.anyHistory(l.span, func(h quorum.History) bool { return l.isSparse(h.Current()) })
+		if room && (!f.report.catchingUp || soonReady || slices.ContainsFunc(pieces, isCurrent)) {
 			next.Members = append(next.Members, f.report.member)
 		}
 	}
@@ -188,6 +211,15 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
 	next.Line = next.Nonce
 	return next
+}
+
+// seatOf returns a node as the current configuration has it, unless it is known to have become another member, or is written off.
+func (l *leader) seatOf(id ring.ID) []quorum.Member {
+	c := l.Index.Vote(l.span.Last).History.Current()
+	return slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool {
+		met, has := l.met[id]
+		return m.ID != id || has && met != m || l.writeOffs.gone[id] > c.AsOf
+	})
 }
 
 // mayRefound reports whether partitions may start afresh: nobody has brought a history of them for a while, the

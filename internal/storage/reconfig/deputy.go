@@ -33,6 +33,7 @@ type deputy struct {
 	unfit    map[ring.ID]peer.Time    // when each of the keepers just ahead last restarted, or left a greeting unanswered
 	restarts map[ring.ID][2]peer.Time // the last two of each, the later first
 	probeAt  peer.Time
+	lookAt   peer.Time // in a calm it looks only now and then
 }
 
 const (
@@ -97,6 +98,9 @@ func (r *Reconfigurer) leads(own placement.Range) bool {
 // watchLeaders reports whether this node should lead other lists than it does.
 func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	d := &r.deputy
+	if now < d.lookAt {
+		return false
+	}
 	if d.disbelieved != 0 && !r.isDeputyOf(d.disbelieved) {
 		d.disbelieved = 0
 	}
@@ -109,13 +113,16 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	neglected := slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.neglected(now, own) })
 	changed = d.review(now, neglected, stalled)
 	watching := heirWaits || d.troubledAt != 0 || d.until != 0
+	if !watching {
+		d.lookAt = now + budget.Call
+	}
 	if !watching || now < d.probeAt {
 		return changed
 	}
 	d.probeAt = now + budget.Call
 	for _, k := range slices.Backward(r.justAhead()) { // a reply shows a new process
-		rpc.Call(r.Calls, now, k.Contact, rpc.Greet, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
-			if !reply.OK {
+		rpc.Maintain(r.Calls, now, k.Contact, rpc.Greet, upkeep.Puts, rpc.Raw{}, 0, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
+			if !reply.OK && !reply.Later {
 				d.unfit[k.ID] = now
 			}
 		})
@@ -154,6 +161,7 @@ func (x *exchanger) isDeputyOf(id ring.ID) bool {
 
 // Restarted is told when a node's messages show a new process.
 func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
+	r.deputy.lookAt = 0
 	for _, l := range r.leaders {
 		if f := find(l.followers, id); f != nil {
 			f.changedAt = cmp.Or(f.changedAt, now)

@@ -36,7 +36,10 @@ type Parts struct {
 // exchanger is both sides of an exchange.
 type exchanger struct {
 	Parts
+	// StartedAt is when this run began.
+	StartedAt peer.Time
 	writeOffs writeOffs
+	growth    growth
 	met       map[ring.ID]quorum.Member // see belief.go
 	fellows   map[ring.ID]bool          // see fellows.go
 	outbox    map[peer.Contact]*letter  // see pair.go
@@ -57,8 +60,8 @@ type exchanger struct {
 const (
 	// replyWithin is how long a reply waits for the pull. After that it says "catching up".
 	replyWithin = 900 * time.Millisecond
-	// exchangeBytes is about what one takes.
-	exchangeBytes = 350
+	// exchangeBytes is about what one takes, and replyBytes the body of its reply.
+	exchangeBytes, replyBytes = 350, 40
 )
 
 // anyHistory reports whether this node's history of some partition of a span passes a test.
@@ -118,10 +121,18 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 	if x.Role.Ranges().At(mine.span.First) != nil {
 		x.noteFellow(to.ID)
 	}
-	_, mine.brief = x.met[to.ID] // a stranger may be a newcomer, and know nobody
+	_, met := x.met[to.ID]
+	mine.brief = met && !mine.amongStrangers // a stranger may be a newcomer, and know nobody
 	var send func(peer.Time, report)
 	send = func(now peer.Time, mine report) {
 		x.post(now, to, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
+			if reply.Later && mine.putOff != nil {
+				mine.putOff(now)
+				return
+			}
+			if mine.priority == upkeep.Vital {
+				x.Budget.Charge(now, x.Self.ID, budget.Haste, reply.Cost)
+			}
 			theirs, ok := x.read(now, reply.From, body, &mine)
 			if theirs.puzzled && mine.brief {
 				mine.brief = false
@@ -154,17 +165,20 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 			done(now, nil)
 			return
 		}
-		// Comparing records in mid-pull would only find what it lacks, unless it has far more.
-		if theirs.catchingUp && !x.hasNews(theirs) && !x.Puller.IsFarBehind(theirs.source(to)) {
+		if theirs.catchingUp && !x.hasNews(theirs) { // comparing records in mid-pull would only find what it lacks
 			x.noteUntold(theirs.runs...)
 			done(now, theirs)
 			return
 		}
 		x.merge(now, to, theirs, mine.asLeader, func(now peer.Time, ok bool) {
-			if !ok {
-				theirs = nil
+			switch {
+			case ok:
+				done(now, theirs)
+			case theirs.unjudged && mine.putOff != nil:
+				mine.putOff(now)
+			default:
+				done(now, nil)
 			}
-			done(now, theirs)
 		})
 	})
 }
@@ -186,7 +200,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 		proceed(now, fewer)
 	}
 	proceed = func(now peer.Time, ok bool) {
-		switch r := x.rumourIn(theirs); {
+		switch r := x.rumourIn(now, theirs); {
 		case !ok || serial != x.Index.Serial: // it has forgotten some of them meanwhile
 			done(now, false)
 		case r == nil:
@@ -196,7 +210,12 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 		case !x.Budget.Grant(now, from.ID, budget.Rumours, 1):
 			proceedWithoutGaps(now)
 		default:
-			x.inquire(now, r, func(now peer.Time, confirmed bool) {
+			x.inquire(now, r, theirs.priority, func(now peer.Time, confirmed bool) {
+				if !confirmed && r.unjudged {
+					theirs.unjudged = true
+					done(now, false)
+					return
+				}
 				if !confirmed {
 					x.refused(r)
 				}
@@ -208,11 +227,16 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 			})
 		}
 	}
+	// A history that adds nothing needs no records. So whoever has fewer pulls first, and the other then seldom has to search.
+	if theirs.keys.Count < x.Index.Count(theirs.span.Arc()) && !x.hasNews(theirs) {
+		proceed(now, true)
+		return
+	}
 	source := theirs.source(from)
 	if own := x.Role.Ranges().At(theirs.span.Last); own == nil || !placement.Includes(own.Keepers, from.ID) {
 		source.Located = keyset.Digest{} // only the preference list is asked where a blob is, and is told when that changes
 	}
-	source.Refused = func() { x.withdraw(theirs) }
+	source.Refused = func() { x.withdraw(now, theirs) }
 	x.Puller.Pull(now, source, urgent, proceed)
 }
 
@@ -263,9 +287,10 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 			}
 		})
 	}
+	x.Puller.Hasten(theirs.source(from.Contact))
 	// An old pull may still be searching, on its budget, for a difference that is gone.
 	differs := theirs.keys != x.Index.Digest(theirs.span.Arc(), keyset.KeysAlone)
-	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(theirs) {
+	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(now, theirs) {
 		answer(now, true)
 		return
 	}

@@ -3,6 +3,7 @@ package reconfig
 import (
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -22,8 +23,8 @@ func (x *exchanger) noteFellow(id ring.ID) {
 	x.fellows[id] = true
 }
 
-func (x *exchanger) mayList(id ring.ID, p partition.ID) bool {
-	if _, inView := x.Directory.InView(id); inView || x.fellows[id] {
+func (x *exchanger) mayList(now peer.Time, id ring.ID, p partition.ID) bool {
+	if _, inView := x.Directory.InView(id); inView || x.fellows[id] || x.mayHead(now, id, p) {
 		return true
 	}
 	// Where its view does not reach, the partition's keepers are nearer to it than this node is.
@@ -44,8 +45,8 @@ func (x *exchanger) mayList(id ring.ID, p partition.ID) bool {
 
 // withdraw is for a node that was retired so long ago that the leader takes it for a stranger. Without the leader's keys it
 // cannot take over the leader's history. But it can do what it would do a day after that: forget both its keys and its own history.
-func (x *exchanger) withdraw(theirs *report) {
-	if x.rumourIn(theirs) != nil {
+func (x *exchanger) withdraw(now peer.Time, theirs *report) {
+	if x.rumourIn(now, theirs) != nil {
 		return
 	}
 	for _, told := range theirs.runs {

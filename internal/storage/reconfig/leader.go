@@ -24,16 +24,21 @@ type leader struct {
 	stir                  // of the list
 
 	priority          upkeep.Priority // of its calls
-	patience          patience
+	pressed           bool            // it does not wait for its list to be still
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
 
 	openedAt   peer.Time // when it last proposed
-	busyUntil  peer.Time // a change that has begun is seen through until then, room or not: half of one refuses puts
+	busyUntil  peer.Time // a change that has begun is no routine work until then
 	outgrownAt peer.Time // since when a new configuration has been wanted, or zero
 	dueAt      peer.Time // since when it has waited only for fresh reports, or zero
-	freshFrom  peer.Time // reports from before then must be given again
+	freshFrom  peer.Time // calls that began before then must be made again
+	shortFrom  peer.Time // since when more than routine work has lacked room, or zero
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
+
+	turn       turn
+	share      int // if it is a head: the shareOf the configuration that it replaces
+	standingBy bool
 
 	fetching   wait // for a history
 	canvassing bool // its proposal is with the backers alone
@@ -43,7 +48,8 @@ type leader struct {
 	restless    ring.ID // the one node for which its last proposals were made
 	restlessFor int
 
-	refusing, doubting, unvouched int // partitions
+	refusing, doubting, unvouched int  // partitions
+	guessing                      bool // at the first two
 }
 
 // A follower is a node that the leader exchanges reports with.
@@ -61,7 +67,9 @@ type follower struct {
 
 	changedAt   peer.Time // when it was first seen to have restarted, or the span to have other keys, since it reported
 	overheardAt peer.Time // when it last called as a leader itself, and was as it had reported
+	putOffAt    peer.Time // since when it has had no room for a call, or zero
 	announced   bool      // it has reported unasked, so it is there
+	draining    bool      // it said so then
 	stale       bool      // a proposal waits for it to report again
 	spared      bool      // others are enough to back a proposal, and to know of a retirement
 
@@ -71,20 +79,40 @@ type follower struct {
 // waitsToBeOutbid reports whether it is a keeper that counts as silent only because it is not believed.
 func (f *follower) waitsToBeOutbid() bool { return f.listed && f.silent && f.disbelieved }
 
+// drains reports whether an operator waits to switch it off.
+func (f *follower) drains() bool {
+	if f.report != nil {
+		return f.report.draining
+	}
+	return f.draining && !f.silent
+}
+
 func (l *leader) work(now peer.Time) {
 	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
 		return
 	}
 	l.enrol(now)
-	l.priority = l.urgency()
+	l.judgeUrgency(now)
+	l.standingBy = l.standsBy(now)
+	l.guessing = l.guessing || l.standingBy
+	if l.guessing {
+		l.guessCounts()
+	}
+	if l.standingBy {
+		l.standBy(now)
+		return
+	}
 	if now >= l.busyUntil && l.waitsForList(now) {
+		if l.guessing {
+			l.standBy(now)
+		}
 		return
 	}
 	l.reviewAt = now + budget.Call
 	if l.heardEnough(now) {
 		l.canvassing = false
 		l.decide(now)
-		l.priority = l.urgency()
+		l.judgeUrgency(now)
 	} else if l.doubting > 0 && l.seemsCovered() { // its followers may wait for room for long
 		l.doubting = 0
 	}
@@ -98,7 +126,7 @@ func (l *leader) work(now peer.Time) {
 // since a pull goes on for as long as its source likes. Nor is one that may not be asked yet: two in crash loops would take turns at that.
 func (l *leader) heardEnough(now peer.Time) bool {
 	awaited := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool {
-		return f.silent || !f.calling && (f.report != nil || now < f.notUntil)
+		return f.silent || !f.calling && (f.report != nil || now < f.notUntil || l.passesOver(now, f))
 	})
 	if len(awaited) > 2 || slices.ContainsFunc(awaited, func(f *follower) bool { return !f.calling || now-f.calledAt < budget.Settle }) {
 		return false
@@ -132,6 +160,9 @@ func (l *leader) enrol(now peer.Time) {
 		add(k.Contact, true)
 	}
 	for _, run := range l.Index.In(l.span) {
+		if l.isAnothers(run.Value.History, run.First) {
+			continue
+		}
 		members := run.Value.History.Pending()
 		if l.doubting > 0 { // an heir may have been a clone, and the word of the member that still runs counts for more
 			members = append(members, run.Value.History.Succeeded()...)
@@ -145,9 +176,9 @@ func (l *leader) enrol(now peer.Time) {
 	}
 	// One that drains will be switched off. If only this node knew that it is needed no more, it would count as
 	// a dead machine if this node's campus were lost.
-	released := func(f *follower) bool { return f.report != nil && f.report.draining && find(l.followers, f.ID) == nil }
+	released := func(f *follower) bool { return f.drains() && find(l.followers, f.ID) == nil }
 	if slices.ContainsFunc(old, released) {
-		l.freshFrom = now
+		l.freshFrom, l.busyUntil = now, now+budget.Call
 	}
 }
 
@@ -170,6 +201,7 @@ func find(followers []*follower, id ring.ID) *follower {
 
 // chooseBackers spares the members of large configurations that a quorum can do without. They hear of a proposal
 // once it is open, and of a retirement at the next call. No read is covered without a backer, who knows of both.
+// A head makes no next call.
 func (l *leader) chooseBackers() {
 	voters := []quorum.Member{l.Index.Member}
 	for _, f := range l.followers {
@@ -181,14 +213,14 @@ func (l *leader) chooseBackers() {
 		c := run.Value.History.Current()
 		backers, _ := c.Backers(l.asMembers(c, voters))
 		for _, f := range l.followers {
-			f.spared = f.spared && len(c.Members) >= smallestConfig && c.Includes(f.report.member) && !hasID(backers, f.ID)
+			f.spared = f.spared && (l.canvassing || !l.isHead()) && len(c.Members) >= smallestConfig && c.Includes(f.report.member) && !hasID(backers, f.ID)
 		}
 	}
 }
 
 // asMembers puts the members of a configuration in the places of their heirs that are vouched for.
-func (l *leader) asMembers(c quorum.Config, voters []quorum.Member) []quorum.Member {
-	members, orders := slices.Clone(voters), l.Index.Orders
+func (x *exchanger) asMembers(c quorum.Config, voters []quorum.Member) []quorum.Member {
+	members, orders := slices.Clone(voters), x.Index.Orders
 	for i, voter := range voters {
 		if place := slices.IndexFunc(c.Members, voter.HeirOf); place >= 0 && (orders.Standing || orders.Vouched[voter.Incarnation]) {
 			members[i] = c.Members[place]
@@ -207,9 +239,9 @@ func (l *leader) holdRound(now peer.Time) {
 		if f.silent && !f.listed && l.mayBeThronged(f) {
 			f.notUntil = min(f.notUntil, f.heardAt+budget.Call+budget.Beat<<f.tries)
 		}
-		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
+		switch wanted := (f.stale || f.calledAt < l.freshFrom) && !f.silent; {
 		case f.calling, f.spared && l.canvassing, !wanted && now < l.refreshAt(f) && l.agreesWith(f, mine):
-		case l.canvassing && l.isFreshNewcomer(now, f):
+		case l.canvassing && l.isFreshNewcomer(now, f), l.tellsLater(f, mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.heardAt == 0 && !f.announced && l.wentWithOthers(now, f.ID):
@@ -336,9 +368,8 @@ func isNews(mine, theirs quorum.History, them quorum.Member) bool {
 
 // contact exchanges reports with a follower, and first looks for it if its address is in doubt.
 func (l *leader) contact(now peer.Time, f *follower) {
-	granted := now < l.busyUntil && !f.silent || l.patience.ask(now, l.Ceiling, f.ID, l.priorityFor(f), 1)
-	if !granted {
-		l.reviewAt = min(l.reviewAt, now+budget.Call/2)
+	if !l.Calls.MayMaintain(now, f.Contact, l.priorityFor(now, f), exchangeBytes) {
+		l.putOff(now, f)
 		return
 	}
 	f.calling, f.calledAt = true, now
@@ -365,6 +396,29 @@ func (l *leader) contact(now peer.Time, f *follower) {
 	})
 }
 
+// putOff ends a contact for which one end has no room.
+func (l *leader) putOff(now peer.Time, f *follower) {
+	if !f.silent {
+		l.shortFrom = cmp.Or(l.shortFrom, now)
+	}
+	if f.calling {
+		f.notUntil = max(f.notUntil, now+budget.Call/2)
+	}
+	f.calling, l.reviewAt = false, min(l.reviewAt, now+budget.Call/2)
+	if !l.Ceiling.Welcomes(now, f.ID, l.priorityFor(now, f)) {
+		f.putOffAt = cmp.Or(f.putOffAt, now)
+	}
+}
+
+// passesOver reports whether the leader goes on without a follower that has no room. It stays a member, and is told later.
+func (l *leader) passesOver(now peer.Time, f *follower) bool {
+	patience := budget.Refresh / 2
+	if l.priority <= upkeep.Puts {
+		patience = budget.Answer
+	}
+	return f.putOffAt != 0 && now-f.putOffAt >= patience && !f.silent
+}
+
 // call leaves out the members that the follower is thought to know.
 func (l *leader) call(now peer.Time, f *follower) {
 	known := l.knownTo(f.ID, l.span)
@@ -372,7 +426,8 @@ func (l *leader) call(now peer.Time, f *follower) {
 		known = configsWhere(f.report.runs, func(c quorum.Config) bool { return c.Members != nil })
 	}
 	mine := l.compose(l.span, known)
-	mine.asLeader, mine.priority, mine.sought = true, l.priority, l.sought(now)
+	mine.asLeader, mine.priority, mine.sought, mine.amongStrangers = true, l.priorityFor(now, f), l.sought(now), l.isHead()
+	mine.putOff = func(now peer.Time) { l.putOff(now, f) }
 	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
 }
 
@@ -382,7 +437,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		l.searchAfresh()
 	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
-	f.disbelieved, f.stale, f.changedAt = f.disbelieved && f.silent, false, 0
+	f.disbelieved, f.stale, f.changedAt, f.putOffAt = f.disbelieved && f.silent, false, 0, 0
 	mine, floor := l.Index.In(l.span), uint32(0)
 	for _, run := range mine {
 		floor = max(floor, run.Value.History.Floor)
@@ -391,9 +446,8 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		f.tries, f.floor = 0, floor
 	}
 	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
-	const fewKeys = 32
 	switch {
-	case !f.silent && theirs.catchingUp && theirs.keys.Count+fewKeys >= l.Index.Count(theirs.span.Arc()): // its view lags, and it will not report
+	case !f.silent && theirs.catchingUp && l.lacksFewKeys(theirs): // its view lags, and it will not report
 		f.notUntil += budget.Answer
 	case !f.silent && theirs.catchingUp: // it reports by itself once it has
 		f.notUntil += budget.Settle / 2
@@ -409,6 +463,11 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	f.tries++
 }
 
+func (l *leader) lacksFewKeys(theirs *report) bool {
+	const few = 32
+	return theirs.keys.Count+few >= l.Index.Count(theirs.span.Arc())
+}
+
 // heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
 func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
 	f := find(l.followers, from.ID)
@@ -420,13 +479,16 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) 
 		if f.silent {
 			l.searchAfresh()
 		}
-		*f = follower{Contact: from, listed: f.listed, announced: true}
+		*f = follower{Contact: from, listed: f.listed, announced: true, draining: theirs.draining}
 		l.reviewAt = 0
 	}
 }
 
 // overhear takes a follower's call as a leader for a sign of life, which spares asking it before a proposal.
 func (l *leader) overhear(now peer.Time, from peer.Contact, theirs *report) {
+	if theirs.span.Overlaps(l.span) {
+		l.turn.headedAt = now
+	}
 	if f := find(l.followers, from.ID); f != nil && f.listed && f.report != nil && f.report.member == theirs.member && f.report.keeper == theirs.keeper {
 		f.overheardAt = now
 	}

@@ -26,10 +26,10 @@ type member struct {
 	lookAt    peer.Time
 	locating  bool
 	reporting int
-	patience  patience
 
-	advertiseAt peer.Time
-	posting     wait // for leaders that it has to be found by
+	advertiseAt   peer.Time
+	advertiseFrom uint64 // it has nothing to post before this revision of the index
+	posting       wait   // for leaders that it has to be found by
 
 	leaving  bool                // it drains, and has resigned
 	kept     partition.Map[flag] // its preference list has had this node, since forgetAt was set
@@ -42,7 +42,8 @@ type spoken struct {
 	at     peer.Time
 	gap    time.Duration
 	quiet  time.Duration // how long the leader may now say nothing
-	called bool          // by the leader, who has therefore met this run
+	called bool          // by the leader
+	met    bool          // a leader has called this run, or answered it
 
 	span partition.Span // that they spoke of
 	keys uint32         // that this node had there
@@ -58,13 +59,15 @@ const (
 	maxReporting = 8
 	// maxReported is the runs of one report. Just after a cut, a lookup can name a keeper as the leader of half the ring.
 	maxReported = 4
+	// afterGrowth is how long leaders have to call, once lists are still.
+	afterGrowth = 2 * budget.Settle
 	// forgetAfter outlasts a night, in which preference lists reach twice as far.
 	forgetAfter = 24 * time.Hour
 )
 
 func (m *member) follow(now peer.Time) {
 	m.move(now, m.Waits)
-	m.lookAt = 0
+	m.lookAt, m.advertiseFrom = 0, 0
 	for _, own := range m.Role.Ranges() {
 		m.kept.Set(own.Span, true)
 	}
@@ -80,7 +83,7 @@ func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
 	if called && m.posting.since != 0 && m.Role.Ranges().At(span.First) == nil {
 		m.posting.since = now
 	}
-	m.spoken.Set(span, spoken{at: now, gap: gap, quiet: quietFor(now - cmp.Or(last.at, now)), called: called, span: span, keys: m.Index.Count(span.Arc())})
+	m.spoken.Set(span, spoken{at: now, gap: gap, quiet: quietFor(now - cmp.Or(last.at, now)), called: called, met: called || last.met, span: span, keys: m.Index.Count(span.Arc())})
 }
 
 func (m *member) work(now peer.Time) {
@@ -139,8 +142,10 @@ func (m *member) report(now peer.Time) {
 		return // its own view is about to name the leaders, each of whom would now take a lookup
 	}
 	first, dueAt, priority := m.next(now)
-	granted := dueAt <= now && m.patience.ask(now, m.Ceiling, 0, priority, 1)
-	if !granted {
+	if priority == upkeep.Puts && m.spoken.At(first).at <= m.orderedAt { // its first word in this run, or since an order
+		priority = m.haste(now)
+	}
+	if dueAt > now || !m.Ceiling.Affords(now, priority, exchangeBytes+budget.LookupBytes) {
 		m.lookAt = min(max(dueAt, now+budget.Answer), now+budget.Call)
 		return
 	}
@@ -162,12 +167,21 @@ func (m *member) report(now peer.Time) {
 			mine = m.compose(span, m.knownTo(leader.ID, span))
 		}
 		mine.priority = priority
-		isReminder := last.gap != 0 && !last.called && priority >= upkeep.Absence && !m.Role.Draining
+		if last.at < m.orderedAt { // no reminder would follow
+			mine.putOff = func(now peer.Time) {
+				m.reporting, m.lookAt = m.reporting-1, now+budget.Answer
+				m.spoken.Set(mine.span, last)
+			}
+		}
 		m.spoke(now, mine.span, false)
-		if leader.ID != m.Self.ID && (!isReminder || m.Ceiling.Welcomes(now, leader.ID, priority)) {
+		if leader.ID != m.Self.ID {
 			m.reporting++
-			m.exchange(now, leader.Contact, mine, func(now peer.Time, _ *report) {
+			m.exchange(now, leader.Contact, mine, func(now peer.Time, theirs *report) {
 				m.reporting--
+				if spoken := m.spoken.At(first); theirs != nil && !theirs.catchingUp {
+					spoken.met = true
+					m.spoken.Set(mine.span, spoken)
+				}
 				m.Alarms.Set(now, m.report)
 			})
 		}
@@ -182,11 +196,13 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 	listed := m.Role.Ranges().At(p) != nil
 	ordered := !listed && last.at < m.orderedAt
 	switch {
-	case m.awaited(h) && last.gap == 0:
-		return upkeep.Vital
+	case m.awaited(h):
+		return upkeep.Puts
+	case m.Role.Draining && last.gap == budget.Refresh: // it has tried often, and its leader may have had no room to hear
+		return upkeep.Puts
 	case ordered && !h.Awaits(m.Index.Member) && !m.Role.Draining && !m.Overlay.Keepers().Arc.Contains(p.Start()):
 		return upkeep.Routine // an early keeper has old histories of the whole ring
-	case m.awaited(h), ordered:
+	case ordered:
 		return upkeep.Puts
 	case listed && h.Empty() && m.movedAt < m.readyAt+budget.Refresh: // it may have lost its disk, and its leader not know
 		return upkeep.Puts
@@ -198,7 +214,7 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 
 // isOnlyPushedOut reports whether newcomers have this node's place in a list, as its leader knows.
 func (m *member) isOnlyPushedOut(h quorum.History, last spoken) bool {
-	return last.called && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h)
+	return last.met && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h)
 }
 
 // calledBy is when a leader should have called, about something that has shown in its view as in this node's.
@@ -225,6 +241,9 @@ func (m *member) next(now peer.Time) (first partition.ID, dueAt peer.Time, prior
 	dueAt, priority = peer.Never, upkeep.Routine
 	for _, span := range partition.Pieces(all, starts) {
 		at, urgency := m.reportTime(span.First), upkeep.Routine
+		if at <= now && m.waitsForGrowth(now, span.First) {
+			at = m.growth.until + afterGrowth
+		}
 		if at <= now {
 			urgency = m.urgencyOf(span.First)
 		}
@@ -233,6 +252,11 @@ func (m *member) next(now peer.Time) (first partition.ID, dueAt peer.Time, prior
 		}
 	}
 	return first, dueAt, priority
+}
+
+// waitsForGrowth reports whether a partition's leader may be standing by, and will call by itself afterwards.
+func (m *member) waitsForGrowth(now peer.Time, p partition.ID) bool {
+	return m.growth.lately(now, afterGrowth) && m.Role.Current().Keeper && !m.awaited(m.Index.Vote(p).History) && m.spoken.At(p).at >= m.orderedAt
 }
 
 func (m *member) reportTime(p partition.ID) peer.Time {
@@ -246,6 +270,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return last.at + min(last.gap, budget.Settle)
 	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
 		return m.orderedAt
+	case listed && last.gap == 0 && !m.growth.small: // its leader may be waiting for room
+		return m.calledBy(h, m.movedAt) + afterGrowth
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
 		return m.calledBy(h, m.movedAt)
 	case listed && m.learntAt > last.at && m.Index.Count(last.span.Arc()) != last.keys: // the leader may have missed a relay

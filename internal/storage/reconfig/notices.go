@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -18,7 +19,7 @@ import (
 // When keepers multiply faster than configurations change, whole preference lists are new, and nobody on them has a history.
 // The few members that have it are then owed to thousands of leaders, and cannot call them all. So each posts a notice
 // (directory/board.go), and a leader that lacks a history fetches it from one of them, by an ordinary exchange.
-// Neither side waits for the ceiling, since puts wait for them, and the work that either starts does not grow with the fleet.
+// The work that either side starts does not grow with the fleet.
 
 // A wait spaces the tries at something ever wider, by a quarter of the time for which it has not moved.
 type wait struct {
@@ -40,13 +41,14 @@ func (w *wait) try(now peer.Time, longest time.Duration) bool {
 // Boards are few, so it first makes sure of that for one of them, and only a few members of a configuration try at a time.
 func (m *member) advertise(now peer.Time) {
 	const posters = 4
-	if now < m.advertiseAt {
+	justBack := m.Index.Start != keyindex.FirstStart && now < m.readyAt+budget.Settle // its view is filling
+	if now < m.advertiseAt || justBack || m.Index.Revision < m.advertiseFrom {
 		return
 	}
 	m.advertiseAt = now + budget.Call/2
 	spans, starts := m.leftBehind()
 	if len(spans) == 0 {
-		m.posting = wait{}
+		m.posting, m.advertiseFrom = wait{}, m.Index.Revision+1
 		return
 	}
 	due := m.posting.try(now, budget.Refresh/2)
@@ -67,26 +69,30 @@ func (m *member) advertise(now peer.Time) {
 }
 
 // leftBehind joins two such spans if this node has the history of all between them, which will do for any leader there.
-// It also returns the first partition of each of their runs.
+// It also returns such a partition of each of their runs.
 func (m *member) leftBehind() (spans []partition.Span, starts []partition.ID) {
 	joins := false
 	for _, mine := range m.Index.In(partition.Everything) {
-		switch h := mine.Value.History; {
+		h, far := mine.Value.History, mine.First
+		if h.Awaits(m.Index.Member) && !m.isLeftBehind(far, h.Current()) {
+			far = mine.Last // a head's list is at the start of its block
+		}
+		switch {
 		case h.Empty():
 			joins = false
-		case !h.Awaits(m.Index.Member) || !m.isLeftBehind(mine.Span, h.Current()):
+		case !h.Awaits(m.Index.Member) || !m.isLeftBehind(far, h.Current()):
 		case joins:
-			spans[len(spans)-1].Last, starts = mine.Last, append(starts, mine.First)
+			spans[len(spans)-1].Last, starts = mine.Last, append(starts, far)
 		default:
-			spans, starts, joins = append(spans, mine.Span), append(starts, mine.First), true
+			spans, starts, joins = append(spans, mine.Span), append(starts, far), true
 		}
 	}
 	return spans, starts
 }
 
-// isLeftBehind reports whether some preference list of a span may have no member of its configuration.
+// isLeftBehind reports whether a partition's preference list may have no member of its configuration.
 // How far a list reaches is judged by the keepers around this node.
-func (m *member) isLeftBehind(span partition.Span, c quorum.Config) bool {
+func (m *member) isLeftBehind(p partition.ID, c quorum.Config) bool {
 	view := m.Overlay.Keepers()
 	if !m.Role.Current().Keeper { // the others may have resigned too
 		return c.Includes(m.Index.Member)
@@ -95,30 +101,79 @@ func (m *member) isLeftBehind(span partition.Span, c quorum.Config) bool {
 		return false
 	}
 	reach := view.Arc.Share() * peer.WindowSize / float64(max(1, len(view.List)))
-	far := func(other quorum.Member) bool {
-		return ring.Arc{First: span.First.Start(), Last: other.ID}.Share() > reach
-	}
+	far := func(other quorum.Member) bool { return ring.Arc{First: p.Start(), Last: other.ID}.Share() > reach }
 	return len(slices.DeleteFunc(slices.Clone(c.Members), far)) < quorum.BearsTwoCrashes
 }
 
 // fetchHistory asks a member that has posted a notice, once the followers have begun to answer and have none.
+// One that waits for a head asks too, since the head's list may be far away, and would not tell it.
 func (l *leader) fetchHistory(now peer.Time) {
-	runs := l.Index.In(l.span)
-	runs = slices.DeleteFunc(runs, func(mine run) bool { return !mine.Value.History.Empty() })
-	if len(runs) == 0 || !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.heardAt != 0 }) {
+	lacks := func(h quorum.History) bool {
+		return h.Empty() || l.standingBy && !l.headsBlock() && len(l.listed(h.Current())) < quorum.MinMembers
+	}
+	runs := slices.DeleteFunc(l.Index.In(l.span), func(mine run) bool { return !lacks(mine.Value.History) })
+	if len(runs) == 0 {
+		l.fetching = wait{}
+		return
+	}
+	if l.isScouting() {
 		return
 	}
 	if due := l.fetching.try(now, budget.Refresh); !due {
 		return
 	}
-	lacking := runs[l.Rand.IntN(len(runs))].First
-	l.Directory.Posters(now, lacking, l.fetching.tries, func(now peer.Time, poster peer.Contact) {
-		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Empty() {
+	lacking := runs[l.Rand.IntN(len(runs))].Roundest()
+	had := l.Index.Vote(lacking).History
+	fetch := func(now peer.Time, poster peer.Contact) {
+		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Equal(had) {
 			mine := l.compose(l.span, nil)
-			mine.asLeader, mine.priority = true, upkeep.Vital
+			mine.asLeader, mine.priority = true, l.haste(now)
 			l.exchange(now, poster, mine, func(peer.Time, *report) {})
 		}
-	})
+	}
+	l.Directory.Posters(now, lacking, l.claim(now, lacking), l.fetching.tries, fetch)
+	if len(had.Current().Members) < quorum.MinMembers {
+		for _, k := range l.someBefore() {
+			fetch(now, k.Contact)
+		}
+	}
+}
+
+// someBefore draws a few of the keepers before this one, lab machines first. A block's members may all be there.
+func (l *leader) someBefore() []peer.Info {
+	const few = 4
+	var labs, laptops []peer.Info
+	view := l.Overlay.Keepers().List
+	for _, i := range l.Rand.Perm(len(view)) {
+		switch k := view[i]; {
+		case placement.Includes(l.list, k.ID):
+		case k.Stable:
+			labs = append(labs, k)
+		default:
+			laptops = append(laptops, k)
+		}
+	}
+	before := append(labs, laptops...)
+	return before[:min(len(before), few)]
+}
+
+// isScouting reports whether the first few followers may yet bring a history.
+func (l *leader) isScouting() bool {
+	const few = 3
+	heard := len(slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.heardAt == 0 }))
+	return l.anyHistory(l.span, quorum.History.Empty) && (heard == 0 || heard < min(few, len(l.followers)))
+}
+
+// claim is the size of the block for which the leader may ask at a board. As in growth.go, heads go first, and then ever more of the rest.
+func (l *leader) claim(now peer.Time, p partition.ID) int {
+	turns := int((now - l.fetching.since) / turnTime)
+	switch {
+	case l.isHead():
+		return max(l.share, l.span.Len())
+	case turns == 0 && p.Roundness() < leastBlock(l.Overlay.Keepers().List, p) && len(l.list) == peer.WindowSize:
+		return 0
+	}
+	return p.Roundness() << min(turns, 12)
 }
 
 // hasOutrun reports whether the list lacks a quorum of a configuration, with one to spare. Each put or 404 must then
@@ -129,12 +184,11 @@ func (l *leader) hasOutrun(c quorum.Config) bool {
 	return !c.Settled() && !enough
 }
 
-// priorityFor lets a call to a member that its lists have left behind wait for nothing. All their puts wait for it, and there may be
-// more of them than its ceiling would let it answer in an hour.
-func (l *leader) priorityFor(f *follower) upkeep.Priority {
+// priorityFor is that of a call to one follower. All puts wait for a member that its lists have left behind.
+func (l *leader) priorityFor(now peer.Time, f *follower) upkeep.Priority {
 	leftBehind := func(c quorum.Config) bool { return hasID(c.Pending(), f.ID) && len(l.listed(c)) < quorum.MinMembers }
 	if !f.listed && l.mayBeThronged(f) && l.anyHistory(l.span, func(h quorum.History) bool { return slices.ContainsFunc(h.Active, leftBehind) }) {
-		return upkeep.Vital
+		return l.haste(now)
 	}
 	if !f.listed && f.silent && f.tries > 2 { // it reports by itself if it returns
 		return upkeep.Routine
@@ -165,11 +219,11 @@ func (l *leader) isFounding() bool {
 // It must still be near enough to their start to be believed.
 func (l *leader) holdsOn(now peer.Time) bool {
 	list, _ := placement.PreferenceList(l.Overlay.Keepers(), l.span.First)
-	return now < l.startAt+budget.Settle && l.isFounding() && placement.Includes(list[:min(len(list), mayLead)], l.Self.ID)
+	return now < l.startAt+budget.Settle && len(list) < peer.WindowSize && l.isFounding() && placement.Includes(list[:min(len(list), mayLead)], l.Self.ID)
 }
 
 // hasOverstayed reports whether it has such partitions, and no more reason to.
 func (l *leader) hasOverstayed(now peer.Time) bool {
 	own := l.Role.Ranges().At(l.span.Last)
-	return own != nil && own.Span != l.span && !l.holdsOn(now)
+	return !l.isHead() && own != nil && own.Span != l.span && !l.holdsOn(now)
 }

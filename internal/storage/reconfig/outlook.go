@@ -39,16 +39,19 @@ func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
 	if guess == env.NoObstacle {
 		return env.Outlook{}
 	}
-	i := slices.IndexFunc(r.leaders, func(l *leader) bool { return l.span.Contains(p) })
+	i := slices.IndexFunc(r.leaders, func(l *leader) bool { return l.span.Contains(p) && !l.isHead() })
 	if i < 0 {
 		return env.Outlook{Obstacle: guess, Passing: true}
 	}
 	l := r.leaders[i]
+	if l.guessing && l.refusing == 0 { // it has asked nobody, and the members may be beyond its view
+		return env.Outlook{}
+	}
 	pieces := l.pieces()
 	heard := pieces[slices.IndexFunc(pieces, func(heard piece) bool { return heard.span.Contains(p) })]
 	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
 	changing := now-max(l.movedAt, l.openedAt) < budget.Settle
-	return env.Outlook{Obstacle: heard.obstacle(), Passing: unheard || changing}
+	return env.Outlook{Obstacle: l.withBusy(heard).obstacle(), Passing: unheard || changing || l.standingBy}
 }
 
 func (p piece) obstacle() env.Obstacle {

@@ -5,6 +5,7 @@
 // history (exchange.go). The first keeper of a preference list is its leader, and starts most of them (leader.go); it also
 // proposes and opens configurations (decide.go). Any other node reports when its leader might not think
 // to ask (member.go). Leadership is only a habit: two leaders do no harm (deputy.go).
+// While a fleet grows, a few leaders act for all (growth.go).
 package reconfig
 
 import (
@@ -31,8 +32,6 @@ type Reconfigurer struct {
 	stats    Stats
 	standing map[int64]bool // see vouch.go
 	searchAt peer.Time      // see maySearch
-	// StartedAt is when this run began.
-	StartedAt peer.Time
 }
 
 // Stats is a snapshot for status pages and metrics.
@@ -69,14 +68,17 @@ func (r *Reconfigurer) Follow(now peer.Time) {
 			r.noteFellow(k.ID)
 		}
 	}
+	r.growth.note(now, r.Overlay.Keepers(), r.Self.ID, r.isBack)
 	r.member.follow(now)
+	r.deputy.lookAt = 0
 	r.takePosts(now)
 }
 
 // takePosts has a leader for each range that this node leads.
 func (r *Reconfigurer) takePosts(now peer.Time) {
 	old := r.leaders
-	r.leaders = nil
+	r.leaders = slices.DeleteFunc(slices.Clone(old), func(l *leader) bool { return !l.isHead() })
+	old = slices.DeleteFunc(old, (*leader).isHead)
 	for _, own := range r.Role.Ranges() {
 		if !r.leads(own) {
 			continue
@@ -107,8 +109,9 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 	if changed || slices.ContainsFunc(r.leaders, func(l *leader) bool { return l.hasOverstayed(now) }) {
 		r.takePosts(now)
 	}
-	for _, l := range r.leaders {
-		l.work(now)
+	r.reviewHead(now)
+	for i := 0; i < len(r.leaders); i++ { // one may add a head
+		r.leaders[i].work(now)
 	}
 	r.member.work(now)
 }
@@ -119,6 +122,7 @@ func (r *Reconfigurer) anyKept(test func(quorum.History) bool) bool {
 }
 
 func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
+	r.deputy.lookAt = 0
 	if theirs.asLeader {
 		if r.deputy.disbelieved == from.ID {
 			r.deputy.disbelieved = 0
@@ -139,6 +143,7 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 // askAgain drops what a keeper's former run has reported. An heir tells only the first keeper of each list, and a quick reboot
 // does not show in the view. So a deputy would go on proposing the former run for a minute.
 func (r *Reconfigurer) askAgain(now peer.Time, m quorum.Member) {
+	r.deputy.lookAt = 0
 	for _, l := range r.leaders {
 		f := find(l.followers, m.ID)
 		if f != nil && !f.calling && leaderOf(l.list).ID != r.Self.ID {
@@ -303,7 +308,7 @@ func (r *Reconfigurer) Missing() []ring.ID {
 func (r *Reconfigurer) Stats() Stats {
 	s := r.stats
 	for _, l := range r.leaders {
-		if leaderOf(l.list).ID != r.Self.ID { // it only stands in
+		if leaderOf(l.list).ID != r.Self.ID || l.isHead() { // it only stands in
 			continue
 		}
 		s.Partitions += l.span.Len()

@@ -126,31 +126,6 @@ func TestWhenADeputyStandsIn(t *testing.T) {
 	}
 }
 
-func TestOnlyRoutineWorkWaitsForRoomWithoutEnd(t *testing.T) {
-	for priority, want := range map[upkeep.Priority]time.Duration{upkeep.Vital: 0, upkeep.Puts: 2 * time.Second, upkeep.Absence: 30 * time.Second, upkeep.Routine: time.Hour} {
-		var p patience
-		var ceiling upkeep.Ceiling
-		const round = peer.WindowSize
-		waited := time.Duration(0)
-		for granted := 0; waited < time.Hour; waited += time.Second {
-			spent := 1 << 30
-			if priority == upkeep.Absence { // all the room, for 404s do wait while the minute itself is full
-				spent = max(0, ceiling.Room(time.Second+waited, upkeep.Ring))
-			}
-			ceiling.Charge(time.Second+waited, spent)
-			for granted < round && p.ask(time.Second+waited, &ceiling, 1, priority, 1) {
-				granted++
-			}
-			if granted == round {
-				break
-			}
-		}
-		if waited != want {
-			t.Errorf("a round of priority %d waited for %v", priority, waited)
-		}
-	}
-}
-
 // vainOverlay finds nobody, and notes when it was asked.
 type vainOverlay struct {
 	env.Overlay

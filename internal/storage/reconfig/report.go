@@ -32,7 +32,11 @@ type report struct {
 	sought []ring.ID // a leader asks which of these the follower has in view
 	seen   uint64    // in a reply: a bit for each
 
-	known []quorum.History // not sent: the configurations whose members to leave out
+	known          []quorum.History // not sent: the configurations whose members to leave out
+	amongStrangers bool             // not sent: the members have yet to meet
+	putOff         func(peer.Time)  // not sent: if set, it alone is told that one end had no room for the exchange
+	unjudged       bool             // not sent: it was not merged, for want of room to ask witnesses
+	isReply        bool             // not sent
 	// In a reply, these leave out what the request has too.
 	sameDigests, sameRuns bool
 	// brief names members by their fingerprints, and asks the same of the reply. puzzled is set if the reader could not
@@ -89,7 +93,7 @@ func readReport(body rpc.Raw, from peer.Identity, knownNear func(partition.ID) *
 	both := r.Uvarint()
 	m.obeyed, m.priority = int64(both>>priorityBits), upkeep.Priority(both%(1<<priorityBits))
 	if request != nil {
-		m.priority = request.priority
+		m.priority, m.isReply = request.priority, true
 	}
 	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining, &m.sameDigests, &m.sameRuns, &m.brief, &m.puzzled)
 	if m.puzzled || (m.sameDigests || m.sameRuns) && request == nil {
@@ -164,8 +168,8 @@ func (m *report) epoch() (highest uint32) {
 }
 
 func (m *report) source(at peer.Contact) antientropy.Source {
-	priority := min(max(m.priority, upkeep.Puts), upkeep.Absence) // a leader's whole round waits for it
-	return antientropy.Source{Contact: at, Span: m.span, Keys: m.keys, Located: m.located, Serial: m.serial, Priority: priority}
+	priority := min(m.priority, upkeep.Absence) // a leader's whole round waits for it
+	return antientropy.Source{Contact: at, Span: m.span, Keys: m.keys, Located: m.located, Serial: m.serial, Priority: priority, Shared: m.asLeader}
 }
 
 func historiesOf(runs []run) []quorum.History {

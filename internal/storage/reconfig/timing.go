@@ -37,6 +37,8 @@ const (
 	largeConfig, deadMembers = 16, 2
 	// outbidGap spaces the proposals that a liar can bring about.
 	outbidGap = 45 * time.Second
+	// overdueAfter is half of the 40 rounds in which puts, 404s and votes must be back.
+	overdueAfter = 40 * time.Second
 	// longestQuiet is how seldom a leader and a follower that agree compare their records.
 	longestQuiet = 8 * budget.Refresh
 )
@@ -59,7 +61,61 @@ func (s *stir) move(now peer.Time, w Waits) {
 // stillAt is when to stop waiting for its end, unless it goes on.
 func (s stir) stillAt(w Waits) peer.Time { return min(s.movedAt+w.Still, s.stirredAt+w.Stir) }
 
-// urgency is the priority of the leader's calls. It is judged before anybody is asked.
+// haste is the priority of work that cannot wait for room, for as long as the quota for it lasts.
+func (x *exchanger) haste(now peer.Time) upkeep.Priority {
+	if x.Budget.Left(now, x.Self.ID, budget.Haste) > 0 {
+		return upkeep.Vital
+	}
+	return upkeep.Puts
+}
+
+// judgeUrgency sets the priority of the leader's calls, before anybody is asked.
+func (l *leader) judgeUrgency(now peer.Time) {
+	founds := l.isHead() || l.anyHistory(l.span, l.isUnfounded)
+	l.pressed = founds || l.anyHistory(l.span, l.hasRebooted) // a few more reboots would cost a vouch
+	switch {
+	case l.anyHistory(l.span, quorum.History.Empty) && !l.growth.small && !l.growth.lately(now, budget.Refresh):
+		l.priority = upkeep.Puts // just after a cut, a view can make it the leader of far too much
+	case l.pressed, l.anyHistory(l.span, l.cannotWait), l.growth.lately(now, budget.Refresh) && l.anyHistory(l.span, l.restsOnLaptops):
+		l.priority = l.haste(now)
+	case now < l.busyUntil: // half of a change refuses puts
+		l.priority = min(l.priority, upkeep.Puts)
+	default:
+		l.priority = l.urgency()
+	}
+	l.priority = max(l.priority, l.haste(now))
+	if l.priority == upkeep.Routine || l.shortFrom != 0 && now-l.shortFrom > overdueAfter+budget.Settle {
+		l.shortFrom = 0
+	}
+	if l.shortFrom != 0 && now-l.shortFrom > overdueAfter {
+		l.priority = l.haste(now)
+	}
+}
+
+// cannotWait reports whether a history waits for a member that has rebooted or is written off, or for ones that are far from the list.
+func (l *leader) cannotWait(h quorum.History) bool {
+	hasHeir := func(m quorum.Member) bool { return l.met[m.ID].HeirOf(m) }
+	return l.isSparse(oldest(h)) || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
+		leftBehind := l.hasOutrun(c) && !slices.ContainsFunc(c.Members, l.seemsGone)
+		return !c.Settled() && (leftBehind || l.writeOffs.gone.Among(c) != 0 || slices.ContainsFunc(c.Pending(), hasHeir))
+	})
+}
+
+// restsOnLaptops reports whether a lab's history waits for laptops that have resigned, and may be switched off at any moment.
+func (l *leader) restsOnLaptops(h quorum.History) bool {
+	return l.Role.Stable && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
+		f := find(l.followers, m.ID)
+		return f != nil && !f.silent && l.Directory.WasLost(m.ID) && l.hasLeftView(m.ID) && !l.Directory.IsLost(m.ID)
+	})
+}
+
+// isUnfounded reports whether a history is lacking, or has only one of the network's first configurations, far from the list.
+func (l *leader) isUnfounded(h quorum.History) bool {
+	c := h.Current()
+	isFirst := len(c.Members) < quorum.BearsTwoCrashes && l.hasOutrun(c) && c.RetirableBy(slices.DeleteFunc(slices.Clone(c.Members), l.seemsGone))
+	return h.Empty() || isFirst
+}
+
 func (l *leader) urgency() upkeep.Priority {
 	most := upkeep.Routine
 	if l.refusing > 0 {
@@ -67,9 +123,6 @@ func (l *leader) urgency() upkeep.Priority {
 	}
 	for _, mine := range l.Index.In(l.span) {
 		h := mine.Value.History
-		if h.Empty() || l.hasRebooted(h) { // a few more reboots would cost a vouch
-			return upkeep.Vital
-		}
 		for _, c := range h.Active {
 			if !c.Settled() {
 				most = min(most, l.urgencyOf(c, h))
@@ -83,19 +136,17 @@ func (l *leader) urgency() upkeep.Priority {
 func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 	present := slices.DeleteFunc(slices.Clone(c.Members), l.seemsGone)
 	gone, bearable := len(c.Members)-len(present), c.RetirableBy(present)
-	outrun := c.ConfigID == h.Current().ConfigID && l.hasOutrun(c)
+	outrun := c.ConfigID == h.Current().ConfigID && (l.hasOutrun(c) || l.isSparse(c))
 	switch {
-	case outrun && len(c.Members) < quorum.BearsTwoCrashes && bearable: // one of the network's first
-		return upkeep.Vital
 	case outrun, l.writeOffs.gone.Among(c) != 0, l.hasHeirless(c), bearable && l.isFrail(c, gone):
 		return upkeep.Puts
-	case h.Unsettled() > 1:
+	case h.Unsettled() > 1, l.Role.Stable && slices.ContainsFunc(c.Members, l.mayHaveResigned):
 		return upkeep.Absence
 	case !bearable: // puts go on, and no change brings the 404s back. Most such cuts heal first
 		return upkeep.Routine
 	case l.doubting > 0, len(c.Members) < len(l.list), !c.RetirableBy(l.listed(c)):
 		return upkeep.Absence
-	case l.missesTooMany(c, max(gone, l.countGone(c.Members))):
+	case l.missesTooMany(c, max(gone, l.countGone(c.Members))), slices.ContainsFunc(l.followers, (*follower).drains):
 		return upkeep.Absence
 	}
 	return upkeep.Routine
@@ -130,6 +181,12 @@ func (l *leader) seemsGone(m quorum.Member) bool {
 	return f.silent || f.report == nil && !f.announced && l.hasLeftView(m.ID)
 }
 
+// mayHaveResigned reports whether a member has left the view, was no lab machine, and has yet to be called.
+func (l *leader) mayHaveResigned(m quorum.Member) bool {
+	f := find(l.followers, m.ID)
+	return f != nil && f.heardAt == 0 && l.hasLeftView(m.ID) && !l.Directory.IsLost(m.ID)
+}
+
 // missesTooMany reports whether a configuration should not go on without so many. Lab machines seldom die,
 // and after a power cut each that is missing counts.
 func (l *leader) missesTooMany(c quorum.Config, dead int) bool {
@@ -150,7 +207,7 @@ func (l *leader) waitsForList(now peer.Time) bool {
 		return true
 	}
 	small := func(h quorum.History) bool { return !h.Newest().Open || len(h.Newest().Members) < smallestConfig }
-	pressing := l.priority == upkeep.Vital || l.refusing > 0
+	pressing := l.pressed || l.refusing > 0
 	return now < l.stillAt(l.Waits) && !pressing && !l.anyHistory(l.span, small)
 }
 
@@ -167,11 +224,21 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	harmless := l.doubting+l.refusing == 0
 	restless := l.isRestless(now, soleChange(pieces, next))
 	keepsCampus := l.dropsCampus(pieces[0].history().Newest(), next) && now-l.outgrownAt < l.Waits.Campus
-	if harmless && (restless || keepsCampus && l.priority != upkeep.Vital) || l.waitsForList(now) {
+	if harmless && (restless || keepsCampus && !l.pressed) || l.waitsForList(now) || l.awaitsHeal(now, pieces) {
 		return false
 	}
-	begun := l.dueAt != 0 && now < l.busyUntil                                      // or its fresh reports would be wasted
-	return begun || l.patience.ask(now, l.Ceiling, 0, l.priority, len(l.followers)) // the changes that wait become one
+	begun := l.dueAt != 0 && now < l.busyUntil                                         // or its fresh reports would be wasted
+	return begun || l.Ceiling.Affords(now, l.priority, len(l.followers)*exchangeBytes) // the changes that wait become one
+}
+
+// awaitsHeal reports whether lab machines have lost so many that no change would bring the 404s back, while puts go on.
+// Most such cuts soon heal, and a change would then cost three times as much to undo.
+func (l *leader) awaitsHeal(now peer.Time, pieces []piece) bool {
+	gains := func(p piece) bool {
+		c := p.history().Newest()
+		return len(c.Members) < peer.WindowSize || c.RetirableBy(quorum.Voters(p.votes)) // a small network's changes are cheap
+	}
+	return l.Role.Stable && !l.pressed && l.urgency() == upkeep.Routine && now-l.outgrownAt < l.Waits.Drift && !slices.ContainsFunc(pieces, gains)
 }
 
 // isRestless reports whether the last proposals were all for one member. A change for each reboot in a crash loop
@@ -214,11 +281,13 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return true
 	case l.writeOffs.gone.Among(c) != 0: // no vouch could cover those
 		return true
-	case l.Role.Stable && next.Margin() > c.Margin(): // it may be what lets the list bear a power cut
+	case l.Role.Stable && next.Margin() > c.Margin() && (len(next.Members) <= len(c.Members) || still >= l.Waits.Still): // it may be what lets the list bear a power cut
 		return true
 	case c.Epoch <= l.refusedEpoch && (since >= outbidGap || leaderOf(l.list).ID != l.Self.ID): // a deputy does not stand in for so long
 		return true
-	case d.added > 0 && (len(c.Members) < smallestConfig/2 || l.hasOutrun(c)):
+	case d.added > 0 && (len(c.Members) < smallestConfig/2 || l.hasOutrun(c) || l.isSparse(c)):
+		return true
+	case d.added > 0 && !hasID(next.Members, proposerOf(c)) && l.growth.lately(now, budget.Refresh) && still >= budget.Settle: // a head's
 		return true
 	case len(next.Members) > len(c.Members) && still >= l.Waits.Still: // but give all the newcomers time to catch up
 		return len(next.Members) >= len(l.list) || still >= l.Waits.Stir
@@ -229,6 +298,9 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 // dropsCampus reports whether a proposal has less margin, and leaves out only whole campuses, which are silent.
 // If others go too, a wait would let the losses add up to a quorum.
 func (l *leader) dropsCampus(c, next quorum.Config) bool {
+	if slices.ContainsFunc(l.followers, (*follower).waitsToBeOutbid) { // only the proposal brings that one back
+		return false
+	}
 	goesAlone := func(m quorum.Member) bool {
 		return !hasID(next.Members, m.ID) && slices.ContainsFunc(next.Members, func(kept quorum.Member) bool { return kept.Campus == m.Campus })
 	}
@@ -284,7 +356,7 @@ func (l *leader) reportsFresh(now peer.Time, oldest time.Duration) bool {
 	l.dueAt = cmp.Or(l.dueAt, now)
 	all := true
 	for _, f := range l.followers {
-		if !f.silent && max(f.heardAt, f.overheardAt) < l.dueAt-oldest {
+		if !f.silent && !l.passesOver(now, f) && max(f.heardAt, f.overheardAt) < l.dueAt-oldest {
 			f.stale, all = true, false
 		}
 	}

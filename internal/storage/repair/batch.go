@@ -37,6 +37,8 @@ const (
 	choices = 4
 	// fewRequests cost little more than one.
 	fewRequests = 4
+	// trialBytes is about what one request costs, with its refusal.
+	trialBytes = 400
 	// A call is late after a minute and its bytes' time at lateRate, whatever progress the keeper tells of.
 	lateRate = 256 << 10
 )
@@ -57,6 +59,8 @@ func (b *batch) decide(now peer.Time) {
 		switch {
 		case a.priority == nothing:
 			b.release(now, key)
+		case a.priority == trimming:
+			b.trim(now, key, liveOthers(a.copies))
 		case a.need.Reason == placement.None && a.priority == shedding:
 			b.giveUp(now, key, counted, placement.Copies)
 		case a.need.Reason == placement.None:
@@ -115,17 +119,23 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 		}
 		b.decide(now)
 	}
-	vain, lookedUp := b.retryGap > 0, false
-	if vain && !b.Ceiling.Fits(now, upkeep.Routine, budget.LookupBytes) {
+	if b.retryGap == 0 {
+		b.Directory.Candidates(now, p, found)
+		return
+	}
+	lookedUp := false
+	if !b.Ceiling.Fits(now, upkeep.Routine, budget.LookupBytes) {
 		list, _ := placement.PreferenceList(b.Overlay.Keepers(), p)
 		found(now, list)
 		return
 	}
-	b.Directory.Candidates(now, p, func(now peer.Time, list []peer.Info) {
-		if vain && lookedUp {
-			b.Calls.Wasted(now, budget.LookupBytes*max(1, len(list)/peer.WindowSize))
-		}
-		found(now, list)
+	b.Ceiling.Bill(func() {
+		b.Directory.Candidates(now, p, func(now peer.Time, list []peer.Info) {
+			if lookedUp {
+				b.Calls.Wasted(now, budget.LookupBytes*max(1, len(list)/peer.WindowSize))
+			}
+			found(now, list)
+		})
 	})
 	lookedUp = true
 }
@@ -135,7 +145,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason}
 	class := b.working[key].class
 	unfit := func(k peer.Info) bool {
-		return b.Peers.Silent(now, k.ID) || !b.stores.mayTake(now, k, r) || b.stores[k.ID].awaits(key, class) ||
+		return b.Peers.Silent(now, k.ID) || !b.mayAsk(now, k, r) || b.stores[k.ID].awaits(key, class) ||
 			slices.ContainsFunc(a.copies, func(c placement.Copy) bool { return c.ID == k.ID })
 	}
 	var targets []peer.Info
@@ -175,6 +185,20 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	b.lanes[class].pace.begin(now, trip{key, to.ID, class}, r.Size)
 	b.stores[to.ID].pace.begin(now, trip{key: key, class: class}, r.Size)
 	b.copies.add(to, r, intake.MaxRequests)
+}
+
+// mayAsk reports whether a keeper may be asked for a copy. To try one that seems to have no room is upkeep,
+// and only a third copy does not wait for that.
+func (r *Repairer) mayAsk(now peer.Time, k peer.Info, m intake.Request) bool {
+	switch {
+	case !r.stores.mayTake(now, k, m):
+		return false
+	case m.Reason >= placement.Urgent, r.stores[k.ID].hasRoom(k, m):
+		return true
+	case m.Reason > placement.Routine:
+		return r.Calls.MayMaintain(now, k.Contact, upkeep.Absence, trialBytes)
+	}
+	return r.Calls.MayMaintain(now, k.Contact, upkeep.Routine, trialBytes)
 }
 
 // sendsTicket reports whether the keeper is to fetch a body from this node without asking. Another holder may be dripping it,

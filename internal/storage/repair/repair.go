@@ -6,6 +6,7 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -57,6 +58,7 @@ type Repairer struct {
 	queues  [priorities]keyset.Table[keyset.None]
 	next    [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
 	emptyAt [priorities]peer.Time // when each last was
+	savedAt peer.Time             // when a blob that waited in backingUp last got its copy from another holder
 	working map[blob.Key]*claim
 	late    map[blob.Key]int // its copies that are not waited for any longer. They keep their claims
 	lanes   [traffic.Classes]lane
@@ -69,6 +71,7 @@ type Repairer struct {
 	sweep     *sweep    // nil between sweeps
 	sweepAt   peer.Time
 	retryGap  time.Duration
+	trimmed   int  // the bytes of upkeep that deletions have taken since the last sweep began
 	mistrusts bool // the next sweep is to
 	resets    int  // of the index, that it has seen
 	scrubber  scrubber
@@ -79,6 +82,8 @@ type priority uint8
 
 const (
 	nothing priority = iota
+	// trimming deletes a surplus copy from a store that is crowded, and still takes new ones.
+	trimming
 	// standingIn is for another holder to do. This one does it if that has had its time.
 	standingIn
 	// relocating only brings the key's record up to date.
@@ -159,6 +164,10 @@ func (r *Repairer) Follow(now peer.Time) {
 // review looks at one blob whose holders have changed. Unless it is short of live copies, only a sweep stands in for another holder.
 func (r *Repairer) review(now peer.Time, key blob.Key) {
 	a := r.assess(key)
+	if _, waits := r.queues[backingUp].Get(key); waits && a.priority < backingUp {
+		r.queues[backingUp].Remove(key)
+		r.savedAt = now
+	}
 	if a.priority > relocating && r.mayClaim(key, a.priority) {
 		r.queues[a.priority].Put(key, keyset.None{})
 	}
@@ -201,7 +210,7 @@ func (r *Repairer) Beat(now peer.Time) {
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
-		r.mistrusts, r.resets = false, r.Index.Resets
+		r.mistrusts, r.resets, r.trimmed = false, r.Index.Resets, 0
 		r.stores.forgetIdle(now)
 		r.advanceSweep(now)
 	}
@@ -259,15 +268,19 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		return a
 	}
 	a.need = placement.NeedOf(a.copies, r.choice)
-	primary := placement.Primary(key, a.copies) == 0 && r.late[key] == 0 // or it stands in for itself, after all other work
+	primary := r.isPrimary(key, a) && r.late[key] == 0 // or it stands in for itself, after all other work
+	unwanted := r.wouldShed(a.copies) != placement.None
 	switch reason := a.need.Reason; {
 	case primary && reason != placement.None:
 		a.priority = priorityOf[reason]
 	case reason >= placement.Urgent:
 		a.priority = backingUp
-	case r.wouldShed(a.copies) != placement.None:
+	case unwanted && !r.hasSlack():
 		a.priority = shedding
 	case reason == placement.None && r.guidanceOf(key, a.copies) == sound:
+		if unwanted {
+			a.priority = trimming
+		}
 	case primary:
 		a.priority = relocating
 	default:
@@ -276,13 +289,22 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	return a
 }
 
+// isPrimary reports whether this node acts for a blob. One that is short of live copies is not left to a holder that is starting.
+func (r *Repairer) isPrimary(key blob.Key, a assessment) bool {
+	able := a.copies
+	if a.need.Reason >= placement.Urgent {
+		able = slices.DeleteFunc(slices.Clone(able), func(c placement.Copy) bool { return r.Partners.Starting(c.ID) })
+	}
+	return placement.Primary(key, able) == 0
+}
+
 // work fills the lanes, the riskiest blobs first. Nothing begins while a riskier blob waits for room.
 func (r *Repairer) work(now peer.Time) {
 	looks := 2 * window / leastLoad
 	var keys []blob.Key
 	for p := critical; p > nothing && now >= r.startAt && r.keepsPace(now, p.class()); p-- {
 		// The primary has a head start, but cannot renew it for ever by coming and going.
-		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.emptyAt[p]+2*budget.Settle {
+		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.backUpAt() {
 			continue
 		}
 		queue := &r.queues[p]
@@ -306,6 +328,21 @@ func (r *Repairer) work(now peer.Time) {
 		r.wake(now)
 	}
 	(&batch{Repairer: r, keys: keys}).decide(now)
+}
+
+// backUpAt is when this node stops leaving blobs at risk to their primaries. Those may not have heard of a death, or may count
+// other holders. So once their copies stop coming, they get only as long as the rest would take on a slow link.
+func (r *Repairer) backUpAt() peer.Time {
+	const longest = 2 * budget.Settle
+	since := r.emptyAt[backingUp]
+	at := max(since, r.savedAt) + budget.Call
+	for key := range r.queues[backingUp].On(ring.Whole) {
+		at += time.Duration(loadOf(r.Bodies.Size(key))) * time.Second / lateRate
+		if at >= since+longest {
+			return since + longest
+		}
+	}
+	return at
 }
 
 // hasTurn reports whether the processor has time for one more step in a lane.

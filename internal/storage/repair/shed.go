@@ -5,10 +5,12 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -18,6 +20,8 @@ import (
 // vouches only if that is not leaving. Whoever marked last was answered by enough that had not, so no race,
 // cut or stale belief leaves too few. Hashing may take a minute, in which those who answered first may die.
 // So if it was not quick, all who vouched are asked once more.
+//
+// Asking delivers nothing, so it is upkeep, and waits for room in the account unless copies may be waiting for room in the store.
 
 // liveOthers are the copies that could vouch for this node's.
 func liveOthers(copies []placement.Copy) []placement.Copy {
@@ -45,6 +49,37 @@ func (r *Repairer) wouldShed(copies []placement.Copy) placement.Reason {
 		return placement.MakeRoom
 	}
 	return placement.None
+}
+
+// hasSlack reports whether the store still takes every kind of copy, so that its deletions can wait.
+func (r *Repairer) hasSlack() bool {
+	role := r.Role.Current()
+	if role.Keeper {
+		return role.Weight > 0
+	}
+	return !r.Role.Draining && placement.Fill(r.Bodies.Space()) < placement.Full
+}
+
+// Each of the other holders is asked about a deletion, and then told of it. These are the IP bytes of both, for a call and for each key in it.
+const trimCallBytes, trimKeyBytes = 2 * 200, 2 * len(blob.Key{})
+
+// trimPerSweep leaves as much room for the deletions of partners, which may all begin at the same instant.
+const trimPerSweep = 20_000
+
+// trim is giveUp for a store with slack. What does not fit the account of every holder is left to the next sweep.
+func (b *batch) trim(now peer.Time, key blob.Key, others []placement.Copy) {
+	short := func(c placement.Copy) bool {
+		return !b.Calls.MayMaintain(now, c.Contact, upkeep.Routine, len(others)*(trimCallBytes+trimKeyBytes))
+	}
+	if b.trimmed >= trimPerSweep || slices.ContainsFunc(others, short) {
+		b.release(now, key)
+		return
+	}
+	calls := len(b.vouches)
+	b.giveUp(now, key, others, placement.Copies)
+	bytes := (len(b.vouches)-calls)*trimCallBytes + len(others)*trimKeyBytes
+	b.trimmed += bytes
+	b.Calls.Wasted(now, bytes)
 }
 
 // A deletion waits for the other holders' word.
@@ -76,13 +111,14 @@ func (b *batch) ask(now peer.Time, d *deletion, others []placement.Copy) {
 type vouchRequest struct {
 	keys  keyset.Keys
 	again bool // the callee has just vouched for them, and need not hash them
+	trims bool // the call is upkeep
 }
 
-func (m vouchRequest) Write(w *wire.Writer) { m.keys.Write(w); w.Flags(m.again) }
-func (m *vouchRequest) Read(r *wire.Reader) { m.keys.Read(r); r.Flags(&m.again) }
+func (m vouchRequest) Write(w *wire.Writer) { m.keys.Write(w); w.Flags(m.again, m.trims) }
+func (m *vouchRequest) Read(r *wire.Reader) { m.keys.Read(r); r.Flags(&m.again, &m.trims) }
 
 func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*deletion) {
-	m := vouchRequest{again: deletions[0].asked > deletions[0].began}
+	m := vouchRequest{again: deletions[0].asked > deletions[0].began, trims: r.hasSlack()}
 	for _, d := range deletions {
 		m.keys = append(m.keys, d.key)
 	}
@@ -136,16 +172,30 @@ func (r *Repairer) Vouched(now peer.Time, key blob.Key, holders []peer.Contact, 
 	}
 }
 
-func (r *Repairer) serveVouch(now peer.Time, _ peer.Identity, m vouchRequest, respond rpc.Respond) {
-	staying := func(key blob.Key) bool { return r.Inventory.Has(key) && !r.Inventory.Leaving(key) && !r.Role.Draining }
+// pledge has a copy stay for the sake of another holder's deletion, if it can. Stores fill together, so two may mark theirs
+// at the same instant, sweep after sweep. One of them, by lot, then takes its mark back, which ends its own deletion.
+func (r *Repairer) pledge(key blob.Key, to ring.ID) (stays bool) {
+	if !r.Inventory.Has(key) || r.Role.Draining {
+		return false
+	}
+	if placement.Hash(key, to) < placement.Hash(key, r.Self.ID) {
+		r.Inventory.SetLeaving(key, false)
+	}
+	return !r.Inventory.Leaving(key)
+}
+
+func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest, respond rpc.Respond) {
+	if m.trims {
+		r.Calls.Wasted(now, trimCallBytes+len(m.keys)*trimKeyBytes)
+	}
 	if m.again {
-		respond(now, m.keys.Where(func(key blob.Key) bool { return staying(key) && !r.Role.Resting }))
+		respond(now, m.keys.Where(func(key blob.Key) bool { return !r.Role.Resting && r.pledge(key, from.ID) }))
 		return
 	}
 	checked, waiting := map[blob.Key]bool{}, len(m.keys)
 	for _, key := range m.keys {
 		r.Inventory.CheckForPeer(now, key, func(now peer.Time, sound bool) {
-			checked[key] = sound && staying(key)
+			checked[key] = sound && r.pledge(key, from.ID)
 			if waiting--; waiting == 0 {
 				respond(now, m.keys.Where(func(key blob.Key) bool { return checked[key] && r.Inventory.Has(key) }))
 			}

@@ -38,7 +38,8 @@ type Role struct {
 type draft struct {
 	needed, judged bool
 	hadPlenty      bool
-	isNew          bool      // this is the node's first run, and it has yet to see a keeper
+	firstRun       bool
+	isNew          bool      // in its first run, it has yet to see a keeper
 	stable         int       // keepers in the view, when it was last judged
 	scarceFrom     peer.Time // since when the view has said so, or zero
 	stayUntil      peer.Time // it will not resign before
@@ -49,6 +50,7 @@ const (
 	// A view must be short of stable nodes for a while before it drafts a laptop. The larger the fleet, the
 	// likelier that it is the view which has failed, and the dearer the mistake.
 	leastPatience, patiencePerNode, mostPatience = 3 * time.Second, 20 * time.Millisecond, 5 * time.Minute
+	firstPatiencePerNode                         = 200 * time.Millisecond
 	// A node that is drafted again stays twice as long each time, so a noisy estimate cannot make it flap.
 	longestStay = time.Hour
 )
@@ -60,7 +62,7 @@ func New(e *env.Env) *Role { return &Role{env: e} }
 func (r *Role) Volunteer(now peer.Time) { r.draft.needed, r.draft.stayUntil = true, now+budget.Settle }
 
 // Arrive says that the node has never run before, so that an empty view is no sign that keepers are scarce.
-func (r *Role) Arrive() { r.draft.isNew = true }
+func (r *Role) Arrive() { r.draft.firstRun, r.draft.isNew = true, true }
 
 // Current is what the node gossips.
 func (r *Role) Current() peer.Role { return r.current }
@@ -190,6 +192,8 @@ func (r *Role) patience() time.Duration {
 		least = budget.Settle * 3 / 2
 	} else if r.draft.isNew { // among many that start together, the ring is not yet right enough to lead to one
 		least = 2 * budget.Settle
+	} else if r.draft.firstRun && r.draft.stable > 0 && r.draft.stable < placement.SafeCopies && !r.draft.hadPlenty { // more labs may be starting with it
+		least = min(max(least, time.Duration(r.env.Overlay.Population())*firstPatiencePerNode), 2*budget.Settle)
 	}
 	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, least), mostPatience)
 }

@@ -62,3 +62,15 @@ func TestALaptopIsSpareWhileItWaitsForLabsToReturn(t *testing.T) {
 		t.Errorf("as it waits it is idle: %t, and spare: %t", r.Idle(), r.Spare())
 	}
 }
+
+func TestANewLaptopGivesTheLabsThatStartWithItTime(t *testing.T) {
+	r := New(&env.Env{Overlay: &someLabs{count: 1}, Peers: new(rpc.Peers)})
+	r.Arrive()
+	now := time.Second
+	for ; !r.Drafted() && now < time.Minute; now += time.Second {
+		r.Review(now, true)
+	}
+	if now < 10*time.Second || !r.Drafted() {
+		t.Errorf("among 50 nodes it waited %v", now)
+	}
+}

@@ -46,6 +46,7 @@ type Source struct {
 	peer.Contact
 	Ticket   []byte
 	RTT      time.Duration // zero if not known
+	UsualRTT time.Duration // of messages to its campus; zero if unknown
 	Campus   peer.Campus
 	Near     bool          // on this node's campus
 	Patience time.Duration // how long it may give no sign of life; zero is the usual
@@ -61,6 +62,8 @@ type Request struct {
 	Sources <-chan Source
 	// Class decides the fetch's share of the links, here and at its sources.
 	Class traffic.Class
+	// Prompt says that the writer never waits for a disk, so that the goroutine which receives a piece may write it.
+	Prompt bool
 }
 
 // Report says how a fetch went, whether or not it succeeded.

@@ -152,9 +152,37 @@ func TestAReaderThatIsBehindDecryptsOnOtherGoroutines(t *testing.T) {
 		run[int(d[len(d)-1])%4*len(d)+100]++
 		reader.ReceiveBatch(behindAfter, run, len(d))
 	})
+	reader.calls.Add(1) // a lone fetch stays on the socket's goroutine
 	var got bytes.Buffer
-	_, err = reader.Fetch(t.Context(), request(size, startNode(t, body, size).offer(size, reader)), &got)
+	wanted := request(size, startNode(t, body, size).offer(size, reader))
+	wanted.Prompt = true
+	_, err = reader.Fetch(t.Context(), wanted, &got)
 	if err != nil || !bytes.Equal(got.Bytes(), body) {
 		t.Errorf("got %d bytes, error %v", got.Len(), err)
+	}
+}
+
+// The writer lets all pieces arrive first, so that the wrong one is taken together with others.
+func TestAWrongPieceAmongSeveralCostsOnlyItsSource(t *testing.T) {
+	const size = 2 * mostAtOnce * blob.PieceSize
+	body, reader := randomBody(size), startNode(t, nil, 0)
+	forged := bytes.Clone(body)
+	forged[(mostAtOnce+2)*blob.PieceSize]++
+	sources := make(chan Source, 2)
+	sources <- startNode(t, forged, size).offer(size, reader)
+	sound := startNode(t, body, size).offer(size, reader)
+	var got bytes.Buffer
+	report, err := reader.Fetch(t.Context(), Request{Size: size, Sources: sources}, writerFunc(func(p []byte) (int, error) {
+		for reader.Stats().Received < size {
+			time.Sleep(time.Millisecond)
+		}
+		if !bytes.HasPrefix(body[got.Len():], p) {
+			sources <- sound
+			return 0, blob.ErrWrongPiece
+		}
+		return got.Write(p)
+	}))
+	if err != nil || !bytes.Equal(got.Bytes(), body) || report.Shares[0].Fault != pull.Lied || report.Shares[1].Fault != pull.NoFault {
+		t.Errorf("got %d bytes, error %v, report %+v", got.Len(), err, report)
 	}
 }

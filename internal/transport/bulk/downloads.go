@@ -5,17 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"sync/atomic"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/transport/pull"
 )
 
-// downloads runs a pull.Reader. The socket's goroutine decrypts, or else a lane's; each caller's own writes.
+// downloads runs a pull.Reader. The socket's goroutine decrypts, or else a lane's. It also writes, if that is prompt, or else the caller's own does.
 type downloads struct {
 	driver
-	reader *pull.Reader
-	lanes  [lanes]lane
+	reader    *pull.Reader
+	lanes     [lanes]lane
+	calls     atomic.Int32 // under way
+	woken     []*call      // by the datagrams that are being received
+	receiving bool
 }
 
 func newDownloads(config Config) *downloads {
@@ -34,38 +39,72 @@ func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Re
 	if request.Size < 0 || request.Size > blob.MaxChainSize {
 		return Report{}, fmt.Errorf("no blob has %d bytes", request.Size)
 	}
-	c := &call{downloads: d, woken: make(chan struct{}, 1)}
+	c := &call{downloads: d, sink: w, prompt: request.Prompt, woken: make(chan struct{}, 1)}
+	d.calls.Add(1)
+	defer d.calls.Add(-1)
 	d.do(func(now peer.Time) {
 		c.fetch = d.reader.Resume(now, request.Size, request.Had, request.Class, c.wake)
 		c.over = c.fetch.Taken()
 	})
-	err := c.run(ctx, request, w)
+	err := c.run(ctx, request.Sources)
 	return c.finish(), err
 }
+
+// deliver runs a step that receives datagrams, and writes the pieces that they complete while those are in this processor's cache.
+func (d *downloads) deliver(step func(now peer.Time)) {
+	var woken []*call
+	d.do(func(now peer.Time) {
+		d.receiving = true
+		step(now)
+		woken, d.woken, d.receiving = d.woken, nil, false
+	})
+	for _, c := range woken {
+		c.writeSome()
+	}
+}
+
+// mostAtOnce is how many pieces are written before anything else is seen to.
+const mostAtOnce = 8
 
 // A call is one Fetch in progress.
 type call struct {
 	*downloads
 	fetch   *pull.Fetch
+	prompt  bool
 	woken   chan struct{}
 	sources []peer.Contact
+
+	writing sync.Mutex
+	sink    io.Writer
 	over    bool
+	err     error
 }
 
+// wake runs under the driver's lock.
 func (c *call) wake() {
+	if c.prompt && c.receiving {
+		c.downloads.woken = append(c.downloads.woken, c)
+	} else {
+		c.wakeCaller()
+	}
+}
+
+func (c *call) wakeCaller() {
 	select {
 	case c.woken <- struct{}{}:
 	default:
 	}
 }
 
-func (c *call) run(ctx context.Context, request Request, w io.Writer) (err error) {
-	for sources := request.Sources; err == nil && !c.over; {
+func (c *call) run(ctx context.Context, sources <-chan Source) error {
+	for c.wakeCaller(); ; { // it may want nothing
 		select {
 		case <-ctx.Done():
-			err = ctx.Err()
+			return c.end(ctx.Err())
 		case <-c.woken:
-			err = c.write(w)
+			if c.writeSome() {
+				return c.end(nil)
+			}
 		case source, ok := <-sources:
 			if ok {
 				c.add(source, len(sources) == 0)
@@ -74,12 +113,21 @@ func (c *call) run(ctx context.Context, request Request, w io.Writer) (err error
 			}
 		}
 	}
-	return err
+}
+
+// end returns the outcome, which is err if there is none yet. Nothing is written afterwards.
+func (c *call) end(err error) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if !c.over {
+		c.over, c.err = true, err
+	}
+	return c.err
 }
 
 // add asks at once, unless another source is already waiting, which may be a better one.
 func (c *call) add(source Source, last bool) {
-	from := pull.Source{ID: source.ID, Addr: source.Addr, Ticket: source.Ticket, RTT: source.RTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}
+	from := pull.Source{ID: source.ID, Addr: source.Addr, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}
 	c.do(func(now peer.Time) {
 		if c.reader.AddSource(now, c.fetch, from) {
 			c.sources = append(c.sources, source.Contact)
@@ -90,24 +138,48 @@ func (c *call) add(source Source, last bool) {
 	})
 }
 
-// write passes on one piece, and comes back for the next through run, which sees to everything else.
-func (c *call) write(w io.Writer) error {
-	var piece *pull.Piece
-	var stalled bool
-	c.do(func(peer.Time) { piece, stalled, c.over = c.fetch.Take(), c.fetch.Stalled(), c.fetch.Taken() })
-	if piece == nil && stalled {
-		return ErrStalled
-	} else if piece == nil {
-		return nil
+// writeSome passes on a few pieces, and leaves the rest to the caller's goroutine.
+func (c *call) writeSome() (over bool) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.over {
+		return true
 	}
-	c.wake()
-	_, err := w.Write(piece.Bytes())
-	if errors.Is(err, blob.ErrWrongPiece) {
-		c.over = false
-		c.do(func(now peer.Time) { c.reader.Reject(now, c.fetch, piece) })
-		return nil
+	var taken [mostAtOnce]*pull.Piece
+	pieces := taken[:0]
+	var stalled, last, more bool
+	c.do(func(peer.Time) {
+		for len(pieces) < mostAtOnce && c.fetch.Ready() {
+			pieces = append(pieces, c.fetch.Take())
+		}
+		stalled, last, more = c.fetch.Stalled(), c.fetch.Taken(), c.fetch.Ready()
+	})
+	switch err := c.write(pieces); {
+	case errors.Is(err, blob.ErrWrongPiece):
+		more = true
+	case err != nil || last:
+		c.over, c.err = true, err
+	case stalled && !more:
+		c.over, c.err = true, ErrStalled
 	}
-	piece.Release()
+	if more || c.over {
+		c.wakeCaller()
+	}
+	return c.over
+}
+
+// write releases the pieces, or from a wrong one on gives them back to the reader.
+func (c *call) write(pieces []*pull.Piece) (err error) {
+	for i, piece := range pieces {
+		if err == nil {
+			_, err = c.sink.Write(piece.Bytes())
+		}
+		if errors.Is(err, blob.ErrWrongPiece) {
+			c.do(func(now peer.Time) { c.reader.Reject(now, c.fetch, piece, pieces[i+1:]...) })
+			return err
+		}
+		piece.Release()
+	}
 	return err
 }
 

@@ -38,10 +38,26 @@ func (d *driver) start(m machine, socket *datagram.Socket) {
 
 func (d *driver) now() peer.Time { return time.Since(d.epoch) }
 
+// spinTime is longer than nearly any step, and about what it costs to wake a thread.
+const spinTime = 50 * time.Microsecond
+
+// lock spins for longer than a sync.Mutex does. One who sleeps there wakes behind the last holder, which goes on to hash for a long time.
+func (d *driver) lock() {
+	if d.mu.TryLock() {
+		return
+	}
+	for until := d.now() + spinTime; d.now() < until; {
+		if d.mu.TryLock() {
+			return
+		}
+	}
+	d.mu.Lock()
+}
+
 // do runs step, and brings the timer forward if the machine now wants it sooner.
 func (d *driver) do(step func(now peer.Time)) {
 	defer d.outbox.Flush()
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	now := d.now()
 	step(now)

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/pool"
 	"driftwood/internal/ring"
 	"driftwood/internal/transport/pull"
 )
@@ -30,7 +31,7 @@ type batchBuffers struct {
 	sealed [pull.MaxBatch * peer.MaxDatagram]byte
 }
 
-var bufferPool = sync.Pool{New: func() any { return new(batchBuffers) }}
+var bufferPool pool.Of[batchBuffers]
 
 func newUploads(config Config) *uploads {
 	u := &uploads{config: config, batches: map[*pull.Upload]chan pull.Batch{}}
@@ -100,6 +101,12 @@ func (u *uploads) Busy() (busy bool) {
 	return busy
 }
 
+// Engaged reports that one more reader would get less than a laptop's link.
+func (u *uploads) Engaged() (engaged bool) {
+	u.do(func(now peer.Time) { engaged = u.server.Engaged(now) })
+	return engaged
+}
+
 // Close ends all uploads, and waits until their bodies are closed. It leaves the socket open.
 func (u *uploads) Close() {
 	u.do(func(peer.Time) {
@@ -136,7 +143,7 @@ func (u *uploads) work(upload *pull.Upload, batches <-chan pull.Batch) {
 }
 
 func (u *uploads) transmit(upload *pull.Upload, body Body, batch pull.Batch) bool {
-	buffers := bufferPool.Get().(*batchBuffers)
+	buffers := bufferPool.Get()
 	defer bufferPool.Put(buffers)
 	plain := buffers.plain[:batch.Size]
 	if n, _ := body.ReadAt(plain, batch.Offset); n < len(plain) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 // These pin single rules. Package pull tries them together, on simulated links.
@@ -58,16 +59,16 @@ func TestWhatAWindowMakesOfALoss(t *testing.T) {
 	for name, c := range map[string]struct {
 		queue       time.Duration
 		lost        int // in each round
-		scavenger   bool
+		class       traffic.Class
 		least, most float64 // times the size before
 	}{
-		"noise on an idle path":      {0, 10, false, 1.3, 3},
-		"a loss in a queue":          {40 * ms, 1, false, 0.69, 0.71},
-		"a queue without loss":       {40 * ms, 0, false, 1, 1.05},
-		"the same, to a scavenger":   {40 * ms, 0, true, 0.3, 0.7},
-		"overflow of a small buffer": {0, 150, false, 0.4, 0.71},
+		"noise on an idle path":      {0, 10, traffic.Client, 1.3, 3},
+		"a loss in a queue":          {40 * ms, 1, traffic.Client, 0.69, 0.71},
+		"a queue without loss":       {40 * ms, 0, traffic.Client, 1, 1.05},
+		"the same, to a scavenger":   {40 * ms, 0, traffic.Background, 0.3, 0.7},
+		"overflow of a small buffer": {0, 150, traffic.Client, 0.4, 0.71},
 	} {
-		w, now := NewWindow(10_000, base, c.scavenger), time.Second
+		w, now := NewWindow(10_000, base, c.class), time.Second
 		w.Arrived(now, 1, base, 0, 0)
 		w.roundLeast = base + c.queue
 		before := w.size

@@ -19,10 +19,11 @@ type Floors map[peer.Campus]*Floor
 
 // Floor is one campus's.
 type Floor struct {
-	least  time.Duration
-	queued time.Duration // the part of it that was probably spent in a queue which still stands
-	next   time.Duration // the least of those that have all been longer
-	since  peer.Time     // the first of those
+	least   time.Duration
+	foundAt peer.Time     // when the campus was first heard
+	queued  time.Duration // the part of it that was probably spent in a queue which still stands
+	next    time.Duration // the least of those that have all been longer
+	since   peer.Time     // the first of those
 }
 
 // Of returns a campus's floor.
@@ -36,8 +37,18 @@ func (f Floors) Of(campus peer.Campus) *Floor {
 	return f[campus]
 }
 
+// Suppose gives a floor that no transfer has measured a round trip that was seen before, unless that is zero.
+func (f *Floor) Suppose(rtt time.Duration) {
+	if f.least == peer.Never && rtt > 0 {
+		f.least = rtt
+	}
+}
+
 // Queue notes a round trip, and returns how much of it was spent in queues. Standing is what other transfers meet.
 func (f *Floor) Queue(now peer.Time, rtt, standing time.Duration) time.Duration {
+	if f.least == peer.Never {
+		f.foundAt = now
+	}
 	switch {
 	case f.least == peer.Never && standing < rtt:
 		f.least, f.queued = rtt, standing*3/4 // a little short, lest a wrong guess be handed on for ever

@@ -42,6 +42,7 @@ type claim struct {
 
 type witness struct {
 	id            ring.ID
+	near          bool
 	at            peer.Time
 	queue         time.Duration
 	deepest       time.Duration
@@ -105,8 +106,10 @@ func (l *Link) Meet(now peer.Time, id ring.ID) {
 }
 
 // Standing is the queue that a peer's new transfer is likely to meet. See Gauge.Standing.
-func (l *Link) Standing(now peer.Time, id ring.ID) time.Duration {
-	if l.latest[0].id != id && !l.latest[1].current(now) {
+func (l *Link) Standing(now peer.Time, id ring.ID, near bool) time.Duration {
+	oneWitness := l.latest[0].id != id && !l.latest[1].current(now)
+	beyondCampus := near && !l.latest[0].near && !l.latest[1].near
+	if oneWitness || beyondCampus {
 		return min(l.Gauge.Standing(now), gaugeQueue/2)
 	}
 	return l.Gauge.Standing(now)
@@ -115,8 +118,10 @@ func (l *Link) Standing(now peer.Time, id ring.ID) time.Duration {
 func (w *witness) current(now peer.Time) bool { return w.id != 0 && now-w.at < feedbackTime }
 
 // Report notes what a peer says has become of its datagrams since its last report. At least one has arrived.
-func (l *Link) Report(now peer.Time, id ring.ID, arrived, lost int, queue time.Duration) {
+// Only one that is near, and has trouble itself, can put the guess in doubt.
+func (l *Link) Report(now peer.Time, id ring.ID, near bool, arrived, lost int, queue time.Duration) {
 	w, other := l.note(now, id, arrived, lost, queue), &l.latest[1]
+	w.near = near
 	if other.current(now) && now >= l.contendedUntil { // else a blob at risk bears the report out
 		if queue = min(queue, other.queue); w.lost*other.arrived > other.lost*w.arrived {
 			lost = int(float64(lost)*other.lost*w.arrived/(w.lost*other.arrived) + 0.5)
@@ -128,7 +133,8 @@ func (l *Link) Report(now peer.Time, id ring.ID, arrived, lost int, queue time.D
 	if g.Arrived(now, arrived, queue); g.lastRate > 2*l.verdict.peak {
 		l.verdict = claim{} // the link has proved it wrong
 	}
-	if g.troubled && other.current(now) && now < g.leastUntil {
+	complains := near && (queue > 2*gaugeQueue || lost > 0)
+	if complains && g.troubled && other.current(now) && now < g.leastUntil {
 		l.doubtGuess(now)
 	}
 	l.noteShown(claim{id, min(w.rate(), g.peak)})

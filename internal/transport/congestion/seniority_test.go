@@ -16,7 +16,7 @@ func rateBesideOthers(seniority bool, busy time.Duration, lostOfTwenty int) floa
 	t.Arrived(start, 1, 20, base, 0)
 	for now := start + step; now < start+busy; now += step {
 		for i := range lostOfTwenty {
-			t.Lost(uint32(1+i%2), now)
+			t.Lost(uint32(1+i%2), now, t.Level())
 		}
 		t.Arrived(now, uint32(1+now/step%2), 20-lostOfTwenty, base+queue, queue)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 const (
@@ -31,11 +32,13 @@ const (
 
 // Window bounds what is asked of one source and has not yet arrived. It changes once a round trip.
 type Window struct {
-	size      float64
-	base      time.Duration // the least round trip seen; until one is, a guess
-	measured  bool
-	queue     time.Duration // the least of the last round
-	scavenger bool
+	Patient bool // see Trunk.Patient
+
+	size     float64
+	base     time.Duration // the least round trip seen; until one is, a guess
+	measured bool
+	queue    time.Duration // the least of the last round
+	class    traffic.Class
 
 	round      tally
 	roundLeast time.Duration
@@ -64,9 +67,9 @@ func (c *cubic) growth(now peer.Time, size float64) float64 {
 	return min(max(curve-size, renoGrowth), size/2)
 }
 
-// NewWindow starts at a rate that both ends' links are known to carry. A scavenger never competes for a queue.
-func NewWindow(rate float64, rtt time.Duration, scavenger bool) Window {
-	w := Window{base: rtt, scavenger: scavenger}
+// NewWindow starts at a rate that both ends' links are known to carry. A background copy never competes for a queue, and one at risk is patient.
+func NewWindow(rate float64, rtt time.Duration, class traffic.Class) Window {
+	w := Window{base: rtt, class: class}
 	w.resize(rate * (rtt + allowedQueue).Seconds())
 	return w
 }
@@ -135,12 +138,14 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 			w.resize(min(max(enough, idleShrink*w.size), gain*w.size))
 		}
 		w.cubic = cubic{w.size, now}
-	case w.scavenger:
+	case w.class == traffic.Background:
 		w.resize(min(w.size, harmless+1))
 	case w.round.lost > 0 && w.doubtful && queue > allowedQueue:
 		w.cut(now, cubicBeta*w.size)
 	case w.round.lost > 0:
 		w.cut(now, min(w.size, max(cubicBeta*w.size, harmless)))
+	case w.class.AtRisk() && w.Patient:
+		w.resize(min(w.size+renoGrowth, harmless+patientQueue/2))
 	case w.filled:
 		w.resize(w.size + w.cubic.growth(now, w.size))
 	}

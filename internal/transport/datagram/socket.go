@@ -37,10 +37,10 @@ type batch struct {
 	waited time.Duration
 }
 
-// leadingBulk is how many bytes at the start are full datagrams of bulk.
+// leadingBulk is how many bytes at the start are datagrams of bulk, of which all but the last are full.
 func (b batch) leadingBulk() (n int) {
-	for b.size == peer.MaxDatagram && n+b.size <= len(b.bytes) && b.bytes[n] >= firstBulkKind {
-		n += b.size
+	for b.size == peer.MaxDatagram && n < len(b.bytes) && b.bytes[n] >= firstBulkKind {
+		n = min(n+b.size, len(b.bytes))
 	}
 	return n
 }
@@ -50,7 +50,7 @@ type Socket struct {
 	conn    *net.UDPConn
 	system  *system
 	tunnels *tunnels // nil without AddTunnels
-	// Runs, if it is set before Serve, takes runs of full bulk datagrams in one call.
+	// Runs, if it is set before Serve, takes runs of bulk datagrams in one call.
 	Runs BulkHandler
 }
 

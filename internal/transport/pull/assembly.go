@@ -3,10 +3,10 @@ package pull
 import (
 	"math/bits"
 	"slices"
-	"sync"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/pool"
 )
 
 // pieceChunks is how many datagrams a piece takes. They fit one batch, and the bits of one word.
@@ -42,7 +42,7 @@ type Piece struct {
 	bytes [blob.PieceSize]byte
 }
 
-var piecePool = sync.Pool{New: func() any { return new(Piece) }}
+var piecePool pool.Of[Piece]
 
 // Bytes is valid until Release.
 func (p *Piece) Bytes() []byte { return p.bytes[:p.size] }
@@ -168,7 +168,7 @@ func (a *assembly) put(s *stream, d data) bool {
 		return false
 	}
 	if c.arrived == nil {
-		c.arrived = piecePool.Get().(*Piece)
+		c.arrived = piecePool.Get()
 		c.arrived.from = s
 	}
 	c.arrived.size += copy(c.arrived.bytes[(d.chunk-a.firstChunk(c.piece))*ChunkSize:], d.bytes)
@@ -186,12 +186,18 @@ func (a *assembly) put(s *stream, d data) bool {
 	return true
 }
 
-// ready reports whether the next piece is whole.
-func (a *assembly) ready() bool { return a.taken < a.pieces && a.slots[a.taken].whole != nil }
+// Ready reports whether the next piece is whole.
+func (a *assembly) Ready() bool { return a.taken < a.pieces && a.slots[a.taken].whole != nil }
+
+// backedUp reports whether the caller is slower than the sources, so that more pieces would only wait for it.
+func (a *assembly) backedUp() bool {
+	last := a.taken + mostUntaken
+	return last < a.fresh && a.Ready() && a.slots[last].whole != nil
+}
 
 // Take returns the chain's next piece, or nil if that is not whole yet.
 func (a *assembly) Take() *Piece {
-	if !a.ready() {
+	if !a.Ready() {
 		return nil
 	}
 	piece := a.slots[a.taken].whole

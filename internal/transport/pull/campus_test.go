@@ -107,14 +107,34 @@ func TestHomesBehindOneTrunkFillItAndLoseLittle(t *testing.T) {
 
 func TestElevenFreshHomesLoseUnderATenthAtTheirTrunk(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `the trunk dropped 1\d%`)
 	rush{11, 8, false}.check(t, 0.1)
 }
 
 func TestFortyHomesBehindOneTrunkLoseLittle(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `the trunk dropped [1-6]\d%`)
 	rush{40, 40, false}.check(t, 0.1)
+}
+
+func TestHomesKnowAFullTrunkByTheRoundTripsOfTheirGossip(t *testing.T) {
+	t.Parallel()
+	const seeds = 8
+	var dropped float64
+	for seed := range uint64(seeds) {
+		n := newNetwork(seed)
+		site, holders := n.campus(laptop), n.holders()
+		homes := make([]*node, 11)
+		for i := range homes {
+			homes[i] = site.add(lab)
+			homes[i].gossips = true
+			homes[i].get(twoMB/4, holders[0]).wait() // so it is no longer new, and starts at full speed
+			n.runFor(time.Second)
+		}
+		_, _, d, _ := site.bell(homes, holders, 8)
+		dropped += d / seeds
+	}
+	if dropped > 0.15 {
+		t.Errorf("the trunk dropped %.0f%%", 100*dropped)
+	}
 }
 
 func TestAColdReadIsFastAfterTroubleElsewhere(t *testing.T) {

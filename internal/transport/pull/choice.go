@@ -23,7 +23,7 @@ func (f *Fetch) next(now peer.Time, lookahead int) *stream {
 		}
 	}
 	piece := f.wanted(now)
-	if piece >= min(f.pieces, f.taken+lookahead) {
+	if piece >= min(f.pieces, f.taken+lookahead) || piece == f.fresh && f.backedUp() {
 		return nil
 	}
 	s := f.soonest(now, piece)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 )
 
 // cubic is a model of one endless TCP download (RFC 9438). The experiments in package bulk have the real one.
@@ -42,9 +41,8 @@ func (c *cubic) ack(number int) {
 }
 
 // shareBesideCubic is what a TCP download keeps of a link, while 256 MiB come in bodies of one size, so many at once.
-func shareBesideCubic(seed uint64, rtt, buffer time.Duration, sources, size, atOnce int) float64 {
+func (n *network) shareBesideCubic(rtt, buffer time.Duration, sources, size, atOnce int) float64 {
 	const total = 2 * blob.MaxSize
-	n := newNetwork(seed)
 	reader := n.warm(laptop, 0)
 	var holders []*node
 	for range sources {
@@ -80,7 +78,7 @@ func TestACubicDownloadKeepsAFairShare(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c.rtt, c.buffer, c.sources, c.atOnce), func(t *testing.T) {
 			t.Parallel()
-			share := shareBesideCubic(1, c.rtt, c.buffer, c.sources, c.size, c.atOnce)
+			share := newNetwork(1).shareBesideCubic(c.rtt, c.buffer, c.sources, c.size, c.atOnce)
 			t.Logf("TCP had %.2f", share)
 			if share < 0.4 || share > 0.8 {
 				t.Fail()
@@ -91,8 +89,22 @@ func TestACubicDownloadKeepsAFairShare(t *testing.T) {
 
 func TestACubicDownloadKeepsAFairShareBehindAShallowBuffer(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `TCP had 0\.\d+ of the link`)
-	if share := shareBesideCubic(1, 40*ms, 5*ms, 3, blob.MaxSize, 1); share < 0.4 {
+	if share := newNetwork(1).shareBesideCubic(40*ms, 5*ms, 3, blob.MaxSize, 1); share < 0.4 {
 		t.Errorf("TCP had %.2f of the link", share)
+	}
+}
+
+func TestALongDownloadDoesNotTakeARadioForAShallowBuffer(t *testing.T) {
+	t.Parallel()
+	const size = 32 << 20
+	// The laptop has been behind a buffer of some depth. To unlearn a shallow one may cost it half a second.
+	for before, slack := range map[time.Duration]time.Duration{50 * ms: 0, 5 * ms: 500 * ms} {
+		n := newNetwork(1)
+		reader, source := n.warm(laptop, 0), n.warm(lab, 40*ms)
+		reader.down.depth = before
+		endsWithin(t, reader.get(size, source), floor(size, 40*ms)*3/2)
+		n.runFor(time.Second)
+		reader.down.depth, n.loss, n.jitter = 50*ms, 0.01, 3*ms
+		endsWithin(t, reader.get(size, source), floor(size, 40*ms)*6/5+slack)
 	}
 }

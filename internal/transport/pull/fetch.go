@@ -124,7 +124,7 @@ func (f *Fetch) chargeSources(now peer.Time, elapsed time.Duration) {
 		return
 	}
 	for _, s := range f.streams {
-		due := s.awaited() || f.class == traffic.Client && !f.ready()
+		due := s.awaited() || f.class == traffic.Client && !f.Ready()
 		if due && s.trunk.HasRoom(now) {
 			f.behind += elapsed / s.leniency()
 			return

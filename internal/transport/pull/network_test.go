@@ -54,6 +54,7 @@ type network struct {
 	random *rand.Rand
 	nodes  map[netip.AddrPort]*node
 	loss   float64
+	jitter time.Duration // the most, each way
 	// tamper, if set, sees each datagram and says how many copies of it go on.
 	tamper func(from, to *node, datagram []byte) int
 	bytes  int
@@ -61,7 +62,7 @@ type network struct {
 }
 
 func newNetwork(seed uint64) *network {
-	return &network{random: rand.New(rand.NewPCG(seed, 0)), nodes: map[netip.AddrPort]*node{}}
+	return &network{random: rand.New(rand.NewPCG(seed, 0)), nodes: map[netip.AddrPort]*node{}, jitter: ms / 2}
 }
 
 func (n *network) after(d time.Duration, do func()) {
@@ -120,6 +121,7 @@ type node struct {
 	timer    peer.Time
 	gone     bool
 	readOnly bool
+	gossips  bool          // and so knows how far each campus is
 	diskTime time.Duration // for each batch
 	diskBad  bool
 	opensAt  peer.Time // before which it is reading and checking the body
@@ -170,6 +172,13 @@ func (h *node) offerTime(from *node) time.Duration {
 	return rtt
 }
 
+func (h *node) usualTime(from *node) time.Duration {
+	if !h.gossips {
+		return 0
+	}
+	return h.rtt + from.rtt + 2*ms
+}
+
 func (h *node) contact() peer.Identity {
 	return peer.Identity{Campus: h.campusID(), Contact: peer.Contact{ID: ring.ID(h.addr.Port()), Addr: h.addr}, MayStore: !h.readOnly}
 }
@@ -194,7 +203,7 @@ func (h *node) carry(to *node, size int, deliver func()) {
 		if h.bytes += size; h.random.Float64() < h.loss {
 			return
 		}
-		h.arrival[to] = max(h.arrival[to], h.now+(h.rtt+to.rtt)/2+time.Duration(h.random.Int64N(int64(ms/2))))
+		h.arrival[to] = max(h.arrival[to], h.now+(h.rtt+to.rtt)/2+time.Duration(h.random.Int64N(int64(h.jitter))))
 		h.after(h.arrival[to]-h.now, func() {
 			enter := func() { to.down.pass(h.network, size, deliver) }
 			if to.site != nil && to.site != h.site {
@@ -290,7 +299,7 @@ func (h *node) start(size int, class traffic.Class, sources ...*node) *transfer 
 func (t *transfer) add(sources ...*node) {
 	h := t.at
 	for _, s := range sources {
-		h.reader.AddSource(h.now, t.Fetch, Source{ID: s.contact().ID, Addr: s.addr, Ticket: s.server.Grant(h.now, blob.Key{}, t.size, h.contact()), RTT: h.offerTime(s),
+		h.reader.AddSource(h.now, t.Fetch, Source{ID: s.contact().ID, Addr: s.addr, Ticket: s.server.Grant(h.now, blob.Key{}, t.size, h.contact()), RTT: h.offerTime(s), UsualRTT: h.usualTime(s),
 			Campus: s.campusID(), Near: h.site != nil && h.site == s.site})
 	}
 	h.reader.Tick(h.now)

@@ -3,7 +3,7 @@
 //
 // A Reader asks for a body's chunks, and a Server sends each at most once for each ask. All the
 // decisions are the reader's (whom to ask, how fast, what was lost), for only it sees all its sources
-// and its own link. There is no handshake: the ticket holds the key. docs/reference/protocol.md has the bytes.
+// and its own link. There is no handshake: the ticket holds the key.
 package pull
 
 import (

@@ -22,12 +22,16 @@ const (
 	// sharedLookahead is the 32 MB that all fetches together may run ahead of their callers, though each
 	// may have leastLookahead. Both count pieces.
 	sharedLookahead, leastLookahead = (32 << 20) / blob.PieceSize, 4
-	// mostLookahead is a little over the largest window. More would only fill the memory behind a slow disk.
+	// mostLookahead is a little over the largest window.
 	mostLookahead = (12 << 20) / blob.PieceSize
+	// mostUntaken is the 4 MB that may wait for a slow disk before a fetch stops asking.
+	mostUntaken = (4 << 20) / blob.PieceSize
 	// pausedAfter without a tick, this process was held up, which is not its sources' fault.
 	pausedAfter = 50 * time.Millisecond
 	// starvedAfter gives a fetch one tick ahead of the others of its class, so that none waits for ever.
 	starvedAfter = 200 * time.Millisecond
+	// Clients that keep the downlink busy for swampedAfter are late whatever repair does.
+	swampedAfter = 8 * time.Second
 	// trickle is the chunks that a repair gets then: 23 KB/s, which keeps it alive.
 	trickle = 4
 	// What a source's round trip is taken to be if nothing is known of it.
@@ -43,6 +47,7 @@ type Reader struct {
 	send       func(to netip.AddrPort, datagram []byte)
 	downlink   *congestion.Link
 	near, far  *congestion.Trunk
+	usage      congestion.Usage
 	floors     congestion.Floors
 	queue      traffic.Queue
 	spare      congestion.Pacer // keeps spare copies from filling a link that the machine's user may want
@@ -126,7 +131,11 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 		r.downlink.Near(now)
 	}
 	floor := r.floors.Of(source.Campus)
+	floor.Suppose(source.UsualRTT)
 	trunk.Meet(now, floor, source.RTT)
+	if f.class == traffic.Client {
+		trunk.Hasten(now)
+	}
 	rate := min(float64(t.rate), r.downlink.Rate(now))
 	first := rate
 	if f.class != traffic.Client && (f.class == traffic.Background || trunk.Standing(now) == 0) {
@@ -139,7 +148,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	s := &stream{
 		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces,
 		trunk: trunk, floor: floor, aliveAt: now,
-		window: congestion.NewWindow(first, cmp.Or(source.RTT, floor.Least(guess)), f.class == traffic.Background),
+		window: congestion.NewWindow(first, cmp.Or(source.RTT, floor.Least(guess)), f.class),
 		gap:    time.Duration(float64(time.Second) / rate),
 	}
 	r.streams[s.id] = s
@@ -155,6 +164,7 @@ func (r *Reader) Stop(now peer.Time, f *Fetch) {
 		}
 		f.releaseAll(s)
 		f.distrust(s)
+		s.close()
 		delete(r.streams, s.id)
 	}
 	r.fetches = slices.DeleteFunc(r.fetches, func(other *Fetch) bool { return other == f })
@@ -162,8 +172,12 @@ func (r *Reader) Stop(now peer.Time, f *Fetch) {
 	r.weigh(now, r.far)
 }
 
-// Reject takes back the piece that was taken last, which has proved wrong, and gives its source up.
-func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece) {
+// Reject takes back a piece that has proved wrong, with all that were taken after it, and gives its source up.
+func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece, later ...*Piece) {
+	for _, piece := range slices.Backward(later) {
+		f.taken--
+		f.slots[f.taken].whole = piece
+	}
 	liar := p.from
 	f.taken--
 	f.slots[f.taken].whole, f.movedAt = p, now
@@ -224,17 +238,27 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 	f.checkProgress(now)
 }
 
-// weigh tells a trunk what is on the way.
+// weigh tells a trunk what is on the way, and what is still wanted.
 func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
-	var load float64
+	d := congestion.Demand{Ahead: r.queue.ClientsFirst(now), Squeezed: r.usage.Low(), Swamped: r.queue.Busy(now) > swampedAfter}
 	for _, f := range r.fetches {
+		var uses bool
+		var load float64
 		for _, s := range f.streams {
 			if s.trunk == trunk && f.active() {
-				load += s.load(now)
+				load, uses = load+s.load(now), true
 			}
 		}
+		d.Load += load
+		if f.class.AtRisk() {
+			d.CopyLoad += load
+		}
+		if uses {
+			d.Wanted += f.missing * pieceChunks
+			d.Clients, d.Copies = d.Clients || f.class == traffic.Client, d.Copies || f.class.AtRisk()
+		}
 	}
-	trunk.SetLoad(load)
+	trunk.SetDemand(d)
 }
 
 // A turn lets a fetch ask for so many chunks.
@@ -322,8 +346,11 @@ func (r *Reader) ask(now peer.Time, s *stream, most int) int {
 	f.askedAt, f.begun = now, true
 	r.asked, r.backlog = r.asked+int64(asked), r.backlog+asked
 	s.trunk.Take(now, asked, s.base())
+	if f.class.AtRisk() {
+		s.trunk.TakeForCopy(asked, s.base())
+	}
 	r.downlink.Take(now, asked)
-	r.queue.Charge(f.class, asked)
+	r.queue.Charge(now, f.class, asked)
 	if f.class == traffic.Background {
 		r.spare.Spend(now, asked, r.downlink.Spare(now))
 	}

@@ -20,9 +20,10 @@ type sample struct {
 // They lie end to end, and all but the last are of one size.
 func (r *Reader) Receive(now peer.Time, waited time.Duration, datagrams []byte, size int) {
 	r.ReceiveOpened(now, waited, Opened{datagrams: datagrams, size: size})
+	r.TickIfDue(now)
 }
 
-// ReceiveOpened is Receive for datagrams that an Opener has had.
+// ReceiveOpened is Receive for datagrams that an Opener has had. TickIfDue must follow.
 func (r *Reader) ReceiveOpened(now peer.Time, waited time.Duration, o Opened) {
 	var last sample
 	var count int
@@ -38,6 +39,10 @@ func (r *Reader) ReceiveOpened(now peer.Time, waited time.Duration, o Opened) {
 		}
 	}
 	r.measure(now-waited, waited, last, count)
+}
+
+// TickIfDue ticks if much has arrived since the last time.
+func (r *Reader) TickIfDue(now peer.Time) {
 	if r.arrivals >= tickArrivals {
 		r.Tick(now)
 	}
@@ -90,14 +95,14 @@ func (r *Reader) heed(s *stream, n note) {
 }
 
 func (r *Reader) accept(now peer.Time, s *stream, d data) {
-	f, ready := s.fetch, s.fetch.ready()
+	f, ready := s.fetch, s.fetch.Ready()
 	r.received += int64(len(d.bytes))
 	if !f.put(s, d) {
 		return
 	}
 	f.movedAt, f.firstByte = now, cmp.Or(f.firstByte, now-f.began)
 	f.behind = max(f.behind-f.patience.dripGap, 0)
-	if !ready && f.ready() {
+	if !ready && f.Ready() {
 		f.wake()
 	}
 }
@@ -116,13 +121,15 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 	if s.fetch.class == traffic.Background { // which yields to any queue
 		standing = 0
 	}
+	s.window.Patient = s.trunk.Patient(now)
 	s.window.Arrived(now, count, rtt, m.held+waited, standing)
 	queue := rtt - s.window.Base()
 	s.heard(now, m.askedAt, count, queue, m.held+waited)
 
 	lost := int(s.lost - s.gauged)
-	r.downlink.Report(now, s.ID, count, lost, queue)
-	if s.fetch.class.AtRisk() {
+	r.usage.Arrived(now, count)
+	r.downlink.Report(now, s.ID, s.Near, count, lost, queue)
+	if s.fetch.class.AtRisk() && r.queue.Busy(now) > crowdedAfter && !r.usage.Low() {
 		r.downlink.AtRisk(now, lost)
 	}
 	s.gauged = s.lost

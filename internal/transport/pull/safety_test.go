@@ -102,7 +102,7 @@ func TestASlowCallerHoldsTheFetchBackWithoutFailingIt(t *testing.T) {
 	tr := reader.get(blob.MaxSize, source)
 	tr.paused = true
 	n.runFor(5 * time.Second)
-	if held := reader.reader.BytesReceived(); held > 33<<20 {
+	if held := reader.reader.BytesReceived(); held > 6<<20 {
 		t.Errorf("%d bytes wait for the caller", held)
 	}
 	tr.paused = false

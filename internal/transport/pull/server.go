@@ -137,12 +137,12 @@ func (s *Server) grant(now peer.Time, key blob.Key, size int64, reader peer.Iden
 	return g
 }
 
-// Enclose charges the uplink for a body of one datagram that leaves in a message. It reports false if others wait for the uplink.
+// Enclose charges the uplink for a body that leaves in a message. It reports false if others wait for the uplink.
 func (s *Server) Enclose(now peer.Time, size int64) bool {
 	if !s.uplink.Ready(now) {
 		return false
 	}
-	s.uplink.Spend(now, 1, max(s.uplink.Rate(now), s.uplink.Capacity(now)))
+	s.uplink.Spend(now, int(1+size/ChunkSize), max(s.uplink.Rate(now), s.uplink.Capacity(now)))
 	s.sent += size
 	return true
 }
@@ -165,7 +165,8 @@ func (s *Server) forgetOldGrants(now peer.Time) {
 // clients counts the readers that a new one would have to share the uplink with.
 func (s *Server) clients(now peer.Time) int {
 	return s.readers(func(u *Upload) bool {
-		return u.class != traffic.Background && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
+		rival := u.class == traffic.Client || u.class.AtRisk() && !s.queue.ClientsFirst(now)
+		return rival && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
 	})
 }
 
@@ -173,6 +174,13 @@ func (s *Server) clients(now peer.Time) int {
 func (s *Server) Busy(now peer.Time) bool {
 	clients := s.clients(now)
 	return clients > 1 && s.uplink.Rate(now)/float64(1+clients) < busyRate
+}
+
+// Engaged reports that one more reader would get less than a laptop's link.
+func (s *Server) Engaged(now peer.Time) bool {
+	const mostOfALink = 4 * busyRate
+	clients := s.clients(now)
+	return clients > 0 && s.uplink.Capacity(now)/float64(1+clients) < mostOfALink
 }
 
 // BytesSent counts bodies' bytes, repeats included.
@@ -222,7 +230,7 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		if g.upload == nil {
 			g.upload = newUpload(g, p.class)
 			grown = g.available() > g.pieces
-			g.unseenQueue = s.uplink.Standing(now, g.reader.ID)
+			g.unseenQueue = s.uplink.Standing(now, g.reader.ID, g.near)
 			g.account.uploads++
 			s.uploads = append(s.uploads, g.upload)
 		}
@@ -267,14 +275,32 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 	if p.arrived <= g.arrived || p.lost < g.lost || p.arrived > g.sent || uint64(p.lost) > g.nextAsk {
 		return
 	}
-	s.uplink.Report(now, g.reader.ID, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
-	if p.class.AtRisk() {
+	s.uplink.Report(now, g.reader.ID, g.near, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
+	if p.class.AtRisk() && s.overloaded(now) {
 		s.uplink.AtRisk(now, int(p.lost-g.lost))
 	}
 	g.arrived, g.lost = p.arrived, p.lost
 	if p.class != traffic.Background && s.uplink.Overrun(s.hog.reader) { // a spare copy is meant to be crowded out
 		s.hog.complain(now, g.reader.ID, s.uplink)
 	}
+}
+
+// Clients overload a link if they keep it busy for longer than a get may take, which is crowdedAfter.
+// A source meets the queues of all its readers' campuses, so it waits until that time, multiplied by their uploads, is overloadedAfter.
+const crowdedAfter, overloadedAfter = 2 * time.Second, 15 * time.Second
+
+func (s *Server) overloaded(now peer.Time) bool {
+	busy := s.queue.Busy(now)
+	if busy <= crowdedAfter {
+		return false
+	}
+	var together time.Duration
+	for _, u := range s.uploads {
+		if u.class == traffic.Client {
+			together += busy
+		}
+	}
+	return together > overloadedAfter
 }
 
 // Sent says that an upload's batch has left.
@@ -359,7 +385,7 @@ func (s *Server) Tick(now peer.Time) {
 		s.batches++
 		s.turns[u.class], u.servedAt, u.busy = *u.turn(), s.batches, true
 		*u.turn() += int64(batch.count)
-		s.queue.Charge(u.class, batch.count)
+		s.queue.Charge(now, u.class, batch.count)
 		s.host.Transmit(u, batch)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/pool"
 	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
@@ -32,19 +33,26 @@ type ask struct {
 	claim     *claim
 	chunk     int
 	at        peer.Time
-	overtaken peer.Time // when a later ask was first answered
-	settled   bool      // answered, or given up for lost
-	doubled   bool      // the chunk has been asked for again
+	overtaken peer.Time        // when a later ask was first answered
+	level     congestion.Level // of the trunk then
+	settled   bool             // answered, or given up for lost
+	doubled   bool             // the chunk has been asked for again
 }
+
+// An askList holds all of a usual body's asks. To grow one for each stream would be most of a get's garbage.
+type askList [2048]ask
+
+var askLists pool.Of[askList]
 
 // Source is a node that has granted a ticket.
 type Source struct {
-	ID     ring.ID
-	Addr   netip.AddrPort
-	Ticket []byte
-	RTT    time.Duration // of its offer, or zero
-	Campus peer.Campus
-	Near   bool // on the reader's campus
+	ID       ring.ID
+	Addr     netip.AddrPort
+	Ticket   []byte
+	RTT      time.Duration // of its offer, or zero
+	UsualRTT time.Duration // of messages to its campus; zero if unknown
+	Campus   peer.Campus
+	Near     bool // on the reader's campus
 	// Patience is how long it may give no sign of life while the reader waits for it. Zero is as long as the fetch may stall.
 	Patience time.Duration
 }
@@ -64,10 +72,11 @@ type stream struct {
 	claims  []*claim // in the order in which they will come
 	pending []*claim // those that may have chunks to ask for
 
-	asks        []ask  // from the oldest that is not settled
-	firstAsk    uint32 // the number of asks[0]
-	passed      int    // how many of asks lie at or before the latest answer
-	outstanding int    // how many are not settled
+	asks        []ask    // from the oldest that is not settled
+	askList     *askList // in which asks began, or nil
+	firstAsk    uint32   // the number of asks[0]
+	passed      int      // how many of asks lie at or before the latest answer
+	outstanding int      // how many are not settled
 
 	runs     []run        // the asks of the next pull
 	repeated [repeats]int // how many of runs each pull added, newest first
@@ -122,6 +131,9 @@ func (s *stream) setback() time.Duration {
 
 // usable reports whether the stream can take another ask, or two for one chunk.
 func (s *stream) usable(now peer.Time) bool {
+	if s.fetch.class.AtRisk() && !s.trunk.AdmitsCopy() {
+		return false
+	}
 	return now-s.askedAt >= s.pause && s.fault == NoFault && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding) && (s.trunk.Admits(now) || s.scouts())
 }
 
@@ -187,6 +199,10 @@ func (s *stream) asksTwice() bool {
 }
 
 func (s *stream) ask(now peer.Time, c *claim, r run) {
+	if s.askList == nil && len(s.asks) > MaxBatch {
+		s.askList = askLists.Get()
+		s.asks = append(s.askList[:0], s.asks...)
+	}
 	for i := range r.count {
 		s.asks = append(s.asks, ask{claim: c, chunk: r.chunk + i, at: now})
 	}
@@ -197,6 +213,14 @@ func (s *stream) ask(now peer.Time, c *claim, r run) {
 		s.runs = append(s.runs, r)
 		s.repeated[0]++
 	}
+}
+
+// close gives the stream's memory back.
+func (s *stream) close() {
+	if s.askList != nil {
+		askLists.Put(s.askList)
+	}
+	s.asks, s.askList, s.passed = nil, nil, 0
 }
 
 // askAgain puts a lost chunk before all that have yet to be asked for.
@@ -219,7 +243,7 @@ func (s *stream) settle(now peer.Time, number uint32, chunk int) (peer.Time, boo
 	s.asks[i].settled = true
 	s.outstanding--
 	for ; s.passed <= int(i); s.passed++ {
-		s.asks[s.passed].overtaken = now
+		s.asks[s.passed].overtaken, s.asks[s.passed].level = now, s.trunk.Level()
 	}
 	return s.asks[i].at, true
 }
@@ -250,7 +274,7 @@ func (s *stream) findLosses(now peer.Time) {
 		}
 		s.outstanding--
 		s.lost++
-		s.trunk.Lost(s.id, a.at)
+		s.trunk.Lost(s.id, a.at, a.level)
 		if !s.trunk.Congested() || s.fetch.class == traffic.Background {
 			s.window.Lost()
 		}

@@ -54,8 +54,7 @@ def main():
     for n in holders:
         sh(f"ip rule add pref 10 from {n.ip} to 127.1.0.0/16 blackhole; ip rule add pref 10 from 127.1.0.0/16 to {n.ip} blackhole")
     got = read(pupils[1:], blobs)
-    expect(all(whole(e) or e["status"] == 503 and e["key"] in dict(blobs[1::2]) for e in got), "a campus that is cut off serves what its home has")
-    say("ok    " if all(map(whole, got)) else "KNOWN MISS", "and what a laptop has, if the home's copy has rotted", rots, tally(got))
+    expect(all(map(whole, got)), f"a campus that is cut off serves what its home has, or a laptop if the home's copy has rotted ({rots}): {tally(got)}")
     for _ in 2 * holders:
         sh("ip rule del pref 10")
 

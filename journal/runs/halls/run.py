@@ -5,11 +5,12 @@
 
 bells: the two bells alone, with no copy on the hall's campus.  crowd: 150 laptops open one fresh 2 MB blob.
 Either takes +labs (eleven on the campus), +nat, +wifi, +slow (labs have 100 Mbit/s) and +kill (the hall's labs die midway).
-Any other name is one of the audit's workloads; +short keeps only a third of each phase that has load.
+Any other name is one of the audit's workloads; +short keeps only a third of each phase that has load, and +70s at most that long.
+All take +nolabs, +lossy (1% loss) and +NUMBER (the seed).
 eduroam+tunnels is a few laptops on idle cells, most of them without UDP.
 HALL_PROGRAM, if set, is run by the hall's lab machines in place of PROGRAM.
 """
-import json, os, subprocess, sys
+import json, os, shutil, subprocess, sys
 
 audit, program, out, name = sys.argv[1:]
 base, *options = name.split('+')
@@ -50,6 +51,14 @@ if 'short' in options:
     for p in w['phases']:
         if p['seconds'] > 60:
             p['seconds'] //= 3
+for most in [int(o[:-1]) for o in options if o[:-1].isdigit() and o[-1] == 's']:
+    w['phases'] = [dict(p, seconds=min(p['seconds'], most)) for p in w['phases'] if 'load' in p or 'events' in p]
+if 'nolabs' in options:
+    w['fleet']['always_on_share'] = 0
+if 'lossy' in options:
+    w['links']['loss_percent'] = 1
+for seed in filter(str.isdigit, options):
+    w['seed'] = int(seed)
 
 out = os.path.abspath(out)
 os.makedirs(out + '/disks', exist_ok=True)
@@ -68,9 +77,6 @@ exec {program} "$@"
     os.chmod(out + '/wrapper', 0o755)
 with open(out + '/output', 'w') as log:
     subprocess.run([audit + '/run', *target, '--temp', out + '/disks', '--out', out + '/results', out + '/workload.json'], stdout=log, stderr=log)
-print(name, open(out + '/output').read().splitlines()[-1][:100])
-for p in json.load(open(out + '/results/report.json'))['phases']:
-    good, first = p['gets']['within_2s'], p['first_reads']
-    if good['of']:
-        waits = ' / '.join('miss' if first[k] is None else f'{first[k]:.0f}' for k in ('p50_ms', 'p90_ms', 'p99_ms'))
-        print(f" {p['name']}: {good['good']}/{good['of']}, {waits} ms, {p['cost']['crossings']:.2f} x")
+shutil.rmtree(out + '/disks')
+print(os.path.basename(program), name, open(out + '/output').read().splitlines()[-1].split('|')[0][:40], flush=True)
+subprocess.run([os.path.dirname(os.path.abspath(__file__)) + '/summary.py', out + '/results'])

@@ -5,14 +5,15 @@ export const isPublic = 'public' in document.documentElement.dataset;
 
 // Refusal has the node's own words, and an HTTP status, which is 0 if the node did not answer.
 export class Refusal extends Error {
-  constructor(status, message, gap) {
+  constructor(status, message, { gap, lost } = {}) {
     super(message ?? (isPublic ? 'This site does not answer. Are you online?' : 'Driftwood does not answer on this machine. Is it still running?'));
     this.status = status;
     this.gap = gap; // set if nobody knows of what was asked for, and absence cannot be proved
+    this.lost = lost; // set if no machine has it any more
   }
 
   get willPass() {
-    return [0, 429, 503].includes(this.status) && !this.gap;
+    return [0, 429, 503].includes(this.status) && !this.gap && !this.lost;
   }
 }
 
@@ -25,7 +26,7 @@ export async function call(path, options = {}) {
     options.signal?.throwIfAborted();
     throw new Refusal(0);
   }
-  if (!response.ok) throw new Refusal(response.status, answer.error, answer.gap);
+  if (!response.ok) throw new Refusal(response.status, answer.error, answer);
   return answer;
 }
 

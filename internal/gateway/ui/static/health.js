@@ -29,6 +29,11 @@ const table = (caption, heads, rows) => html('table', {}, html('caption', {}, ca
   html('tr', {}, heads.map(head => html('th', { scope: 'col' }, head))),
   rows.map(row => html('tr', {}, row.map(cell => html('td', {}, cell.toLocaleString('en'))))));
 
+function campusesWith(version, campuses) {
+  const isAlone = campuses.every(campus => campus.keepers === (campus.versions[version] ?? 0));
+  return isAlone ? 'All' : campuses.filter(campus => campus.versions[version]).map(campus => `${campus.name} (${campus.versions[version]})`).join(', ');
+}
+
 function figures({ blobs, campuses, population, age_seconds: age, missed }) {
   const versions = new Map();
   for (const [version, keepers] of campuses.flatMap(campus => Object.entries(campus.versions))) versions.set(version, keepers + (versions.get(version) ?? 0));
@@ -36,7 +41,7 @@ function figures({ blobs, campuses, population, age_seconds: age, missed }) {
     table(`Copies of ${plural(blobs.total, 'blob')}`, ['Three or more', 'Two', 'One', 'None'], [[blobs.three_or_more, blobs.two_copies, blobs.one_copy, blobs.lost]]),
     table(`About ${plural(population, 'machine')}`, ['Campus', 'Keepers', 'Down', 'Closed', 'Free'],
       campuses.map(campus => [campus.name, campus.keepers, campus.down, campus.closed, bytes(Math.max(0, campus.limit_bytes - campus.used_bytes))])),
-    table('Programs', ['Version', 'Keepers'], [...versions]),
+    table('Programs', ['Version', 'Keepers', 'Campuses'], [...versions].map(([version, keepers]) => [version, keepers, campusesWith(version, campuses)])),
     html('p', { class: 'soft' }, `The figures are under ${Math.floor(age / 30 + 1) * 30} s old, and cover ${Math.floor(1000 * (1 - missed)) / 10}% of keys.`),
   ];
 }

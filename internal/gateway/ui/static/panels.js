@@ -17,7 +17,7 @@ export function figures({ isWhole, nodes, self, waits }) {
   const share = rank => duration(times[Math.ceil(times.length * rank) - 1]);
   return [
     isWhole
-      ? figure('Right successors', `${right} of ${nodes.length}`, right === nodes.length ? 'one correct ring' : 'gossip is closing the gap', right < nodes.length)
+      ? figure('Right successors', `${right} of ${nodes.length}`, right === nodes.length ? 'one correct ring' : 'the ring is healing', right < nodes.length)
       : figure('Network', `about ${self.status.population.toLocaleString('en')}`, `nodes; ${nodes.length - 1} known here`),
     figure('Gets within 2 s', waits.length > 0 ? `${Math.floor((1000 * inTime) / waits.length) / 10}%` : '–',
       waits.length > 0 ? `of the last ${waits.length}` : 'no gets yet', inTime < 0.99 * waits.length),

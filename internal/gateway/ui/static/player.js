@@ -41,6 +41,9 @@ export function player(kind, url, file, folderURL, entries) {
   return [media, status];
 }
 
+// afterLecture is what captions add to their lecture's name: a language, and a word that recording programs use.
+const afterLecture = /^(?:[._](?!cc$)([a-z]{2,3}(?:[-_][a-z]{2,4})?))?(?:[._-](?:cc|transcript|captions?|subtitles?))?$/;
+
 // captionsOf finds such as "tides.vtt", "tides.de.srt" and "tides.mp4.vtt" for "tides.mp4". Of two in one language it takes the WebVTT.
 function captionsOf(file, entries) {
   const name = (file.name ?? '').toLowerCase();
@@ -49,8 +52,9 @@ function captionsOf(file, entries) {
   for (const entry of entries) {
     const base = entry.type === 'file' && entry.name.toLowerCase().match(/^(.*)\.(srt|vtt)$/)?.[1];
     if (!base) continue;
-    const [, lecture, language] = [stem, name].includes(base) ? [base, base] : base.match(/^(.*?)[._]([a-z]{2,3}(?:-[a-z]{2,4})?)$/) ?? [];
-    if ([stem, name].includes(lecture)) byLanguage.set(language, { name: entry.name, language });
+    const rest = [name, stem].map(start => base.startsWith(start) && base.slice(start.length).match(afterLecture)).find(Boolean);
+    const language = rest?.[1]?.replace('_', '-');
+    if (rest) byLanguage.set(language, { name: entry.name, language });
   }
   return [...byLanguage.values()];
 }

@@ -39,6 +39,7 @@ export function scriptsConsent(course) {
     }
     box.checked = allowed().has(stamp);
     const place = await placeFor(probe);
+    if (place === 'sandbox') note.append(' Here a page cannot save your answers, or show a PDF inside itself.');
     box.disabled = false;
     box.onchange = () => record(stamp, box.checked && place);
   }, refusal => (note.textContent = refusal.message));

@@ -63,9 +63,10 @@ class Upload {
   async #finish() {
     const edition = this.name && await change('PUT', courseCall(this.name), { key: this.#key, ...this.about });
     const link = courseLink([edition?.full_name_only ? fullName(edition) : this.name || this.#key]);
-    const address = `${(await thisNode()).public_url ?? location.origin}/${link}`;
+    const site = (await thisNode()).public_url;
     this.#draw('Published', [html('a', { class: 'button primary', href: link, onclick: () => this.card.remove() }, 'Open'), this.#dismiss()],
-      html('p', { class: 'soft' }, 'Give your students this link: ', html('code', {}, address)),
+      html('p', { class: 'soft' }, 'Give your students this link: ', html('code', {}, `${site ?? location.origin}/${link}`)),
+      !site && html('p', { class: 'soft' }, 'It opens on machines that run Driftwood.'),
       edition?.catalogue_pending && html('p', { class: 'soft' }, 'Leave this machine on for a minute, so that searches find it.'));
     dispatchEvent(new Event(published));
   }

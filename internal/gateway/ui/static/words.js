@@ -18,6 +18,7 @@ const usual = {
 
 // plainly takes other words for some statuses.
 export function plainly(refusal, special = {}) {
+  if (refusal.lost) return 'It has been lost. Ask its lecturer to publish the course again, which brings it back.';
   if (refusal.gap) return 'No machine in reach knows of it. Check the spelling, or ask its lecturer.';
   return special[refusal.status] ?? usual[refusal.status] ?? (refusal.status === 0 ? refusal.message : 'Something went wrong. Reload the page, and try again.');
 }
