@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -15,6 +16,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/outage"
+	"driftwood/internal/verdict"
 )
 
 // restartWith gives every keeper the records of so many blobs, and four keepers in a row a copy of each that is not lost.
@@ -204,6 +206,26 @@ func TestMachinesMayStopOnceTheLastWaveHasItsVotes(t *testing.T) {
 	for _, campus := range campuses[1:] {
 		if ruling := b.okToStop(campus...); len(ruling.Objections) > 0 || ruling.Machines != 4 {
 			t.Errorf("after %v: %+v", b.now, ruling)
+		}
+	}
+}
+
+func TestHealthIsNotWellForAMomentAfterEveryKeeperReboots(t *testing.T) {
+	for _, keepers := range []int{3, 5, 24} {
+		b := benchOf(keepers, 3)
+		isWell := func() bool { return verdict.On(answerTo(b, b.hosts[0].Health.Fleet), nil).Verdict == client.Well }
+		b.run(time.Minute)
+		if !isWell() {
+			t.Fatalf("%d keepers are not well at first", keepers)
+		}
+		for wait := time.Duration(0); wait < 5*time.Second; wait += 250 * time.Millisecond {
+			for _, h := range b.hosts {
+				h.start(Boot{})
+			}
+			b.run(wait) // only the first question shows this, since its answer is kept
+			if isWell() {
+				t.Errorf("%v after %d keepers have rebooted, all is well", wait, keepers)
+			}
 		}
 	}
 }

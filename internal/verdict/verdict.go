@@ -25,6 +25,8 @@ const (
 	maxNamed = 8
 	// A large fleet always has some machine down. One for every usuallyUp that run is no finding.
 	usuallyUp = 50
+
+	again = "ask again in a minute"
 )
 
 // ownTroubles are those of single keepers that no other finding covers.
@@ -63,6 +65,9 @@ func On(sum health.Sum, names map[peer.Campus]string) client.Health {
 	slices.SortFunc(r.Campuses, func(a, b client.CampusHealth) int { return cmp.Compare(a.Name, b.Name) })
 	r.judgeLosses()
 	r.judgeWaits(slices.ContainsFunc(sum.Troubles, func(g health.Group) bool { return g.Name == "unfounded" }))
+	if sum.Starting > 0 {
+		r.find(client.Warning, "starting", "The keepers of "+percent(share(sum.Starting))+" of keys have just started, and cannot tell yet whether puts work", again)
+	}
 	r.judgeCampuses(down)
 	r.judgeCopies()
 	for _, t := range sum.Troubles {
@@ -165,7 +170,6 @@ func (r *report) judgeCopies() {
 		r.find(client.Warning, "few-copies", count(few, "blob has", "blobs have")+" under three copies",
 			"switch nothing off until repair has ended; if the number does not fall, add machines with room")
 	}
-	const again = "ask again in a minute"
 	if r.Blobs.Unsure > 0 {
 		r.find(client.Warning, "unsure", count(r.Blobs.Unsure, "blob", "blobs")+" could not be counted, since their holders disagree", again)
 	}

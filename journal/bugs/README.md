@@ -74,6 +74,7 @@
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
 - [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
+- ["All is well" just after every keeper had rebooted](all-is-well-after-every-reboot.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)

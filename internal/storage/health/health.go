@@ -89,6 +89,9 @@ func (s *Service) sumSelf(now peer.Time, done func(peer.Time, Sum)) {
 		if !a.refused {
 			sum.Blobs, sum.Partitions = a.blobs, int64(led)
 		}
+		if s.Reconfig.Starting() {
+			sum.Starting = int64(led)
+		}
 		s.holders = a.holding()
 		done(now, sum)
 	})

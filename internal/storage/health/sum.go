@@ -23,6 +23,8 @@ type Sum struct {
 	Partitions int64
 	// These count partitions, as in reconfig.Stats.
 	RefusingPuts, InDoubt, AwaitingVouch int64
+	// Starting are those whose leader has just started, and is not yet in those counts.
+	Starting int64
 
 	Blobs    Blobs
 	Campuses []Campus
@@ -82,7 +84,7 @@ func (b *Blobs) numbers() []*int64 {
 func (c *Campus) numbers() []*int64 { return []*int64{&c.Keepers, &c.Closed, &c.Used, &c.Limit} }
 
 func (s *Sum) numbers() []*int64 {
-	return append(s.Blobs.numbers(), &s.Partitions, &s.RefusingPuts, &s.InDoubt, &s.AwaitingVouch)
+	return append(s.Blobs.numbers(), &s.Partitions, &s.RefusingPuts, &s.InDoubt, &s.AwaitingVouch, &s.Starting)
 }
 
 // most is a bound on every number, under which no sum overflows.

@@ -112,6 +112,7 @@ func (l *leader) count(pieces []piece) {
 		return
 	}
 	l.refusing, l.doubting, l.unvouched, l.guessing = 0, 0, 0, false
+	l.counted = l.counted || leaderOf(l.list).ID == l.Self.ID && !l.isHead()
 	for _, p := range pieces {
 		p = l.withBusy(p)
 		if p.refuses() {

@@ -215,6 +215,7 @@ func (l *leader) standsBy(now peer.Time) bool {
 // guessCounts is count for a leader that has stood by, and has only its view to go on.
 func (l *leader) guessCounts() {
 	l.refusing, l.doubting = 0, 0
+	l.counted = l.counted || l.Index.Start == keyindex.FirstStart // a view does not show who has rebooted with this node
 	for _, mine := range l.Index.In(l.span) {
 		h := mine.Value.History
 		present := slices.DeleteFunc(h.Pending(), func(m quorum.Member) bool { return l.seemsGone(m) && !l.mayHaveResigned(m) })

@@ -30,6 +30,7 @@ type Reconfigurer struct {
 	deputy   deputy
 	resets   int // of the index, that it has seen
 	stats    Stats
+	counted  bool           // see Starting
 	standing map[int64]bool // see vouch.go
 	searchAt peer.Time      // see maySearch
 }
@@ -302,6 +303,13 @@ func (r *Reconfigurer) Missing() []ring.ID {
 	}
 	slices.Sort(missing)
 	return slices.Compact(missing)
+}
+
+// Starting reports whether a keeper has yet to hear from the members of what it leads, for the first time since its start.
+// Until then its Stats show nothing that waits, whatever does.
+func (r *Reconfigurer) Starting() bool {
+	isOwn := func(own placement.Range) bool { return leaderOf(own.Keepers).ID == r.Self.ID }
+	return !r.counted && (len(r.Role.Ranges()) == 0 || slices.ContainsFunc(r.Role.Ranges(), isOwn))
 }
 
 // Stats takes a snapshot.
