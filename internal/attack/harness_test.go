@@ -40,9 +40,10 @@ type network struct {
 	keepers []*localnet.Node
 }
 
-func start(t *testing.T, keepers int) *network {
+func start(t *testing.T, keepers int, flags ...string) *network {
 	t.Parallel()
-	n := &network{Network: localtest.Start(t, keepers), t: t}
+	n := &network{Network: localtest.Start(t, 0), t: t}
+	n.Grow(keepers, flags...)
 	n.keepers = n.Nodes()
 	return n
 }

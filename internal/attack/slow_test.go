@@ -14,7 +14,8 @@ import (
 )
 
 func TestFalseReportsDoNotSlowAHolderForOthers(t *testing.T) {
-	n := start(t, 3)
+	// A holder heeds a complaint only while its pace is what holds it back. On a busy machine it cannot keep up with a pace that it learnt on an idle one.
+	n := start(t, 3, "--upload-limit", "10MB")
 	liar, honest := n.addRogue(reader), n.addRogue(reader)
 	holder, key := n.holderOf(honest)
 	before := honest.ticket(holder, key).rate

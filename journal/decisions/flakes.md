@@ -50,3 +50,12 @@ Two tests move much data under the race detector, and have outrun their two minu
 - `TestMemoryStaysBoundedUnderManyOfTheLargestTransfers`, with `GOMAXPROCS=2`: its put of 64 MiB ended with two holders "too slow".
 - `TestCourses`, twice: publishers were still at work. The second time we had the nodes' metrics. No slice refused puts or was in doubt, and the lecturer's node
   had dropped 479 datagrams for overload, and refused 452 puts against 320 acknowledged. That fits a starved node whose [door](overload.md) lets in one put at a time.
+
+## Before v0.3.0: every failure in 23 full runs
+
+We listed each test on the real clock that had failed in any of them, and also those whose times had a long tail.
+
+| Test | Cause | State |
+|---|---|---|
+| `TestMemoryStaysBounded…` | [Buffers that no budget counted](../bugs/memory-that-no-budget-counted.md). | Mended. Its peak in the full runs was 30 to 86 MiB before, and 18 to 25 in the eight since, against a limit of 64. |
+| `TestFalseReportsDoNotSlowAHolderForOthers`: never failed, but took 64 to 77 s of its 120 in three runs of 17 | Those were the three in which the holder had learnt the fastest pace. A gauge heeds a complaint only while its pace binds, and a busy machine cannot send that fast. | The holder now has an upload limit of 10 MB/s. It took 8 to 10 s in twelve runs of twelve, and still fails if the liar's cut is not put back. |
