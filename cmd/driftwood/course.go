@@ -181,7 +181,7 @@ func (c courseRevertCommand) Run(ctx context.Context) error {
 
 type courseWithdrawCommand struct {
 	namedCourse
-	Edition uint32 `xor:"what" required:"" placeholder:"NUMBER" help:"Withdraw this edition, and any other with the same files."`
+	Edition uint32 `xor:"what" required:"" once:"" placeholder:"NUMBER" help:"Withdraw this edition, and any other with the same files."`
 	// All says that the course itself is meant; there is no gain to measure. It is off so that a forgotten --edition ends no course.
 	// Turn it on when a course is over. See journal/decisions/switches.md.
 	All bool `xor:"what" required:"" help:"Withdraw the whole course."`

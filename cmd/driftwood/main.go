@@ -92,11 +92,26 @@ func run(ctx context.Context, args []string) error {
 		args = []string{"--help"}
 	}
 	command, err := newParser().Parse(args)
+	if err == nil {
+		err = checkRepeats(command)
+	}
 	if err != nil {
 		return usageError{err}
 	}
 	command.BindTo(ctx, (*context.Context)(nil))
 	return command.Run()
+}
+
+// checkRepeats refuses a flag with the tag "once" that is given twice. The parser keeps the last value, and the user would believe that the command had covered both.
+func checkRepeats(command *kong.Context) error {
+	seen := map[*kong.Flag]bool{}
+	for _, step := range command.Path {
+		if seen[step.Flag] {
+			return fmt.Errorf("--%s can be given only once", step.Flag.Name)
+		}
+		seen[step.Flag] = step.Flag != nil && step.Flag.Tag.Has("once")
+	}
+	return nil
 }
 
 func version() string {

@@ -22,7 +22,7 @@ var (
 
 type okToStopCommand struct {
 	Machines []string `arg:"" optional:"" name:"id" help:"The machines' ids, as \"driftwood status\" shows them."`
-	Campus   string   `type:"pasted" placeholder:"NAME" help:"All the machines of this campus."`
+	Campus   string   `type:"pasted" once:"" placeholder:"NAME" help:"All the machines of this campus."`
 	// ForGood also allows for the loss of their disks; there is no gain to measure. It is off because most machines that stop come back.
 	// Turn it on before disks are wiped (journal/decisions/ok-to-stop.md).
 	ForGood bool `xor:"waves" help:"Their disks will be wiped too."`

@@ -18,7 +18,7 @@ import (
 type writeOffCommand struct {
 	authorityDir
 	IDs    []string `arg:"" optional:"" name:"id" help:"The machines. By default, those that the node reports as missing."`
-	Campus string   `type:"filled" placeholder:"NAME" help:"Name all the members of this campus that may store."`
+	Campus string   `type:"filled" once:"" placeholder:"NAME" help:"Name all the members of this campus that may store."`
 	// TheyAreGone lets the command sign, which brings puts back; there is no gain to measure. It must be given each time, since a write-off can end
 	// 404s for ever (journal/bugs/w1-write-off-404.md). Give it only if puts, a drain or an upgrade wait for machines that will not return.
 	TheyAreGone bool `help:"Confirm that they are gone for good or were restored, and are not merely off or cut off. This can end 404s for ever. Without it, the command only lists who is out of reach."`

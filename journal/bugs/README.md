@@ -213,6 +213,7 @@
 - [Where a witness's proof runs out (open)](the-bounds-of-a-witness.md)
 - [A founder's death left a doubt on some seeds](the-founder-alone-off-a-campus.md)
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
+- [`ok-to-stop` judged only the last of two campuses](the-last-of-two-campuses.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
