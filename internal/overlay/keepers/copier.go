@@ -54,6 +54,7 @@ type copier struct {
 	tapping          bool // it has yet to be let in
 	early            bool // the next poll is out of turn
 	inVain           bool // the last was, and brought no news
+	disowned         bool // a keeper of the list has said that it lies too far off, so many have come since
 }
 
 func (c *copier) picture() peer.Keepers {
@@ -115,9 +116,12 @@ func (c *copier) tick(now peer.Time) {
 	c.port.WakeAt(c.pollAt)
 }
 
-// hasChoice reports whether another keeper would do for a source. A guest has no neighbour to name one.
+// isAtALoss reports whether the node has no list that is of use. It then gives wrong windows, so it taps nobody and waits in no line.
+func (c *copier) isAtALoss() bool { return len(c.list) == 0 || c.disowned }
+
+// hasChoice reports whether another keeper would do for a source.
 func (c *copier) hasChoice() bool {
-	return c.refusals < len(pleas) && (len(c.list) > 1 || c.port.Standing == gossip.Member)
+	return c.refusals < len(pleas) && len(c.list) > 1 && !c.isAtALoss()
 }
 
 // ask polls a peer, or first taps it.
@@ -173,7 +177,7 @@ func (c *copier) next(now peer.Time) peer.Contact {
 		c.source = peer.Contact{}
 	}
 	if c.source.ID == 0 {
-		direct := len(c.list) == 0 && c.lot%2 == 0 && c.misses == 0
+		direct := c.isAtALoss() && c.lot%2 == 0 && c.misses == 0
 		neighbour, _ := c.neighbour(direct)
 		if !direct || !neighbour.Keeper {
 			return neighbour.Contact
@@ -190,7 +194,7 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 		return nil
 	}
 	wasSource := c.asked == c.source.ID
-	if wasSource {
+	if wasSource && l.covers {
 		c.refusals = 0
 	}
 	if c.asked = 0; !m.Role.Keeper {
@@ -213,7 +217,7 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 		}
 		sortFrom(c.port.Self.ID, l.list)
 		c.set(slices.CompactFunc(l.list, func(a, b peer.Info) bool { return a.ID == b.ID }), l.whole)
-		c.search, c.listedBy = firstSearch, m.From.ID
+		c.search, c.listedBy, c.disowned = firstSearch, m.From.ID, false
 		switch {
 		case wasSource && l.keeps:
 		case c.index(m.From.ID) >= sourceChoice: // newcomers have pushed it out, and will soon do that to any but the nearest
@@ -221,10 +225,11 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 		default:
 			c.source = Source(c.list, c.port.Self.ID, c.lot).Contact
 		}
-	case wasSource && l.busy && (len(c.list) > 0 || c.search != firstSearch): // only a newcomer will not wait
+	case wasSource && l.busy && (!c.isAtALoss() || c.search != firstSearch && l.pause == minPause): // it waits for its turn
 	case wasSource && !m.Role.Keeper && len(c.list) > 0: // many may have resigned, and the neighbours' lists are as old
 		c.source, c.pollAt = Source(c.list, c.port.Self.ID, c.lot).Contact, now+firstSearch
 	case wasSource: // a new source costs a handshake, so only the first is sought at once
+		c.disowned = c.disowned || !l.busy && c.index(m.From.ID) >= 0
 		c.source, c.lot, c.pollAt, c.search = peer.Contact{}, c.lot+1, now+c.search, minPause
 	case len(l.list) > 0 && l.list[0].ID != c.port.Self.ID:
 		c.source, c.pollAt = l.list[0].Contact, now
@@ -232,7 +237,7 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	case len(c.list) > 0: // if no neighbour knows a keeper, only a poll of the list can show that all have gone
 		c.source, c.pollAt = Source(c.list, c.port.Self.ID, c.lot).Contact, now
 	default:
-		c.pollAt, c.search = now+c.search, min(2*c.search, minPause)
+		c.lot, c.pollAt, c.search = c.lot+1, now+c.search, min(2*c.search, minPause)
 	}
 	if wasSource && c.port.Rand.Int64N(int64(sourceLife)) < int64(max(l.pause, l.rest)) {
 		c.source, c.lot = peer.Contact{}, c.lot+1
