@@ -91,8 +91,6 @@ type rule struct {
 	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
 	// which has one part, though the caller has slept.
 	vital bool
-	// A terse reply is seldom longer than "later", so a request that has come is answered whatever the room.
-	terse bool
 	// A told request gets no reply, so it is over once it has been handled.
 	told bool
 	// A reply that encloses a small body is the transport's to share out, as all bodies are.
@@ -158,8 +156,8 @@ var rules = [kinds]rule{
 	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true, vital: true},
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
-	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, terse: true},
-	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, terse: true},
+	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Post:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance},
 	Poster:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance},
 	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},

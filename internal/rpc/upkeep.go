@@ -104,7 +104,7 @@ func (e *Endpoint) admit(now peer.Time, from peer.Identity, f frame, t terms) (i
 	}
 	t.cost = min(t.cost, upkeep.MaxExchange)
 	granted := e.Ceiling.GrantAnswer(now, t.priority, t.cost)
-	if granted || t.cost <= trifle || rules[f.kind].terse && f.typ == frameRequest {
+	if granted || t.cost <= trifle {
 		e.Ceiling.Invite(t.cost)
 		return t.cost, true
 	}

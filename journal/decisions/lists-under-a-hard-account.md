@@ -1,5 +1,7 @@
 # Lists under a hard account
 
+**The waiting and its quota have been [replaced](a-bounded-wait-for-room.md),** since they made votes and 404s late. The savings in the first table stay, but for its last two rows.
+
 The aim was that no report, pull or relay should overdraw [the account](one-account-for-upkeep.md). **That was not reached:** one quota is left. Figures are simulated, on one seed, with 80 to 100 labs.
 
 ## Where an event's bytes went

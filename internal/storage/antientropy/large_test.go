@@ -13,9 +13,6 @@ import (
 
 const large = 50_000
 
-// littleWaste is three calls of a search.
-const littleWaste = 3 * stepBytes
-
 func all(int) bool { return true }
 
 // stock gives a keeper those of a large index's records that pass a test.
@@ -45,7 +42,7 @@ func TestAHandOverUnderLossIsRepairAndHasSeveralPagesUnderWay(t *testing.T) {
 			p.giver.stock(all)
 			p.taker.stock(had)
 			p.mustPull(t)
-			if bytes := p.taker.bytes + p.giver.bytes; bytes > recordBytes*large || p.taker.upkeep() > littleWaste {
+			if bytes := p.taker.bytes + p.giver.bytes; bytes > recordBytes*large || p.taker.upkeep() > freeWaste {
 				t.Errorf("it took %d bytes, and %d were upkeep", bytes, p.taker.upkeep())
 			}
 			if oneByOne := large / keyset.MaxKeys * 20 * time.Millisecond; p.endedAt > oneByOne {
@@ -62,7 +59,7 @@ func TestRecordsThatHaveOftenMovedStillPayForTheirPages(t *testing.T) {
 	}
 	p.mustPull(t)
 	same := p.taker.index.Digest(ring.Whole, keyset.WithValues) == p.giver.index.Digest(ring.Whole, keyset.WithValues)
-	if !same || p.taker.upkeep() > littleWaste {
+	if !same || p.taker.upkeep() > freeWaste {
 		t.Errorf("the locations are the same: %t; %d bytes were upkeep", same, p.taker.upkeep())
 	}
 }

@@ -1,7 +1,7 @@
 // Package antientropy spreads key records among their keepers. New ones are relayed at once, unreliably.
 // A pull makes sure: it takes over all that another keeper has of a span, by range-based set reconciliation.
 //
-// Records that a keeper lacked come as fast as the link allows. Only the search for them is upkeep, and waits for room.
+// Records that a keeper lacked come as fast as the link allows. Only the search for them is upkeep, and waits a while for room.
 // A pull compares keys alone, for a 404 waits for it. Locations are hints, of which a repair can change a whole
 // store's at once, so a second pull brings them up to date at its leisure.
 package antientropy
@@ -37,9 +37,10 @@ type Source struct {
 type Puller struct {
 	*env.Env
 	index    *keyindex.Index
-	pulls    []*pull   // the first in line first
-	window   int       // see maxWindow
-	locateAt peer.Time // when the search for locations may go on
+	pulls    []*pull         // the first in line first
+	window   int             // see maxWindow
+	patience budget.Patience // of the searches for keys
+	locateAt peer.Time       // when the search for locations may go on
 
 	// MayList, if set, reports whether a member may be told the keys of a partition.
 	MayList func(now peer.Time, id ring.ID, p partition.ID) bool
@@ -77,8 +78,8 @@ const (
 	listBelow = 96
 	// stepBytes is about what one call of a search takes.
 	stepBytes = 1000
-	// vitalWaste finds a few records, such as those of puts in flight. A longer search waits for room, whatever it is for.
-	vitalWaste = 3 * stepBytes
+	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
+	freeWaste = 3 * stepBytes
 	// locateRate is the bytes a second at which locations are searched for. A repair may leave hours of that to do.
 	locateRate = 150
 	// longestTurn is for how long one source is asked about a span before another is. That one must first search
@@ -184,11 +185,12 @@ func (p *Puller) Advance(now peer.Time) {
 	}
 }
 
-// mayCall reports whether both ends have room for a pull's next call. One that is flowing needs none.
+// mayCall reports whether both ends have room for a pull's next call. One that is flowing needs none,
+// and a search for keys waits only so long. Its source names the priority, and cannot shorten that wait.
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.Priority, stepBytes)
 	if next.depth == keyset.KeysAlone {
-		return room
+		return room || next.wasted < freeWaste || p.patience.Overdue(now, max(next.Priority, upkeep.Absence))
 	}
 	return room && now >= max(p.locateAt, next.startAt) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }
@@ -235,9 +237,6 @@ func (p *Puller) ask(began peer.Time, next *pull) {
 	d := next.take(1)[0]
 	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Count(arc), d.theirs.Count) {
 		p.split(began, next, next.Contact, split{keyset.Arc(arc), next.depth}, func(_ peer.Time, m parts, reply rpc.Reply) bool {
-			if reply.Later {
-				next.todo = append(next.todo, d)
-			}
 			return reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests)
 		})
 		return
@@ -260,12 +259,11 @@ func (next *pull) take(count int) []difference {
 	return taken
 }
 
-// split asks for digests, and leaves to judge whether the pull goes on. It does if one end had no room.
+// split asks for digests, and leaves to judge whether the pull goes on.
 func (p *Puller) split(began peer.Time, next *pull, to peer.Contact, s split, judge func(peer.Time, parts, rpc.Reply) bool) {
-	const digestBytes = 300
-	rpc.Attempt(p.Calls, began, to, rpc.Split, next.Priority, s, digestBytes, func(now peer.Time, m parts, reply rpc.Reply) {
+	rpc.Call(p.Calls, began, to, rpc.Split, s, func(now peer.Time, m parts, reply rpc.Reply) {
 		ok := judge(now, m, reply)
-		p.stepped(now, next, now-began, max(1, reply.Cost), ok || reply.Later)
+		p.stepped(now, next, now-began, max(1, reply.Cost), ok)
 	})
 }
 
@@ -325,7 +323,7 @@ func (p *Puller) seekSecond(began peer.Time, next *pull) (calling bool) {
 	p.split(began, next, list[next.seconds].Contact, split{keyset.Arc(arc), keyset.KeysAlone}, func(now peer.Time, m parts, reply rpc.Reply) bool {
 		lacking := int(m.count()) - int(p.index.Count(arc))
 		p.Budget.Charge(now, next.ID, budget.Hearsay, -max(0, lacking))
-		if lacking < lowQuota && (!reply.Later || p.Ceiling.Affords(now, next.Priority, stepBytes)) {
+		if lacking < lowQuota {
 			next.seconds++
 		}
 		return true
@@ -370,9 +368,7 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 	}
 	next.calls, next.turn = next.calls-1, next.turn+took
 	next.wasted += wasted
-	if next.wasted > vitalWaste {
-		next.Priority = max(next.Priority, upkeep.Puts)
-	}
+	p.patience.Spend(wasted)
 	p.Ceiling.Grant(now, next.Priority, wasted) // only now is the price known
 	if next.depth == keyset.WithValues {
 		p.locateAt = max(p.locateAt, now) + time.Duration(wasted)*time.Second/locateRate

@@ -144,12 +144,13 @@ func TestAPullDoesNotWaitForLocationsThatDiffer(t *testing.T) {
 	}
 }
 
-// Others keep the budget in debt.
+// The pull has used up its free search, and others keep the budget in debt.
 func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	p := newPair()
 	for i := range 100_000 {
 		p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
 	}
+	p.alarms.Set(budget.Beat, func(peer.Time) { p.taker.pulls[0].wasted = freeWaste })
 	var spend func(peer.Time)
 	spend = func(now peer.Time) {
 		p.taker.Ceiling.Charge(now, 1<<30)
@@ -159,6 +160,29 @@ func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	p.mustPull(t)
 	if waste := p.taker.Calls.Bytes(rpc.Maintenance); waste > 1000 {
 		t.Errorf("%d bytes counted as maintenance", waste)
+	}
+}
+
+func TestASearchEndsThoughThereIsNeverRoom(t *testing.T) {
+	p := newPair()
+	p.keysAlone = true
+	for i := range 20_000 { // each lacks what the other has, so no count shows where to look
+		if i%400 != 0 {
+			p.taker.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
+		}
+		if i%400 != 1 {
+			p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
+		}
+	}
+	var spend func(peer.Time)
+	spend = func(now peer.Time) {
+		p.taker.Ceiling.Charge(now, 1<<30)
+		p.alarms.Set(now+time.Second, spend)
+	}
+	spend(0)
+	p.mustPull(t)
+	if p.endedAt > budget.Refresh {
+		t.Errorf("fifty keys took %v of simulated time", p.endedAt)
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
-	"driftwood/internal/upkeep"
 )
 
 // Relay takes new records to the whole of their preference lists, in batches. No answer rests on it, and
@@ -37,8 +36,6 @@ type Relay struct {
 const (
 	// A quiet keeper's records go at once. A busy one's are gathered, so that their envelopes take about relayRate bytes a second.
 	leastGap, longestGap, relayRate = time.Second, 8 * time.Second, 400
-	// flushBytes is about the envelopes of one batch for each keeper.
-	flushBytes = 4000
 	// maxWaiting is more than a keeper can sync, or a holder can repair, between two batches.
 	maxWaiting = 64 * keyset.MaxKeys
 	// A note is given up after so many keepers have not known it. One or two may be catching up.
@@ -83,15 +80,13 @@ func (r *Relay) Announce(record keyindex.Record, voters int) {
 
 // Flush sends what waits, if it is time: one batch to each keeper, whichever lists they share.
 func (r *Relay) Flush(now peer.Time) {
-	if r.waiting.Len() == 0 || now < r.at || !r.Ceiling.Fits(now, upkeep.Absence, flushBytes) {
+	if r.waiting.Len() == 0 || now < r.at {
 		return
 	}
 	var keepers []peer.Contact
 	batches, wasted := map[ring.ID]keyindex.Records{}, 0
 	tell := func(to peer.Contact) {
-		if r.Ceiling.Welcomes(now, to.ID, upkeep.Puts) {
-			wasted += max(0, r.Calls.Tell(now, to, rpc.Relay, batches[to.ID])-worth(batches[to.ID]))
-		}
+		wasted += max(0, r.Calls.Tell(now, to, rpc.Relay, batches[to.ID])-worth(batches[to.ID]))
 		batches[to.ID] = nil
 	}
 	for _, own := range r.role.Ranges() {

@@ -35,9 +35,6 @@ const (
 	Holdings
 	// Meetings is the keepers that this node itself meets ahead of need: a home's at its start, and again as their sessions lapse.
 	Meetings
-	// Haste is the bytes that this node itself spends on lists that cannot wait for room. Gossip fills a boot's minutes,
-	// and where the heads of blocks wait, all the other leaders step in at many times the cost.
-	Haste
 	// Claims is the labels that are listed for a publisher, to see whether they are free.
 	Claims
 	// Scans is the copies that are gone through for a member that asks how they are doing.
@@ -68,7 +65,6 @@ var quotaRules = [quotas]struct {
 	Errands:       {peer.Allowance{Rate: 32 << 20, Burst: 1 << 30}, ""},
 	Holdings:      {peer.Allowance{Rate: 64, Burst: 8192}, ""},
 	Meetings:      {peer.Allowance{Rate: 0.2, Burst: 256}, ""},
-	Haste:         {peer.Allowance{Rate: 2500, Burst: 120_000}, ""},
 	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
 	Scans:         {peer.Allowance{Rate: 100_000, Burst: 4_000_000}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},

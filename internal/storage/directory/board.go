@@ -7,7 +7,6 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -61,7 +60,7 @@ func (d *Directory) post(now peer.Time, span partition.Span) {
 		}
 		for place := first * size; place < (last+1)*size; place += size / boardsEach {
 			d.findBoard(now, place, func(now peer.Time, board peer.Contact) {
-				rpc.Maintain(d.Calls, now, board, rpc.Post, upkeep.Vital, spanMessage{span}, 0, func(peer.Time, rpc.Raw, rpc.Reply) {})
+				rpc.Call(d.Calls, now, board, rpc.Post, spanMessage{span}, func(peer.Time, rpc.Raw, rpc.Reply) {})
 			})
 		}
 		return
@@ -76,7 +75,7 @@ func (d *Directory) Posters(now peer.Time, p partition.ID, claim, try int, found
 			return
 		}
 		d.findBoard(now, int(p)/size*size+try%boardsEach*size/boardsEach, func(now peer.Time, board peer.Contact) {
-			rpc.Maintain(d.Calls, now, board, rpc.Poster, upkeep.Vital, spanMessage{partition.Block(p, 1)}, 0, func(now peer.Time, posters rpc.Contacts, reply rpc.Reply) {
+			rpc.Call(d.Calls, now, board, rpc.Poster, spanMessage{partition.Span{First: p, Last: p}}, func(now peer.Time, posters rpc.Contacts, reply rpc.Reply) {
 				if len(posters) > 0 {
 					found(now, posters[0])
 				} else if reply.OK && size < partition.Everything.Len() { // it may have fetched its whole block's history

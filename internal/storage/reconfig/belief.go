@@ -10,7 +10,6 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/upkeep"
 )
 
 // Histories are not signed, and what is merged cannot be taken back. But to ignore a report is always safe,
@@ -121,7 +120,6 @@ type rumour struct {
 	presumes  bool // see judges
 	witnesses []witness
 	needed    int
-	unjudged  bool // there was no room to ask one of them
 
 	next []func(peer.Time) // see joinInquiry
 
@@ -257,7 +255,7 @@ func (x *exchanger) real(c quorum.Config, presumes bool) (members []quorum.Membe
 }
 
 // inquire is the second rule. It calls done once.
-func (x *exchanger) inquire(now peer.Time, r *rumour, priority upkeep.Priority, done func(now peer.Time, confirmed bool)) {
+func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, confirmed bool)) {
 	// The likeliest to know are one that is named, and the first of the list. That one has a history if any has.
 	rest := r.witnesses
 	if r.needy && len(rest) > 0 {
@@ -268,11 +266,6 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, priority upkeep.Priority, 
 		rest[0], rest[i] = rest[i], rest[0]
 	}
 	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil).asQuestion()
-	question.priority = min(max(priority, x.haste(now)), upkeep.Puts)
-	isBusy := func(w witness) bool { return !x.Ceiling.Welcomes(now, w.ID, question.priority) }
-	if free := slices.DeleteFunc(slices.Clone(r.witnesses), isBusy); len(free) >= witnesses {
-		r.witnesses = free
-	}
 	x.inquiries = append(x.inquiries, r)
 	var ask func(peer.Time, []witness)
 	ask = func(now peer.Time, unasked []witness) {
@@ -283,10 +276,6 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, priority upkeep.Priority, 
 				next(now)
 			}
 			return
-		}
-		question.putOff = func(now peer.Time) {
-			r.unjudged = true
-			ask(now, unasked[1:])
 		}
 		x.call(now, unasked[0].Contact, question, func(now peer.Time, its *report) {
 			var h quorum.History

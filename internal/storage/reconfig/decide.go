@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -47,7 +46,7 @@ func (l *leader) decide(now peer.Time) {
 	l.writeOff()
 	pieces := slices.DeleteFunc(l.pieces(), l.skips)
 	l.count(pieces)
-	next := l.nextConfig(now, pieces)
+	next := l.nextConfig(pieces)
 	var replaceable, lost []piece
 	for _, p := range pieces {
 		newest := p.history().Newest()
@@ -114,7 +113,6 @@ func (l *leader) count(pieces []piece) {
 	l.refusing, l.doubting, l.unvouched, l.guessing = 0, 0, 0, false
 	l.counted = l.counted || leaderOf(l.list).ID == l.Self.ID && !l.isHead()
 	for _, p := range pieces {
-		p = l.withBusy(p)
 		if p.refuses() {
 			l.refusing += p.span.Len()
 		}
@@ -125,17 +123,6 @@ func (l *leader) count(pieces []piece) {
 			l.unvouched += p.span.Len()
 		}
 	}
-}
-
-// withBusy is a piece as clients would find it: a member that has no room for the leader's call still answers theirs. No step rests on it.
-func (l *leader) withBusy(p piece) piece {
-	p.votes = slices.Clip(p.votes)
-	for _, m := range p.history().Pending() {
-		if f := find(l.followers, m.ID); f != nil && f.putOffAt != 0 && f.report == nil && !l.seemsGone(m) {
-			p.votes = append(p.votes, quorum.Vote{Member: cmp.Or(l.met[m.ID], m), History: p.history()})
-		}
-	}
-	return p
 }
 
 // propose enters a configuration for all of some pieces, so that they become one run.
@@ -181,14 +168,11 @@ func (l *leader) isAboutToResign(f *follower) bool {
 }
 
 // nextConfig is what a proposal would be now: the keepers of the list that have caught up.
-func (l *leader) nextConfig(now peer.Time, pieces []piece) quorum.Config {
+func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	next := quorum.Config{Members: []quorum.Member{l.Index.Member}, AsOf: l.writeOffs.asOf()}
 	for _, f := range l.followers {
 		room := f.listed || len(next.Members) < smallestConfig
 		isCurrent := func(p piece) bool { return p.history().Current().Includes(f.report.member) }
-		if f.report == nil && f.listed && l.passesOver(now, f) {
-			next.Members = append(next.Members, l.seatOf(f.ID)...)
-		}
 		if f.report == nil || !f.report.keeper || l.isAboutToResign(f) {
 			continue
 		}
@@ -212,15 +196,6 @@ func (l *leader) nextConfig(now peer.Time, pieces []piece) quorum.Config {
 	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
 	next.Line = next.Nonce
 	return next
-}
-
-// seatOf returns a node as the current configuration has it, unless it is known to have become another member, or is written off.
-func (l *leader) seatOf(id ring.ID) []quorum.Member {
-	c := l.Index.Vote(l.span.Last).History.Current()
-	return slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool {
-		met, has := l.met[id]
-		return m.ID != id || has && met != m || l.writeOffs.gone[id] > c.AsOf
-	})
 }
 
 // mayRefound reports whether partitions may start afresh: nobody has brought a history of them for a while, the

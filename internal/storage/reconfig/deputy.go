@@ -121,8 +121,8 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	}
 	d.probeAt = now + budget.Call
 	for _, k := range slices.Backward(r.justAhead()) { // a reply shows a new process
-		rpc.Maintain(r.Calls, now, k.Contact, rpc.Greet, upkeep.Puts, rpc.Raw{}, 0, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
-			if !reply.OK && !reply.Later {
+		rpc.Call(r.Calls, now, k.Contact, rpc.Greet, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
+			if !reply.OK {
 				d.unfit[k.ID] = now
 			}
 		})

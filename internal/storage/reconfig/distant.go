@@ -38,7 +38,7 @@ func (l *leader) sought(now peer.Time) (ids []ring.ID) {
 func (l *leader) hasSought(now peer.Time) bool {
 	sought, all := l.sought(now), true
 	for _, f := range l.followers {
-		if f.report != nil && !l.passesOver(now, f) && slices.ContainsFunc(sought, func(id ring.ID) bool { return !slices.Contains(f.report.sought, id) }) {
+		if f.report != nil && slices.ContainsFunc(sought, func(id ring.ID) bool { return !slices.Contains(f.report.sought, id) }) {
 			f.stale, all = true, false
 		}
 	}

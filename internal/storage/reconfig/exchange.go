@@ -60,8 +60,8 @@ type exchanger struct {
 const (
 	// replyWithin is how long a reply waits for the pull. After that it says "catching up".
 	replyWithin = 900 * time.Millisecond
-	// exchangeBytes is about what one takes, and replyBytes the body of its reply.
-	exchangeBytes, replyBytes = 350, 40
+	// exchangeBytes is about what one takes.
+	exchangeBytes = 350
 )
 
 // anyHistory reports whether this node's history of some partition of a span passes a test.
@@ -126,13 +126,6 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 	var send func(peer.Time, report)
 	send = func(now peer.Time, mine report) {
 		x.post(now, to, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
-			if reply.Later && mine.putOff != nil {
-				mine.putOff(now)
-				return
-			}
-			if mine.priority == upkeep.Vital {
-				x.Budget.Charge(now, x.Self.ID, budget.Haste, reply.Cost)
-			}
 			theirs, ok := x.read(now, reply.From, body, &mine)
 			if theirs.puzzled && mine.brief {
 				mine.brief = false
@@ -171,14 +164,10 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 			return
 		}
 		x.merge(now, to, theirs, mine.asLeader, func(now peer.Time, ok bool) {
-			switch {
-			case ok:
-				done(now, theirs)
-			case theirs.unjudged && mine.putOff != nil:
-				mine.putOff(now)
-			default:
-				done(now, nil)
+			if !ok {
+				theirs = nil
 			}
+			done(now, theirs)
 		})
 	})
 }
@@ -210,12 +199,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 		case !x.Budget.Grant(now, from.ID, budget.Rumours, 1):
 			proceedWithoutGaps(now)
 		default:
-			x.inquire(now, r, theirs.priority, func(now peer.Time, confirmed bool) {
-				if !confirmed && r.unjudged {
-					theirs.unjudged = true
-					done(now, false)
-					return
-				}
+			x.inquire(now, r, func(now peer.Time, confirmed bool) {
 				if !confirmed {
 					x.refused(r)
 				}

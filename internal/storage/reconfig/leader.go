@@ -24,16 +24,16 @@ type leader struct {
 	stir                  // of the list
 
 	priority          upkeep.Priority // of its calls
-	pressed           bool            // it does not wait for its list to be still
+	patience          budget.Patience
+	pressed           bool // it does not wait for its list to be still
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
 
 	openedAt   peer.Time // when it last proposed
-	busyUntil  peer.Time // a change that has begun is no routine work until then
+	busyUntil  peer.Time // a change that has begun is seen through until then, room or not
 	outgrownAt peer.Time // since when a new configuration has been wanted, or zero
 	dueAt      peer.Time // since when it has waited only for fresh reports, or zero
 	freshFrom  peer.Time // calls that began before then must be made again
-	shortFrom  peer.Time // since when more than routine work has lacked room, or zero
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
 
 	turn       turn
@@ -67,7 +67,6 @@ type follower struct {
 
 	changedAt   peer.Time // when it was first seen to have restarted, or the span to have other keys, since it reported
 	overheardAt peer.Time // when it last called as a leader itself, and was as it had reported
-	putOffAt    peer.Time // since when it has had no room for a call, or zero
 	announced   bool      // it has reported unasked, so it is there
 	draining    bool      // it said so then
 	stale       bool      // a proposal waits for it to report again
@@ -113,7 +112,7 @@ func (l *leader) work(now peer.Time) {
 		l.canvassing = false
 		l.decide(now)
 		l.judgeUrgency(now)
-	} else if l.doubting > 0 && l.seemsCovered() { // its followers may wait for room for long
+	} else if l.doubting > 0 && l.seemsCovered() { // its followers may wait for room
 		l.doubting = 0
 	}
 	l.revision = l.Index.Revision
@@ -126,7 +125,7 @@ func (l *leader) work(now peer.Time) {
 // since a pull goes on for as long as its source likes. Nor is one that may not be asked yet: two in crash loops would take turns at that.
 func (l *leader) heardEnough(now peer.Time) bool {
 	awaited := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool {
-		return f.silent || !f.calling && (f.report != nil || now < f.notUntil || l.passesOver(now, f))
+		return f.silent || !f.calling && (f.report != nil || now < f.notUntil)
 	})
 	if len(awaited) > 2 || slices.ContainsFunc(awaited, func(f *follower) bool { return !f.calling || now-f.calledAt < budget.Settle }) {
 		return false
@@ -368,8 +367,8 @@ func isNews(mine, theirs quorum.History, them quorum.Member) bool {
 
 // contact exchanges reports with a follower, and first looks for it if its address is in doubt.
 func (l *leader) contact(now peer.Time, f *follower) {
-	if !l.Calls.MayMaintain(now, f.Contact, l.priorityFor(now, f), exchangeBytes) {
-		l.putOff(now, f)
+	if !l.mayCall(now, f) {
+		l.reviewAt = min(l.reviewAt, now+budget.Call/2)
 		return
 	}
 	f.calling, f.calledAt = true, now
@@ -396,27 +395,16 @@ func (l *leader) contact(now peer.Time, f *follower) {
 	})
 }
 
-// putOff ends a contact for which one end has no room.
-func (l *leader) putOff(now peer.Time, f *follower) {
-	if !f.silent {
-		l.shortFrom = cmp.Or(l.shortFrom, now)
+// mayCall reports whether both ends have room for a call, or the leader has waited long enough for that.
+// A change that has begun is seen through.
+func (l *leader) mayCall(now peer.Time, f *follower) bool {
+	priority := l.priorityFor(f)
+	if l.Ceiling.Welcomes(now, f.ID, priority) && l.Ceiling.Grant(now, priority, exchangeBytes) || now < l.busyUntil && !f.silent {
+		return true
 	}
-	if f.calling {
-		f.notUntil = max(f.notUntil, now+budget.Call/2)
-	}
-	f.calling, l.reviewAt = false, min(l.reviewAt, now+budget.Call/2)
-	if !l.Ceiling.Welcomes(now, f.ID, l.priorityFor(now, f)) {
-		f.putOffAt = cmp.Or(f.putOffAt, now)
-	}
-}
-
-// passesOver reports whether the leader goes on without a follower that has no room. It stays a member, and is told later.
-func (l *leader) passesOver(now peer.Time, f *follower) bool {
-	patience := budget.Refresh / 2
-	if l.priority <= upkeep.Puts {
-		patience = budget.Answer
-	}
-	return f.putOffAt != 0 && now-f.putOffAt >= patience && !f.silent
+	overdue := l.patience.Overdue(now, priority)
+	l.patience.Spend(exchangeBytes)
+	return overdue
 }
 
 // call leaves out the members that the follower is thought to know.
@@ -426,8 +414,7 @@ func (l *leader) call(now peer.Time, f *follower) {
 		known = configsWhere(f.report.runs, func(c quorum.Config) bool { return c.Members != nil })
 	}
 	mine := l.compose(l.span, known)
-	mine.asLeader, mine.priority, mine.sought, mine.amongStrangers = true, l.priorityFor(now, f), l.sought(now), l.isHead()
-	mine.putOff = func(now peer.Time) { l.putOff(now, f) }
+	mine.asLeader, mine.priority, mine.sought, mine.amongStrangers = true, l.priorityFor(f), l.sought(now), l.isHead()
 	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
 }
 
@@ -437,7 +424,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		l.searchAfresh()
 	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
-	f.disbelieved, f.stale, f.changedAt, f.putOffAt = f.disbelieved && f.silent, false, 0, 0
+	f.disbelieved, f.stale, f.changedAt = f.disbelieved && f.silent, false, 0
 	mine, floor := l.Index.In(l.span), uint32(0)
 	for _, run := range mine {
 		floor = max(floor, run.Value.History.Floor)

@@ -26,6 +26,7 @@ type member struct {
 	lookAt    peer.Time
 	locating  bool
 	reporting int
+	patience  budget.Patience
 
 	advertiseAt   peer.Time
 	advertiseFrom uint64 // it has nothing to post before this revision of the index
@@ -143,9 +144,9 @@ func (m *member) report(now peer.Time) {
 	}
 	first, dueAt, priority := m.next(now)
 	if priority == upkeep.Puts && m.spoken.At(first).at <= m.orderedAt { // its first word in this run, or since an order
-		priority = m.haste(now)
+		priority = upkeep.Vital
 	}
-	if dueAt > now || !m.Ceiling.Affords(now, priority, exchangeBytes+budget.LookupBytes) {
+	if dueAt > now || !m.mayReport(now, priority) {
 		m.lookAt = min(max(dueAt, now+budget.Answer), now+budget.Call)
 		return
 	}
@@ -167,12 +168,6 @@ func (m *member) report(now peer.Time) {
 			mine = m.compose(span, m.knownTo(leader.ID, span))
 		}
 		mine.priority = priority
-		if last.at < m.orderedAt { // no reminder would follow
-			mine.putOff = func(now peer.Time) {
-				m.reporting, m.lookAt = m.reporting-1, now+budget.Answer
-				m.spoken.Set(mine.span, last)
-			}
-		}
 		m.spoke(now, mine.span, false)
 		if leader.ID != m.Self.ID {
 			m.reporting++
@@ -188,6 +183,17 @@ func (m *member) report(now peer.Time) {
 		m.Alarms.Set(now, m.report)
 	}
 	m.Ceiling.Bill(func() { m.Directory.Leader(now, first, take) })
+}
+
+// mayReport reports whether this node has room for a report, or has waited long enough for that.
+func (m *member) mayReport(now peer.Time, priority upkeep.Priority) bool {
+	const bytes = exchangeBytes + budget.LookupBytes
+	if m.Ceiling.Grant(now, priority, bytes) {
+		return true
+	}
+	overdue := m.patience.Overdue(now, priority)
+	m.patience.Spend(bytes)
+	return overdue
 }
 
 // urgencyOf is the priority of a report on a partition.

@@ -51,7 +51,7 @@ func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
 	heard := pieces[slices.IndexFunc(pieces, func(heard piece) bool { return heard.span.Contains(p) })]
 	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
 	changing := now-max(l.movedAt, l.openedAt) < budget.Settle
-	return env.Outlook{Obstacle: l.withBusy(heard).obstacle(), Passing: unheard || changing || l.standingBy}
+	return env.Outlook{Obstacle: heard.obstacle(), Passing: unheard || changing || l.standingBy}
 }
 
 func (p piece) obstacle() env.Obstacle {

@@ -6,7 +6,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -20,9 +19,8 @@ func (m *pair) Read(r *wire.Reader) { m[0], m[1] = r.Bytes(), r.Bytes() }
 
 // A letter is a report that waits for company.
 type letter struct {
-	body     rpc.Raw
-	priority upkeep.Priority
-	done     func(peer.Time, rpc.Raw, rpc.Reply)
+	body rpc.Raw
+	done func(peer.Time, rpc.Raw, rpc.Reply)
 }
 
 func encode(m rpc.Message) rpc.Raw {
@@ -31,18 +29,17 @@ func encode(m rpc.Message) rpc.Raw {
 	return rpc.Raw(w)
 }
 
-// post sends a report. If either end has no room for it, the reply says Later.
+// post is rpc.Call for a report.
 func (x *exchanger) post(now peer.Time, to peer.Contact, mine report, done func(peer.Time, rpc.Raw, rpc.Reply)) {
 	const company = 50 * time.Millisecond // each waits for a sync of its own
-	l := &letter{encode(mine), mine.priority, done}
+	l := &letter{encode(mine), done}
 	if wraps := mine.span.First == 0 || mine.span.Last == partition.Everything.Last; !mine.asLeader || !wraps || len(l.body) > peer.MaxMessage {
-		rpc.Attempt(x.Calls, now, to, rpc.Report, l.priority, l.body, replyBytes, done)
+		rpc.Call(x.Calls, now, to, rpc.Report, l.body, done)
 		return
 	}
 	if first := x.outbox[to]; first != nil {
 		delete(x.outbox, to)
-		both, priority := pair{first.body, l.body}, min(first.priority, l.priority)
-		rpc.Attempt(x.Calls, now, to, rpc.Reports, priority, both, 2*replyBytes, func(now peer.Time, replies pair, reply rpc.Reply) {
+		rpc.Call(x.Calls, now, to, rpc.Reports, pair{first.body, l.body}, func(now peer.Time, replies pair, reply rpc.Reply) {
 			first.done(now, replies[0], reply)
 			done(now, replies[1], reply)
 		})
@@ -51,7 +48,7 @@ func (x *exchanger) post(now peer.Time, to peer.Contact, mine report, done func(
 	x.outbox[to] = l
 	x.Alarms.SetUnless(now+company, func() bool { return x.outbox[to] != l }, func(now peer.Time) {
 		delete(x.outbox, to)
-		rpc.Attempt(x.Calls, now, to, rpc.Report, l.priority, l.body, replyBytes, done)
+		rpc.Call(x.Calls, now, to, rpc.Report, l.body, done)
 	})
 }
 

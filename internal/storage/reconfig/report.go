@@ -34,8 +34,6 @@ type report struct {
 
 	known          []quorum.History // not sent: the configurations whose members to leave out
 	amongStrangers bool             // not sent: the members have yet to meet
-	putOff         func(peer.Time)  // not sent: if set, it alone is told that one end had no room for the exchange
-	unjudged       bool             // not sent: it was not merged, for want of room to ask witnesses
 	isReply        bool             // not sent
 	// In a reply, these leave out what the request has too.
 	sameDigests, sameRuns bool
@@ -168,7 +166,7 @@ func (m *report) epoch() (highest uint32) {
 }
 
 func (m *report) source(at peer.Contact) antientropy.Source {
-	priority := min(m.priority, upkeep.Absence) // a leader's whole round waits for it
+	priority := min(max(m.priority, upkeep.Puts), upkeep.Absence) // a leader's whole round waits for it
 	return antientropy.Source{Contact: at, Span: m.span, Keys: m.keys, Located: m.located, Serial: m.serial, Priority: priority, Shared: m.asLeader}
 }
 

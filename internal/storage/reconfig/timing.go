@@ -14,7 +14,7 @@ import (
 	"driftwood/internal/upkeep"
 )
 
-// This file says when a leader acts: once its list is still, and there is room for work of that urgency.
+// This file says when a leader acts: once its list is still, and there is room for work of that urgency, or it has waited as long as it may.
 // That trades upkeep against the failures that a list can bear. No answer rests on it.
 
 // Waits is how long reconfiguration puts things off. Any values are safe, and storms draw them at random.
@@ -37,8 +37,6 @@ const (
 	largeConfig, deadMembers = 16, 2
 	// outbidGap spaces the proposals that a liar can bring about.
 	outbidGap = 45 * time.Second
-	// overdueAfter is half of the 40 rounds in which puts, 404s and votes must be back.
-	overdueAfter = 40 * time.Second
 	// longestQuiet is how seldom a leader and a follower that agree compare their records.
 	longestQuiet = 8 * budget.Refresh
 )
@@ -61,14 +59,6 @@ func (s *stir) move(now peer.Time, w Waits) {
 // stillAt is when to stop waiting for its end, unless it goes on.
 func (s stir) stillAt(w Waits) peer.Time { return min(s.movedAt+w.Still, s.stirredAt+w.Stir) }
 
-// haste is the priority of work that cannot wait for room, for as long as the quota for it lasts.
-func (x *exchanger) haste(now peer.Time) upkeep.Priority {
-	if x.Budget.Left(now, x.Self.ID, budget.Haste) > 0 {
-		return upkeep.Vital
-	}
-	return upkeep.Puts
-}
-
 // judgeUrgency sets the priority of the leader's calls, before anybody is asked.
 func (l *leader) judgeUrgency(now peer.Time) {
 	founds := l.isHead() || l.anyHistory(l.span, l.isUnfounded)
@@ -77,18 +67,11 @@ func (l *leader) judgeUrgency(now peer.Time) {
 	case l.anyHistory(l.span, quorum.History.Empty) && !l.growth.small && !l.growth.lately(now, budget.Refresh):
 		l.priority = upkeep.Puts // just after a cut, a view can make it the leader of far too much
 	case l.pressed, l.anyHistory(l.span, l.cannotWait), l.growth.lately(now, budget.Refresh) && l.anyHistory(l.span, l.restsOnLaptops):
-		l.priority = l.haste(now)
+		l.priority = upkeep.Vital
 	case now < l.busyUntil: // half of a change refuses puts
 		l.priority = min(l.priority, upkeep.Puts)
 	default:
 		l.priority = l.urgency()
-	}
-	l.priority = max(l.priority, l.haste(now))
-	if l.priority == upkeep.Routine || l.shortFrom != 0 && now-l.shortFrom > overdueAfter+budget.Settle {
-		l.shortFrom = 0
-	}
-	if l.shortFrom != 0 && now-l.shortFrom > overdueAfter {
-		l.priority = l.haste(now)
 	}
 }
 
@@ -227,8 +210,9 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	if harmless && (restless || keepsCampus && !l.pressed) || l.waitsForList(now) || l.awaitsHeal(now, pieces) {
 		return false
 	}
-	begun := l.dueAt != 0 && now < l.busyUntil                                         // or its fresh reports would be wasted
-	return begun || l.Ceiling.Affords(now, l.priority, len(l.followers)*exchangeBytes) // the changes that wait become one
+	begun := l.dueAt != 0 && now < l.busyUntil // or its fresh reports would be wasted
+	hasRoom := l.Ceiling.Affords(now, l.priority, len(l.followers)*exchangeBytes)
+	return begun || hasRoom || l.patience.Overdue(now, l.priority) // the changes that wait become one
 }
 
 // awaitsHeal reports whether lab machines have lost so many that no change would bring the 404s back, while puts go on.
@@ -356,7 +340,7 @@ func (l *leader) reportsFresh(now peer.Time, oldest time.Duration) bool {
 	l.dueAt = cmp.Or(l.dueAt, now)
 	all := true
 	for _, f := range l.followers {
-		if !f.silent && !l.passesOver(now, f) && max(f.heardAt, f.overheardAt) < l.dueAt-oldest {
+		if !f.silent && max(f.heardAt, f.overheardAt) < l.dueAt-oldest {
 			f.stale, all = true, false
 		}
 	}
