@@ -1,22 +1,9 @@
 """Classes read fresh blobs while their homes and holders fail in mid-transfer, beside steady gets, puts and editions."""
-from rig import *
-import judge
+from load import *
 
-BLOCK = 60 << 10
-SMALL = [1, 100, 1023, 1024, 1025, 1200, BLOCK - 1, BLOCK, BLOCK + 1, 2 * BLOCK, 2 * BLOCK + 1]
 PLACES = [0, 0x6A09E667F3BCC908, 0xBB67AE8584CAA73B, 0x3C6EF372FE94F82B, 0xA54FF53A5F1D36F1, 0x510E527FADE682D1]
 UPLINK = 200e6 / 8
-R = random.Random(SEED)
-bodies, acked, doomed, rotted, threads, failing = {}, [], [], set(), [], set()
-stopping = threading.Event()
-
-
-def later(f, *args):
-    threads.append(spawn(f, *args))
-
-
-def labs(campus=None):
-    return [n for n in NODES if n.lab and campus in (None, n.campus)]
+doomed, rotted, failing = [], set(), set()
 
 
 def home(key, campus):
@@ -26,40 +13,6 @@ def home(key, campus):
 
     homes = labs(campus) or [n for n in NODES if n.campus == campus and "--private" not in n.flags]
     return min([n for n in homes if n not in failing], key=distance)
-
-
-def fresh(r, size):
-    body = r.randbytes(size) if size <= 2 * MIB else r.randbytes(size // 64 + 1) * 63 + r.randbytes(size // 64 - 63)
-    key = sha(body)
-    bodies[key] = body
-    return key
-
-
-def put(node, key):
-    holders = node.put(bodies[key], key)["reply"].get("holders", [])
-    if holders and len(bodies[key]) <= 2 * MIB:
-        acked.append(key)
-    return [n for n in NODES if n.id in holders]
-
-
-def steadily(rate, f):
-    def tick():
-        for i in range(10**9):
-            if stopping.wait(1 / rate):
-                return
-            later(f, random.Random(f"{SEED} {f.__name__} {i}"))
-
-    later(tick)
-
-
-def any_get(r):
-    key, node = r.choice(acked[-30:] if r.random() < 0.4 else acked), r.choice(NODES)
-    size = len(bodies[key])
-    node.get(key, bodies[key], "steady", sorted(r.sample(range(size + 1), 2)) if size and r.random() < 0.15 else None)
-
-
-def absent_get(r):
-    r.choice(NODES).get(r.randbytes(32).hex(), b"", "absent")
 
 
 def doomed_get(r):
@@ -95,20 +48,6 @@ def rot(r):
         node.get(key, bodies[key], "rotted")
 
 
-def sever(inside, seconds):
-    table = "cut%d" % threading.get_ident()
-    addresses = "{ %s }" % ", ".join(n.ip for n in inside)
-    others = "{ %s }" % ", ".join(n.ip for n in NODES if n not in inside)
-    for node in inside:
-        node.event("cut")
-    sh(f"nft 'add table ip {table}; add chain ip {table} c {{ type filter hook input priority 0; }};"
-       f"add rule ip {table} c ip saddr {addresses} ip daddr {others} drop; add rule ip {table} c ip saddr {others} ip daddr {addresses} drop'")
-    time.sleep(seconds)
-    sh("nft delete table ip " + table)
-    for node in inside:
-        node.event("healed")
-
-
 def take_down(keys, at):
     note(op="ordering", keys=keys)
     if cli("authority", "takedown", ROOT + "/auth", *keys, "--api", at.api).returncode == 0:
@@ -124,7 +63,8 @@ def watch_order(node, key):
 
 def fail(kind, node, key, seconds):
     if kind in ("cut", "cut campus"):
-        sever([n for n in NODES if n is node or kind == "cut campus" and n.campus == node.campus], 2 * seconds)
+        with cut_off([n for n in NODES if n is node or kind == "cut campus" and n.campus == node.campus]):
+            time.sleep(2 * seconds)
     elif kind == "pause":
         node.pause()
         time.sleep(2 * seconds)
@@ -136,10 +76,7 @@ def fail(kind, node, key, seconds):
     else:
         node.kill() if kind == "kill" else node.power_off()
         if kind in ("wipe", "restore"):
-            node.event("forgot")
-            shutil.rmtree(node.data)
-        if kind == "restore":
-            sh(f"cp -a {node.disk}/old {node.data}")
+            node.wipe() if kind == "wipe" else node.restore()
         time.sleep(seconds)
         node.start()
     for old in doomed + acked[-8:]:  # its first answers are the likeliest to be wrong
@@ -167,10 +104,6 @@ def lesson(kind, whom, size, campus, old):
         return take_down([key, old.pop(), old.pop(0)], victim)
     failing.add(victim)
     later(fail, kind, victim, key, seconds)
-
-
-def change(node, name, what, method, path, body=None, **more):
-    return note(op="change", name=name, what=what, **more, **node.json(method, "/v1/courses/" + name + path, body))["reply"]
 
 
 def lecture(owner, editions):
@@ -234,10 +167,7 @@ def main():
     for node in (laptops[0], NODES[4]):
         node.json("PUT", "/v1/follows/solo")
     for node in NODES:
-        node.pause()
-        time.sleep(0.02)
-        sh(f"cp -a {node.data} {node.disk}/old")
-        node.resume()
+        node.back_up()
 
     def open_course(r):
         node, name = r.choice(NODES), r.choice(["solo", "solo", "duet"])
@@ -262,11 +192,7 @@ def main():
         lesson(kind, whom, size, R.choice([0, 0, 0, 3, 3, 1] if kind != "takedown" else [0, 3]), old)
         time.sleep(max(2, began + 8 * (i + 1) - now()))
     until(lambda: not failing, 30)
-    stopping.set()
-    note(op="calm")
-    for thread in threads:
-        thread.join()
-    say("the faults are over")
+    stop_clients()
 
     kept = set(judge.acknowledged(record())) & set(bodies) - set(doomed)
     for entry in record():  # rot is only promised to be found once it is read
@@ -287,9 +213,7 @@ def main():
     left = [f"{d}/{f}" for n in NODES for d, _, names in os.walk(n.data) for f in names if is_doomed(f"{d}/{f}")]
     expect(not left, "no disk keeps what was taken down", left[:5])
     expect(guest.metric("guest") == 1, "the guest is one")
-    for promise, (checked, breaches) in judge.verdicts(record()).items():
-        expect(checked and not breaches, promise, f"({len(breaches)} of {checked})", *["\n\t" + json.dumps(b) for b in breaches[:4]])
-    say(judge.summary(record()))
+    judge_record(*judge.BLOBS, *judge.TAKEDOWNS, *judge.EDITIONS, *judge.WITHDRAWALS)
 
 
 def is_doomed(path):
@@ -298,12 +222,6 @@ def is_doomed(path):
     except OSError:
         return False
     return any(key in path or bodies[key][:400] == start for key in doomed)
-
-
-def record():
-    with LOCK:
-        RECORD.flush()
-        return judge.load(OUT + "/record.jsonl")
 
 
 run(main)

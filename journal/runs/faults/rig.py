@@ -2,14 +2,15 @@
 
 Each script here is run as: SCRIPT PROGRAM SEED OUT. OUT gets record.jsonl and the nodes' logs.
 """
-import collections, concurrent.futures, fcntl, hashlib, http.client, json, os, random, shutil, signal, struct
+import collections, concurrent.futures, contextlib, fcntl, hashlib, http.client, json, os, random, shutil, signal, struct
 import subprocess, sys, tempfile, threading, time, traceback
+import judge
 
 if not os.environ.get("IN_NAMESPACE"):
     os.execvpe("unshare", ["unshare", "-nm", sys.executable, "-uB"] + sys.argv, dict(os.environ, IN_NAMESPACE="1"))
 
 PROGRAM, SEED, OUT = os.path.abspath(sys.argv[1]), int(sys.argv[2]), os.path.abspath(sys.argv[3])
-MIB = 1 << 20
+MIB, API, PUBLIC = 1 << 20, 18470, 18480
 os.makedirs(OUT, exist_ok=True)
 ROOT = tempfile.mkdtemp(prefix="driftwood-faults-", dir=os.environ.get("SCRATCH", "/dev/shm"))
 RECORD, LOCK, BEGAN = open(OUT + "/record.jsonl", "w"), threading.Lock(), time.monotonic()
@@ -102,15 +103,17 @@ class Node:
         self.id = cli("authority", "issue", ROOT + "/auth", "--campus", "c%d" % campus, "--out", self.disk + ".cred",
                       *["--no-store"] * (not lab)).stdout.split()[0]
         note(op="node", at=self.n, id=self.id, campus=campus, lab=lab, flags=self.flags)
+        self.event("down")
         NODES.append(self)
 
-    api = property(lambda self: self.api_ip + ":18470")
+    api = property(lambda self: "%s:%d" % (self.api_ip, API))
 
     def event(self, what):
         note(op="event", at=self.n, what=what)
 
     def start(self):
         seeds = ",".join(n.ip + ":18471" for n in NODES[:3] if n is not self)
+        self.event("starting")
         self.process = subprocess.Popen(
             [PROGRAM, "node", "--credential", self.disk + ".cred", "--data", self.data, "--run-dir", self.disk + ".run",
              "--listen", self.ip + ":18471", "--api", self.api, "--join", seeds, "--on-battery", "--on-metered",
@@ -137,8 +140,23 @@ class Node:
         self.process.send_signal(signal.SIGSTOP)
 
     def resume(self):
+        self.event("starting")
         self.process.send_signal(signal.SIGCONT)
         self.event("up")
+
+    def back_up(self):
+        self.pause()
+        time.sleep(0.02)
+        sh(f"cp -a {self.data} {self.disk}/old")
+        self.resume()
+
+    def wipe(self):
+        self.event("forgot")
+        shutil.rmtree(self.data)
+
+    def restore(self):
+        self.wipe()
+        sh(f"cp -a {self.disk}/old {self.data}")
 
     def own_disk(self, size):
         sh(f"truncate -s {size} {self.disk}.img && mkfs.ext4 -q -m0 -N 60000 -J size=32 {self.disk}.img")
@@ -169,9 +187,9 @@ class Node:
 
         return {key for key, path in self.files("store").items() if key in keys and holds(key, path)}
 
-    def http(self, method, path, body=None, headers={}, midway=None):
+    def http(self, method, path, body=None, headers={}, midway=None, port=API):
         entry, data = dict(at=self.n, t=now(), status=0), b""
-        connection = http.client.HTTPConnection(self.api_ip, 18470, timeout=45)
+        connection = http.client.HTTPConnection(self.api_ip, port, timeout=45)
         try:
             connection.request(method, path, body, headers)
             answer = connection.getresponse()
@@ -186,7 +204,7 @@ class Node:
             entry.update(short=True, error=repr(e))
         connection.close()
         if entry["status"] >= 400:
-            entry["error"] = data[:200].decode(errors="replace")
+            entry["error"] = data[:700].decode(errors="replace")
         return dict(entry, end=now()), data
 
     def json(self, method, path, body=None):
@@ -197,18 +215,39 @@ class Node:
         lines = self.http("GET", "/metrics")[1].decode().splitlines()
         return sum(float(line.split()[-1]) for line in lines if line.startswith("driftwood_" + name))
 
-    def put(self, body, key=None):
+    def put(self, body, key=None, **more):
         key = key or sha(body)
-        return note(op="put", key=key, size=len(body), **self.json("PUT", "/v1/blobs/" + key, body))
+        return note(op="put", key=key, size=len(body), **more, **self.json("PUT", "/v1/blobs/" + key, body))
 
-    def get(self, key, body, tag="", span=None, local=False, midway=None):
+    def get(self, key, body, tag="", span=None, local=False, midway=None, path=None, port=API, **more):
         """Records the sums of what came, and of as many of the bytes that were due."""
         headers = {"Range": "bytes=%d-%d" % (span[0], span[1] - 1)} if span else {}
-        entry, data = self.http("GET", ("/v1/local/blobs/" if local else "/v1/blobs/") + key, None, headers, midway)
+        entry, data = self.http("GET", path or ("/v1/local/blobs/" if local else "/v1/blobs/") + key, None, headers, midway, port)
         due = memoryview(body)[slice(*span or [None])]
         if entry["status"] in (200, 206):
             entry.update(got=sha(data), length=len(data), due=key if len(data) == len(body) else sha(due[:len(data)]))
-        return note(op="local" if local else "get", key=key, size=len(body), due_length=len(due), tag=tag, **entry)
+        return note(op="part" if path else "local" if local else "get", key=key, size=len(body), due_length=len(due), tag=tag, **more, **entry)
+
+
+@contextlib.contextmanager
+def cut_off(inside):
+    """Nodes dial TCP from 127.0.0.1, which tells no side. So no tunnel works during a cut."""
+    table = "cut%d" % threading.get_ident()
+    addresses = "{ %s }" % ", ".join(n.ip for n in inside)
+    others = "{ %s }" % ", ".join(n.ip for n in NODES if n not in inside)
+    for node in inside:
+        node.event("cut")
+    sh(f"nft 'add table ip {table}; add chain ip {table} c {{ type filter hook input priority 0; }}; add rule ip {table} c tcp dport 18471 drop;"
+       f"add rule ip {table} c ip saddr {addresses} ip daddr {others} drop; add rule ip {table} c ip saddr {others} ip daddr {addresses} drop'")
+    yield
+    sh("nft delete table ip " + table)
+    for node in inside:
+        node.event("healed")
+
+
+def silence_the_dead():
+    sh("nft 'add table ip silence; add chain ip silence c { type filter hook input priority 0; };"
+       "add rule ip silence c ip protocol icmp drop; add rule ip silence c tcp sport 18471 tcp flags rst drop'")
 
 
 def boot():
@@ -227,6 +266,24 @@ def folder(files):
         with open(path + "/" + name, "wb") as f:
             f.write(body)
     return path
+
+
+def record():
+    with LOCK:
+        RECORD.flush()
+        return judge.load(OUT + "/record.jsonl")
+
+
+def judge_record(*promises):
+    """Each of these promises must have applied to some call. All that applied must hold, and catch a planted lie."""
+    entries = record()
+    verdicts = judge.verdicts(entries)
+    for promise in set(promises) - set(verdicts):
+        expect(False, promise, "(it applied to no call)")
+    for promise, (checked, breaches) in verdicts.items():
+        expect(not breaches, promise, f"({len(breaches)} of {checked})", *["\n\t" + json.dumps(b) for b in breaches[:4]])
+    expect(not (missed := judge.plant_lies(entries)), "each promise catches one planted lie", missed)
+    say(judge.summary(entries))
 
 
 def run(main):
