@@ -68,14 +68,23 @@ func awaitStrength(ctx context.Context, nodes []*localnet.Node) error {
 	defer cancel()
 	return localnet.Poll(ctx, func() error {
 		for _, node := range nodes {
-			if status, err := node.Client.Status(ctx); err != nil {
+			status, err := node.Client.Status(ctx)
+			if err != nil {
 				return err
-			} else if !status.Voting || slices.Contains(status.Troubles, "at-risk") || slices.Contains(status.Troubles, "doubt") {
+			}
+			if !isStrong(status) {
 				return fmt.Errorf("%s is still catching up", node.Name)
 			}
 		}
 		return nil
 	})
+}
+
+// isStrong does not wait for a newcomer's votes where the lists are strong without it, since those take it in only after a minute.
+func isStrong(status client.Status) bool {
+	const fullMargin = 3
+	isSpare := status.Start == "first" && status.Margin == fullMargin
+	return (status.Voting || isSpare) && !slices.Contains(status.Troubles, "at-risk") && !slices.Contains(status.Troubles, "doubt")
 }
 
 // putBlobs returns the holders of the first blob.

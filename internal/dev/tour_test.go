@@ -21,6 +21,15 @@ func TestTheTourWaitsForVotesAndCopies(t *testing.T) {
 	}
 }
 
+func TestTheTourWaitsForANewcomersVotesOnlyIfTheyAreNeeded(t *testing.T) {
+	if !isStrong(client.Status{Start: "first", Margin: 3}) {
+		t.Error("it waits for a newcomer that no list needs")
+	}
+	if isStrong(client.Status{Start: "first", Margin: 2}) || isStrong(client.Status{Start: "reboot", Margin: 3}) {
+		t.Error("it goes on without votes that are needed")
+	}
+}
+
 func TestNewcomersGoToTheEmptiestCampus(t *testing.T) {
 	for _, campus := range campuses {
 		taken := []localnet.Spec{{Name: "a", Campus: campus, AlwaysOn: true}, {Name: "b", Campus: campus}}
