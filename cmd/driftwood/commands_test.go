@@ -110,6 +110,8 @@ func TestMistakesGetOneLine(t *testing.T) {
 	fail(t, program, exitUsage, "64 lower-case hex", "get", "lecture.mp4")
 	fail(t, program, exitUsage, "-o FILE", "get", absentKey, "--json")
 	fail(t, program, exitUsage, "from 0 to 100", "dev", "--churn=NaN")
+	fail(t, program, exitUsage, "`driftwood course describe --help`", "course", "describe", "tides")
+	fail(t, program, exitUsage, "not in UTF-8", "course", "describe", "tides", "--title", "Caf\xe9")
 	fail(t, program, exitUsage, "--campus can be given only once", "ok-to-stop", "--campus", "north", "--campus=south")
 	fail(t, program, exitUsage, "--campus can be given only once", "authority", "write-off", "authority", "--campus", "north", "--campus", "south")
 	fail(t, program, exitUsage, "--edition can be given only once", "course", "withdraw", "tides", "--edition", "1", "--edition", "2")

@@ -63,6 +63,12 @@ func TestALecturerLooksAfterACourseAndAStudentFindsIt(t *testing.T) {
 	fail(t, program, exitRefused, "share", "publish", folder, "--name", "tides-101", "--api", assistant.API)
 	at(lecturer, "course", "share", "tides-101", assistant.ID)
 	publish(assistant, "week 2")
+	localtest.Eventually(t, func() error {
+		if own := succeed(t, program, "", "course", "list", "--api", lecturer.API); !strings.Contains(own, "edition 5") {
+			return fmt.Errorf("after the assistant's edition, the lecturer's list is %q", own)
+		}
+		return nil
+	})
 	expectNotes("week 2")
 	at(lecturer, "course", "unshare", "tides-101")
 	fail(t, program, exitRefused, "only its owner", "course", "revert", "tides-101", "1", "--api", assistant.API, patient)

@@ -56,7 +56,7 @@ func explain(err error) string {
 		if bad.Context != nil && bad.Context.Selected() != nil {
 			command = bad.Context.Selected().FullPath()
 		}
-		return fmt.Sprintf("%s (see `%s --help`)", line, command)
+		return strings.ReplaceAll(fmt.Sprintf("%s (see `%s --help`)", line, command), "course (courses)", "course") // the parser adds the alias, which no shell would take
 	}
 	if errors.Is(err, client.ErrUnreachable) {
 		return line + " (start one with `driftwood dev` or `driftwood node`, or name another with --api)"

@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -90,6 +91,11 @@ func main() {
 func run(ctx context.Context, args []string) error {
 	if len(args) == 0 {
 		args = []string{"--help"}
+	}
+	for _, arg := range args {
+		if !utf8.ValidString(arg) { // the parser would replace those bytes, and so name another file
+			return usageError{fmt.Errorf("%.80q is not in UTF-8: set the terminal to UTF-8, or rename the file", arg)}
+		}
 	}
 	command, err := newParser().Parse(args)
 	if err == nil {

@@ -35,3 +35,5 @@ The machine was busier for the last row, where three columns grew twenty times o
 - The page offered a link to 127.0.0.1 with no word of where it opens, and did not say when a course gets only the sandbox.
 
 The ignore file and a list of ids gave the same result however they were saved.
+
+A second pass, before v0.3.0, found three more. A lecturer's list of courses did not show an assistant's edition. An argument that was not in UTF-8 was silently changed, so `fetch -o` wrote to another name. And errors of `course` pointed to a help command that no shell would run.

@@ -2,11 +2,16 @@
 package lecturer
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
+	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -49,7 +54,32 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if complete {
+		g.refreshShared(r.Context(), cards)
+	}
 	return api.WriteJSON(w, http.StatusOK, client.Courses{Courses: search.Describe(cards), Total: len(cards), Complete: complete})
+}
+
+// refreshShared takes up the editions that another member has made. A card stays as it is if its name cannot be looked up soon.
+func (g gateway) refreshShared(ctx context.Context, cards []catalogue.Card) {
+	const patience, atOnce = 2 * time.Second, 16
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var lookups errgroup.Group
+	lookups.SetLimit(atOnce)
+	for i, card := range cards {
+		if card.SharedWith == 0 {
+			continue
+		}
+		lookups.Go(func() error {
+			newest, err := g.Names().Resolve(ctx, card.Name)
+			if err == nil && newest.Number > card.Number {
+				cards[i] = catalogue.CardOf(newest)
+			}
+			return nil
+		})
+	}
+	_ = lookups.Wait()
 }
 
 func (g gateway) withdraw(r *http.Request, name names.Name) (names.Resolved, error) {
