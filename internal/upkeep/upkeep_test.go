@@ -58,13 +58,16 @@ func TestCallersHoldBackForAPeerThatSaysThatItHasNoRoom(t *testing.T) {
 	if mine.Welcomes(0, callee, Routine) || !mine.Welcomes(0, callee, Absence) || !mine.Welcomes(0, callee+1, Routine) {
 		t.Error("just the routine work with that peer must wait")
 	}
-	if !mine.Welcomes(longestHold, callee, Routine) {
-		t.Error("a peer that says no more is shunned for good")
+	if !mine.Welcomes(6*time.Second, callee, Routine) {
+		t.Error("a peer that lacked little is still shunned when its room has grown by a large exchange")
 	}
 	theirs.Charge(0, perMinute)
 	mine.NoteShortage(0, callee, theirs.Shortage(0))
 	if mine.Welcomes(0, callee, Absence) || !mine.Welcomes(0, callee, Holders) {
 		t.Error("a full minute must stop changes of configuration, and not the watch on the copies")
+	}
+	if !mine.Welcomes(30*time.Second, callee, Routine) {
+		t.Error("a peer that says no more is shunned for good")
 	}
 }
 
