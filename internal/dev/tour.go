@@ -67,24 +67,30 @@ func awaitStrength(ctx context.Context, nodes []*localnet.Node) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errors.New("the network has not recovered from its last run"))
 	defer cancel()
 	return localnet.Poll(ctx, func() error {
+		var all []client.Status
 		for _, node := range nodes {
 			status, err := node.Client.Status(ctx)
 			if err != nil {
 				return err
 			}
-			if !isStrong(status) {
-				return fmt.Errorf("%s is still catching up", node.Name)
-			}
+			all = append(all, status)
 		}
-		return nil
+		return checkStrength(all)
 	})
 }
 
-// isStrong does not wait for a newcomer's votes where the lists are strong without it, since those take it in only after a minute.
-func isStrong(status client.Status) bool {
-	const fullMargin = 3
-	isSpare := status.Start == "first" && status.Margin == fullMargin
-	return (status.Voting || isSpare) && !slices.Contains(status.Troubles, "at-risk") && !slices.Contains(status.Troubles, "doubt")
+// checkStrength does not wait for the last newcomers' votes, since lists that have plenty of members take them in only after a minute.
+func checkStrength(all []client.Status) error {
+	const plenty = 16
+	voters := len(slices.DeleteFunc(slices.Clone(all), func(s client.Status) bool { return !s.Voting }))
+	for _, status := range all {
+		isSpare := status.Start == "first" && voters >= max(plenty, len(all)/2)
+		isMending := slices.Contains(status.Troubles, "at-risk") || slices.Contains(status.Troubles, "doubt")
+		if isMending || !status.Voting && !isSpare {
+			return fmt.Errorf("%s is still catching up", status.ID)
+		}
+	}
+	return nil
 }
 
 // putBlobs returns the holders of the first blob.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -22,10 +23,13 @@ func TestTheTourWaitsForVotesAndCopies(t *testing.T) {
 }
 
 func TestTheTourWaitsForANewcomersVotesOnlyIfTheyAreNeeded(t *testing.T) {
-	if !isStrong(client.Status{Start: "first", Margin: 3}) {
-		t.Error("it waits for a newcomer that no list needs")
+	beside := func(voters int, start string) []client.Status {
+		return append(slices.Repeat([]client.Status{{Voting: true}}, voters), client.Status{Start: start})
 	}
-	if isStrong(client.Status{Start: "first", Margin: 2}) || isStrong(client.Status{Start: "reboot", Margin: 3}) {
+	if err := checkStrength(beside(24, "first")); err != nil {
+		t.Errorf("it waits for a newcomer that no list needs: %v", err)
+	}
+	if checkStrength(beside(4, "first")) == nil || checkStrength(beside(24, "reboot")) == nil {
 		t.Error("it goes on without votes that are needed")
 	}
 }

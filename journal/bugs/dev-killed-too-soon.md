@@ -13,4 +13,4 @@ The wait alone did not end the 503s (two runs of two), nor did killing only newc
 **Tests.** `TestNewcomersGoToTheEmptiestCampus` and `TestTheTourWaitsForVotesAndCopies` in `internal/dev`. The symptom showed only on some runs of real processes.
 
 **Later, that wait grew to 46 s,** with nothing printed, in the README's first command (measured, 32 nodes). Lists had begun to take in their last newcomers only once they are still, so six nodes had no votes for a minute, though no list needed them.
-A node on its first start is no longer waited for where its lists have the full margin. The wait was then 0 and 2 s.
+A node on its first start is no longer waited for once half of all, and sixteen at least, have their votes. We first went by `margin` in its status, but that describes its view and not the lists in force.
