@@ -1,7 +1,6 @@
 package attack
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay/gossip"
-	"driftwood/internal/overlay/keepers"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -53,21 +51,20 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 		return n.keepers[(i+skip)%fleet]
 	}
 
-	// Any laptop that draws the attacker as the source of its list can be its victim.
+	// A laptop takes its first list from one of its successors on the ring, so the attacker becomes one.
 	attacker := n.addCaller(storer)
-	for !drawsAsSource(laptop.ID, attacker.ID, func(i int) ring.ID { return contactOf(after(laptop.ID, i)).ID }) {
+	for laptop.ID.DistanceTo(attacker.ID) > laptop.ID.DistanceTo(contactOf(after(laptop.ID, 5)).ID) {
 		attacker = n.addCaller(storer)
 	}
 	var lies atomic.Int64
 	keeper, list := attacker.poseAsKeeper(), attacker.inventions()
-	for !drawsAsSource(laptop.ID, attacker.ID, func(i int) ring.ID { return list[i].ID }) {
-		list = attacker.inventions()
-	}
 	attacker.do(func() {
 		storage := attacker.answer
 		attacker.answer = func(m message) {
 			if _, is := bodyOf(gossip.Copy, m.bytes); is && m.layer == mux.Overlay {
 				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.CopyReply, listing(list, 120)))
+			} else if _, is := bodyOf(gossip.Ring, m.bytes); is && m.layer == mux.Overlay {
+				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.RingReply, nil))
 			}
 			storage(m)
 		}
@@ -106,16 +103,17 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 			}()
 		})
 	})
-	eventually(t, "the laptop has copied the attacker's list", func() bool {
-		attacker.announce(n.keepers)
-		node = n.restart(node) // since by now it may have drawn lots again
-		laptop = contactOf(node)
-		for range 20 {
-			attacker.announce(n.keepers)
-			time.Sleep(200 * time.Millisecond)
+	// The laptop draws that successor at random, so it is started until it has drawn the attacker.
+	for starts := 1; !slices.Contains(witness.window(laptop, laptop.ID), list[1].ID); starts++ {
+		t.Log("start", starts)
+		for _, other := range n.keepers {
+			attacker.send(mux.Overlay, contactOf(other), keeper.gossip(gossip.Ring, emptyExchange))
 		}
-		return slices.Contains(witness.window(laptop, laptop.ID), list[1].ID)
-	})
+		attacker.announce(n.keepers)
+		node = n.restart(node)
+		laptop = contactOf(node)
+		time.Sleep(time.Second)
+	}
 
 	for _, key := range keys[:blobs] {
 		if _, err := node.Client.Get(localtest.Context(t), key); errors.Is(err, client.ErrNotFound) {
@@ -125,14 +123,4 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 	if lies.Load() == 0 {
 		t.Error("the attacker was never asked")
 	}
-}
-
-// drawsAsSource reports whether a laptop that has just started would copy its list from a new keeper.
-func drawsAsSource(laptop, keeper ring.ID, honest func(i int) ring.ID) bool {
-	list := []peer.Info{{Contact: peer.Contact{ID: keeper}}}
-	for i := range peer.WindowSize {
-		list = append(list, peer.Info{Contact: peer.Contact{ID: honest(i)}})
-	}
-	slices.SortFunc(list, func(a, b peer.Info) int { return cmp.Compare(laptop.DistanceTo(a.ID), laptop.DistanceTo(b.ID)) })
-	return keepers.Source(list, laptop, 0).ID == keeper
 }

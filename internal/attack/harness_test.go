@@ -23,6 +23,7 @@ import (
 	"driftwood/internal/member/authority"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/mux"
+	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -175,9 +176,22 @@ func (n *network) addRogue(terms member.Terms) *rogue {
 		for _, id := range []mux.LayerID{mux.Overlay, mux.Storage, mux.Orders, mux.Lookups} {
 			r.mux.Attach(id, layer{r, id})
 		}
-		r.handle = func(d datagram) { r.mux.Receive(host.Steady(), d.peer, d.bytes) }
+		r.handle = r.receive
 	})
 	return r
+}
+
+// receive lets in whoever taps, since an honest node that got no answer would never come to hear the lie.
+func (r *rogue) receive(d datagram) {
+	if !gossip.IsTap(d.bytes) {
+		r.mux.Receive(host.Steady(), d.peer, d.bytes)
+		return
+	}
+	door := gossip.Port(r.poseAsKeeper())
+	door.SendTap = r.write
+	if tap, ok := door.OpenTap(host.Steady(), d.peer, d.bytes); ok {
+		door.AnswerTap(tap, true, nil)
+	}
 }
 
 func (r *rogue) transmit(to netip.AddrPort, d []byte) {

@@ -113,7 +113,7 @@ func writeInfos(w *wire.Writer, list []peer.Info) {
 // listing answers a laptop's poll with a list that covers its place, and is every keeper there is.
 func listing(list []peer.Info, pauseSeconds uint8) (w wire.Writer) {
 	const spelledOut = 255
-	w.Flags(true, false, true)
+	w.Flags(true, false, true, false, true) // it covers the asker, has every keeper, and keeps the asker as its follower
 	w.U8(pauseSeconds)
 	w.U8(0) // no rest
 	w.Uvarint(uint64(len(list)))
