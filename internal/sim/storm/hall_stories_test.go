@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 )
@@ -23,8 +24,12 @@ type lectureHall struct {
 const hallCampus = 4
 
 func hallOf(t *testing.T, labs, students int, student whole.Spec) *lectureHall {
+	return hallReading(t, lecture, labs, students, student)
+}
+
+func hallReading(t *testing.T, size int64, labs, students int, student whole.Spec) *lectureHall {
 	h := &lectureHall{storm: storyOf(t, 1, 0, shape{Size: 16, Campuses: hallCampus, AlwaysOn: 1}), t: t}
-	h.blob = h.NewBlob(lecture)
+	h.blob = h.NewBlob(size)
 	if err := h.answerOf(h.Machines[0].Put, h.blob); err != nil {
 		t.Fatal(err)
 	}
@@ -261,13 +266,22 @@ func TestALabDrawsOnSeveralLaptopsAtOnce(t *testing.T) {
 	h.readWithin(h.labs[0], 120*time.Millisecond)
 }
 
-func TestAHomeWhoseCopyHasRottedFindsALaptopsCopy(t *testing.T) {
-	h := hallOf(t, 2, 6, whole.Spec{})
+func (h *lectureHall) readPastARottenHome() {
 	h.read(h.students[0])
 	h.Run(10 * time.Second)
 	h.home().RotCache()
 	h.cutOff()
 	h.read(h.students[1:]...)
+}
+
+func TestAHomeWhoseCopyHasRottedFindsALaptopsCopy(t *testing.T) {
+	hallOf(t, 2, 6, whole.Spec{}).readPastARottenHome()
+}
+
+// A body that comes with the home's answer gives its reader no seat, so the home does not know who has it.
+func TestAHomeWhoseTinyCopyHasRottedFindsALaptopsCopy(t *testing.T) {
+	known.Issue(t, "readers were served in time")
+	hallReading(t, 1024, 2, 6, whole.Spec{}).readPastARottenHome()
 }
 
 // The first few take longer, since the home can still afford second opinions and quorum reads.

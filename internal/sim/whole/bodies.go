@@ -132,6 +132,11 @@ func (s *bodies) Enclose(now peer.Time, key blob.Key, _ peer.Identity, most int6
 		most = min(most, env.MaxEnclosed)
 	}
 	if ok && offer.Size <= most && s.p.m.Conduct != Drips {
+		if slices.Contains(s.rotten, key) && offer.Size <= env.MaxEnclosed { // it is checked as it is read
+			s.dropIfRotten(key)
+			done(now, env.Offer{}, false)
+			return
+		}
 		b := s.p.m.w.byKey[key]
 		if content := s.serve(b); content != nil {
 			offer.Ticket, offer.Body = nil, enclosed(b, content)
