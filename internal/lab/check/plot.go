@@ -62,7 +62,7 @@ func (r *Report) SVG() string {
 	p.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
 	verdict := "every promise held"
 	if broken := r.Broken(); len(broken) > 0 {
-		verdict = "broken: " + strings.Join(broken, ", ")
+		verdict = fmt.Sprint("checks broken: ", len(broken)) // their names would not fit
 	}
 	p.text(plotLeft, 20, "start", "black", fmt.Sprintf("%s, %d nodes, seed %d: %s", r.Scenario, p.Fleet.Nodes, r.Seed, verdict))
 	p.phases()
