@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"driftwood/internal/link"
+)
 
 // InboxSize rides out a few thousand handshakes' worth of delay. Beyond it datagrams are dropped,
 // as the network might have.
@@ -9,3 +13,11 @@ const InboxSize = 2048
 // StaleAfter is how long a message may wait in this machine and still be read. It is long, since a late reply still
 // finishes work that has been paid for. Package rpc gives up a new request much sooner.
 const StaleAfter = 2 * time.Second
+
+// helloStaleAfter is as short as a request's, since a hello is new work too, and the dearest. Its sender has sent another by then.
+const helloStaleAfter = 500 * time.Millisecond
+
+// IsStale reports whether a datagram has waited too long to be read.
+func IsStale(datagram []byte, waited time.Duration) bool {
+	return waited > StaleAfter || waited > helloStaleAfter && link.IsHello(datagram)
+}

@@ -105,7 +105,7 @@ type arrival struct {
 // drain hands on what is still fresh, with the time that it has waited, until the inbox is closed.
 func (s *sockets) drain(inbox *inbox, since func(time.Time) time.Duration, receive receiver) {
 	for a := inbox.take(); a != nil; a = inbox.take() {
-		if waited := since(a.at); waited > admission.StaleAfter {
+		if waited := since(a.at); admission.IsStale(a.datagram, waited) {
 			s.dropped.Add(1)
 		} else {
 			receive(a.from, waited, a.datagram)

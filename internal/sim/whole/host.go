@@ -130,7 +130,7 @@ func (p *Process) read(c chore) {
 	waited := m.w.now - c.since
 	m.charge(datagramCost)
 	p.NoteWait(p.clock(), c.datagram, waited)
-	if waited > admission.StaleAfter {
+	if admission.IsStale(c.datagram, waited) {
 		m.Host.Dropped++
 	} else {
 		p.receive(c.from, c.datagram)
