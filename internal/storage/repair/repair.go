@@ -304,7 +304,7 @@ func (r *Repairer) work(now peer.Time) {
 	var keys []blob.Key
 	for p := critical; p > nothing && now >= r.startAt && r.keepsPace(now, p.class()); p-- {
 		// The primary has a head start, but cannot renew it for ever by coming and going.
-		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.backUpAt(now) {
+		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.backUpAt() {
 			continue
 		}
 		queue := &r.queues[p]
@@ -332,13 +332,9 @@ func (r *Repairer) work(now peer.Time) {
 
 // backUpAt is when this node stops leaving blobs at risk to their primaries. Those may not have heard of a death, or may count
 // other holders. So once their copies stop coming, they get only as long as the rest would take on a slow link.
-// Under load their copies are slow anyway, and a second of each would add to it.
-func (r *Repairer) backUpAt(now peer.Time) peer.Time {
+func (r *Repairer) backUpAt() peer.Time {
 	const longest = 2 * budget.Settle
 	since := r.emptyAt[backingUp]
-	if r.Peers.Congested(now) || r.Peers.Lagging(now) {
-		return since + longest
-	}
 	at := max(since, r.savedAt) + budget.Call
 	for key := range r.queues[backingUp].On(ring.Whole) {
 		at += time.Duration(loadOf(r.Bodies.Size(key))) * time.Second / lateRate
