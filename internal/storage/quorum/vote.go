@@ -150,7 +150,7 @@ func (t *Tally) Told(proposal Config) *Tally {
 }
 
 // MayOpen reports whether an older configuration has recorded a proposal. Whoever then reads or retires the
-// older one is bound to hear of it. Machines that are written off do not count: they may have left successors out of reach.
+// older one is bound to hear of it. Machines that are written off agree with all the rest, never with some.
 func (t *Tally) MayOpen(proposal ConfigID) bool {
 	unanimous, enough := true, false
 	for _, c := range t.History.Active {
@@ -163,7 +163,7 @@ func (t *Tally) MayOpen(proposal ConfigID) bool {
 			return true
 		}
 		waited := c.pending()
-		backers &= waited
+		backers = (backers | t.Orders.Gone.Among(c)) & waited
 		enough = enough || opens && backers.len() >= c.Quorum()
 		unanimous = unanimous && c.Members != nil && backers == waited
 	}

@@ -65,7 +65,7 @@ func (l *leader) decide(now peer.Time) {
 	if len(next.Members) < quorum.MinMembers {
 		return
 	}
-	refounding := l.mayRefound(now, lost) && startsAfresh
+	refounding := l.mayRefound(now, lost)
 	if refounding && l.reportsFresh(now, 2*budget.Call) {
 		next.Epoch = max(next.Epoch, l.writeOffs.epoch())
 		afresh := quorum.Found(next)
@@ -197,9 +197,6 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	next.Line = next.Nonce
 	return next
 }
-
-// startsAfresh is off, since a history that nobody here knows may be in use beyond a cut.
-const startsAfresh = false
 
 // mayRefound reports whether partitions may start afresh: nobody has brought a history of them for a while, the
 // operator has just written off machines around here, and every lab machine that this node has seen go is among them.
