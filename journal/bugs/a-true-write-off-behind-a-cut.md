@@ -10,8 +10,17 @@ The far side has all its keepers, and must say 404. No message passes between th
 **What is done.** The contract does not excuse it, so the judge condemns it. The command lists the machines that may store and did not answer, and the manual says where to give the order.
 To refuse the order while any such machine is silent would also refuse it after every true loss of a laptop that once stored.
 
-**Why neither side was made to refuse.** The consortium's case `write-off-denies-later-keepers` plays the near side exactly, with the successors switched off, and demands that the order and a put succeed.
-The far side could withhold 404s while any member of a retired list has not handed off, but then one dead machine would end them, and five keepers must bear two.
-So the contract must give up one of three things: that case, those 404s, or its wording "of keepers that still run", which could read "or whose successors do". That choice is its owner's.
+**The side with no wrong answer was built** (fa161be3, and undone by the next commit). There, machines that are written off never help to open a configuration, and no history starts afresh.
+A network that has lost a quorum then refuses those keys' puts for ever. On real processes (seed 5302, once), five of the consortium's cases that give write-offs failed, each because puts or publishing did not come back:
+`reboots` with `all-restored`, `one-campus-restored-404`, `course-rollback`, and `write-off-refused-after-reimaging` in both modes. Ten others passed.
+We had believed that `write-off-denies-later-keepers` stood in the way. It passes, since its three sleepers are a quorum once they are vouched for.
+
+| Other options | Why not |
+|---|---|
+| Refuse only orders that name silent machines | Emptied machines can have successors too. And dead machines are what the order is for. |
+| The far side withholds 404s while any member of a retired list has not handed off | One dead machine would end them, and five keepers must bear two. A history that starts afresh needs no member at all. |
+
+**Write-offs were kept,** although the project's rule is to take the side with no wrong answer where the contract asks the impossible. The contract accepts the same false 404 after a write-off of keepers that still run, which is the likelier mistake, for the sake of this very recovery.
+So it must give up one of two things: puts after a lost quorum, or its wording "of keepers that still run", which could read "or whose successors do". That choice is its owner's.
 
 **Test.** `TestAWriteOffOfDeadKeepersWhoseSuccessorsAreCutOffLosesNothing` shows what holds.
