@@ -12,7 +12,7 @@ To refuse the order while any such machine is silent would also refuse it after 
 
 **The side with no wrong answer was built** (fa161be3, and undone by the next commit). There, machines that are written off never help to open a configuration, and no history starts afresh.
 A network that has lost a quorum then refuses those keys' puts for ever. On real processes (seed 5302, once), five of the consortium's cases that give write-offs failed, each because puts or publishing did not come back:
-`reboots` with `all-restored`, `one-campus-restored-404`, `course-rollback`, and `write-off-refused-after-reimaging` in both modes. Ten others passed.
+`reboots` with `all-restored`, `one-campus-restored-404`, `course-rollback`, and `write-off-refused-after-reimaging` in both modes. Ten others passed, and one was stopped unfinished.
 We had believed that `write-off-denies-later-keepers` stood in the way. It passes, since its three sleepers are a quorum once they are vouched for.
 
 | Other options | Why not |
