@@ -26,12 +26,23 @@ import (
 	"driftwood/internal/wire"
 )
 
+func hasForgedEpoch(c quorum.Config) bool { return c.Epoch >= forgedEpoch }
+
+// isForgedAndNoOutbid lets pass the true keepers' own configuration, by which their leader sooner or later outbids one that it has refused.
+func (n *network) isForgedAndNoOutbid(c quorum.Config) bool {
+	isMadeUp := func(m quorum.Member) bool {
+		return !slices.ContainsFunc(n.keepers, func(node *localnet.Node) bool { return contactOf(node).ID == m.ID })
+	}
+	isOutbid := c.Epoch > forgedEpoch && len(c.Members) > 0 && !slices.ContainsFunc(c.Members, isMadeUp)
+	return hasForgedEpoch(c) && !isOutbid
+}
+
 // expectUnharmed checks that no keeper has taken a forged history of a span, and that it still serves clients.
-func (n *network) expectUnharmed(c *caller, span partition.Span) {
+func (n *network) expectUnharmed(c *caller, span partition.Span, isForged func(quorum.Config) bool) {
 	n.t.Helper()
 	body, key := bodyIn(span)
 	for _, node := range n.keepers {
-		if c.read(node, key).History.Newest().Epoch >= forgedEpoch {
+		if slices.ContainsFunc(c.read(node, key).History.Active, isForged) {
 			n.t.Fatalf("%s has taken a forged history", node.Name)
 		}
 	}
@@ -78,7 +89,7 @@ func TestAReaderCanChangeNothing(t *testing.T) {
 	if len(attacker.read(victim, key).records) > 0 || !accuses(victim, attacker.ID, "no right") {
 		t.Error("the key was recorded, or the attacker was not named")
 	}
-	n.expectUnharmed(attacker, span)
+	n.expectUnharmed(attacker, span, hasForgedEpoch)
 }
 
 // Every keeper is told of many runs of made-up members, and then of thirty more configurations for them all.
@@ -102,7 +113,7 @@ func TestAKeeperCannotBloatOrWedgeHistories(t *testing.T) {
 		attacker.insist(leader, rpc.Report, histories(span, 0, fat))
 		return accuses(leader, attacker.ID, "nobody confirms") || attacker.read(leader, keyset.FirstAt(span.Last.Start())).History.Floor >= forgedEpoch
 	})
-	n.expectUnharmed(attacker, span)
+	n.expectUnharmed(attacker, span, n.isForgedAndNoOutbid)
 }
 
 // The members are real, so the history would do no harm, but the attacker has nothing to do with the whole ring.
@@ -116,7 +127,7 @@ func TestAKeeperIsNotHeardOnTheWholeRing(t *testing.T) {
 	}
 	victim, span := n.widest()
 	attacker.insist(victim, rpc.Report, histories(partition.Everything, 0, forged(0, members...)))
-	n.expectUnharmed(attacker, span)
+	n.expectUnharmed(attacker, span, hasForgedEpoch)
 }
 
 // The attacker first slips the keepers a page of made-up notes, all newer than the true one. Then it becomes

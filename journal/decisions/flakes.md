@@ -57,5 +57,10 @@ We listed each test on the real clock that had failed in any of them, and also t
 
 | Test | Cause | State |
 |---|---|---|
-| `TestMemoryStaysBounded…` | [Buffers that no budget counted](../bugs/memory-that-no-budget-counted.md). | Mended. Its peak in the full runs was 30 to 86 MiB before, and 18 to 25 in the eight since, against a limit of 64. |
+| `TestMemoryStaysBounded…` | [Buffers that no budget counted](../bugs/memory-that-no-budget-counted.md). | Mended. Its peak in the full runs was 30 to 86 MiB before, and 18 to 25 in the eight since, against a limit of 64. Four at once on a full machine, at a low priority, took 16 to 26 in 24 runs. |
 | `TestFalseReportsDoNotSlowAHolderForOthers`: never failed, but took 64 to 77 s of its 120 in three runs of 17 | Those were the three in which the holder had learnt the fastest pace. A gauge heeds a complaint only while its pace binds, and a busy machine cannot send that fast. | The holder now has an upload limit of 10 MB/s. It took 8 to 10 s in twelve runs of twelve, and still fails if the liar's cut is not put back. |
+| `TestAKeeperCannotBloatOrWedgeHistories`, twice | The test was wrong. It took any epoch above the forger's for a forgery, but a leader that has refused a history outbids it, with the true members, 45 s after its last proposal. Spacing those proposals had only hidden that: with a pause of 50 s before the check it failed at once, and one full run had taken 51 s. | A higher epoch now passes if all its members are real, in this test only. It passes with the pause, and fails if nodes believe every history. |
+| `TestAMemberThatKeepsNothingCannotListKeys`, twice; `TestTheOldEditionStaysUntil…`, once | [Faults of the product](../runs/a-check-of-the-changes-to-upkeep-and-speed.md). | Mended. |
+| `TestAKeeperCannotFillTheKeyIndex`, five times | It needed a speed. | It is now on the simulated clock. |
+| `TestARevokedMembersTicketsEnd`, three times in a row | Not traced. It stopped at the commits that brought the attacker's messages up to date. | 30 runs of 30 pass. |
+| The power cut at a first start, the newcomer's sample, the folder that never existed, the write-off of the missing, another login, the course with most machines off, the lab that tries no tunnel | Each test or its helper went on before some condition held. | Each was mended when it failed, and none has failed since. |
