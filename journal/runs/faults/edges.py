@@ -54,7 +54,8 @@ def main():
     for n in holders:
         sh(f"ip rule add pref 10 from {n.ip} to 127.1.0.0/16 blackhole; ip rule add pref 10 from 127.1.0.0/16 to {n.ip} blackhole")
     got = read(pupils[1:], blobs)
-    expect(all(map(whole, got)), f"a campus that is cut off serves what its home has, or a laptop if the home's copy has rotted ({rots}): {tally(got)}")
+    expect(all(map(whole, got)), f"a campus that is cut off serves what its home has, or a laptop if the home's copy has rotted ({rots}): {tally(got)}",
+           "refused sizes:", [e["size"] for e in got if not whole(e)])
     for _ in 2 * holders:
         sh("ip rule del pref 10")
 
