@@ -163,7 +163,8 @@ def restore():
         time.sleep(25)
         each(Node.resume, witnesses)
         demand("after a restore", NODES, "stored blobs are served", "the ring is right")
-        order("write-off", "--they-are-gone", *[n.id for n in restored], at=R.choice(labs()))
+        voteless = [n for n in restored if n.http("GET", "/readyz?voting")[0]["status"] == 503]  # these take an order that names them
+        order("write-off", "--they-are-gone", *[n.id for n in restored], at=R.choice(witnesses + voteless))
         in_gap = "puts work", "stored blobs are served", "absent keys speak of a gap and ask for no order"
         demand("after the restored are written off", NODES, *in_gap, "names open")
         order("vouch", "--no-disk-was-restored", at=R.choice(labs()))
