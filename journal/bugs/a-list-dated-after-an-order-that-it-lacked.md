@@ -8,6 +8,10 @@ Nine seconds later all rebooted. The eight had no heirs, and were a quorum.
 
 **Fix.** A list with a member that has drawn a new disk is replaced with the priority of puts, as it already was where the order applies. In that storm it takes three seconds.
 
-**What is left.** A reboot of all within those seconds still leaves a doubt, which takes another write-off. No answer is wrong.
+**It came back** in storm 52201442, at a7b19046. The leader knew of the new disks 8 s before the reboot. It waited 4.5 s for its list to be still, and then 2 s for room.
+Such a list is now pressed like one with rebooted members: it waits for neither, from the moment the leader has the order.
+To make the earlier order apply would close the window, but a list has one date for all its members, and an earlier date would write off their new disks too.
 
-**Test.** `TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewThoughThereIsNoRoom`.
+**What is left.** A reboot of all within the second or two that a change takes still leaves a doubt, which takes another write-off. No answer is wrong.
+
+**Tests.** `TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewThoughThereIsNoRoom`, and `…BeforeTheListIsStill`.

@@ -8,12 +8,13 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/reconfig"
 	"driftwood/internal/upkeep"
 )
 
 // After a cut, keepers can obey a write-off that is older than the date of their list, which then takes no notice of it.
-func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewThoughThereIsNoRoom(t *testing.T) {
-	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
+func storyOfHeirless(t *testing.T) (s *storm, heirless []*whole.Machine) {
+	s = story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
 	s.Run(time.Minute)
 	tellOfWriteOff := func(named *whole.Machine, issued time.Time) {
 		each(s.Machines, func(m *whole.Machine) {
@@ -24,6 +25,11 @@ func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewThoughThereIsNoRoom(t *tes
 	tellOfWriteOff(s.Machines[11], later)
 	s.Run(time.Minute)
 	each(s.Machines[:5], func(m *whole.Machine) { tellOfWriteOff(m, later.Add(-time.Second)) })
+	return s, s.Machines[:5]
+}
+
+func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewThoughThereIsNoRoom(t *testing.T) {
+	s, heirless := storyOfHeirless(t)
 	for range 20 {
 		each(s.Machines, func(m *whole.Machine) {
 			p := m.Process
@@ -31,7 +37,19 @@ func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewThoughThereIsNoRoom(t *tes
 		})
 		s.Run(time.Second)
 	}
-	for _, m := range s.Machines[:5] {
+	mustHaveHeirs(t, heirless)
+}
+
+// Storm 52201442. Until then, a power cut would cost a write-off.
+func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewBeforeTheListIsStill(t *testing.T) {
+	s, heirless := storyOfHeirless(t)
+	s.newcomer()
+	s.Run(reconfig.DefaultWaits().Still)
+	mustHaveHeirs(t, heirless)
+}
+
+func mustHaveHeirs(t *testing.T, machines []*whole.Machine) {
+	for _, m := range machines {
 		index := m.Process.Storage.Index
 		for _, run := range index.In(partition.Everything) {
 			if !slices.Contains(run.Value.History.Current().Members, index.Member) {

@@ -62,7 +62,7 @@ func (s stir) stillAt(w Waits) peer.Time { return min(s.movedAt+w.Still, s.stirr
 // judgeUrgency sets the priority of the leader's calls, before anybody is asked.
 func (l *leader) judgeUrgency(now peer.Time) {
 	founds := l.isHead() || l.anyHistory(l.span, l.isUnfounded)
-	l.pressed = founds || l.anyHistory(l.span, l.hasRebooted) // a few more reboots would cost a vouch
+	l.pressed = founds || l.anyHistory(l.span, l.hasRebooted) || l.anyHistory(l.span, l.hasHeirless) // a few more reboots would cost an order
 	switch {
 	case l.anyHistory(l.span, quorum.History.Empty) && !l.growth.small && !l.growth.lately(now, budget.Refresh):
 		l.priority = upkeep.Puts // just after a cut, a view can make it the leader of far too much
@@ -121,7 +121,7 @@ func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 	gone, bearable := len(c.Members)-len(present), c.RetirableBy(present)
 	outrun := c.ConfigID == h.Current().ConfigID && (l.hasOutrun(c) || l.isSparse(c))
 	switch {
-	case outrun, l.writeOffs.gone.Among(c) != 0, l.hasHeirless(c), bearable && l.isFrail(c, gone):
+	case outrun, l.writeOffs.gone.Among(c) != 0, bearable && l.isFrail(c, gone):
 		return upkeep.Puts
 	case h.Unsettled() > 1, l.Role.Stable && slices.ContainsFunc(c.Members, l.mayHaveResigned):
 		return upkeep.Absence
@@ -135,15 +135,18 @@ func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 	return upkeep.Routine
 }
 
-// hasHeirless reports whether a member has drawn a new Disk, so that its next reboot would be a death. A write-off does that,
+// hasHeirless reports whether a member has drawn a new Disk, or is about to, so that its next reboot would be a death. A write-off does that,
 // and does not show in a configuration whose leader had only a later order, as after a cut.
-func (l *leader) hasHeirless(c quorum.Config) bool {
+func (l *leader) hasHeirless(h quorum.History) bool {
+	c := h.Current()
 	return slices.ContainsFunc(c.Members, func(m quorum.Member) bool {
 		latest := l.met[m.ID]
 		if m.ID == l.Self.ID {
 			latest = l.Index.Member
 		}
-		return latest.Is(m) && latest.Disk != m.Disk
+		f := find(l.followers, m.ID)
+		gaveUpDisk := latest.Disk != m.Disk || f != nil && l.isAboutToResign(f)
+		return latest.Is(m) && gaveUpDisk && l.writeOffs.gone[m.ID] <= c.AsOf
 	})
 }
 
