@@ -129,9 +129,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 	case covers:
 		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list
 		l.drained = k.copier.drained.among(theirs, m.Stamp)
-		// A move costs a handshake, and a keeper with few followers gains nothing by it.
-		l.keeps = len(k.resting.followers) < fewFollowers && k.followers.end < now+fewFollowers*pollGap &&
-			slices.Contains(list[:min(len(list), sourceChoice)], k.port.Self)
+		l.keeps = k.hasFewFollowers(now, l.whole) && slices.Contains(list[:min(len(list), sourceChoice)], k.port.Self)
 		if l.keeps || Source(list, m.From.ID, lot).ID == k.port.Self.ID { // else the asker moves on
 			l.pause = k.followers.join(now, m.From.ID)
 			l.rest = k.grantRest(now, m.ReplyTo, l.pause)
@@ -140,6 +138,16 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 		l.unchanged, l.list = false, []peer.Info{Source(list, m.From.ID, lot)}
 	}
 	k.port.Reply(now, m, l.encode(theirs, m.Stamp))
+}
+
+// hasFewFollowers reports whether they may stay, since a move costs a handshake. Where keepers are few, each change matters
+// too much for a long line, in which nobody is told of it.
+func (k *Keepers) hasFewFollowers(now peer.Time, whole bool) bool {
+	longest := fewFollowers * pollGap
+	if whole {
+		longest = 2 * minPause
+	}
+	return len(k.resting.followers) < fewFollowers && k.followers.end < now+longest
 }
 
 // line is the turns of the nodes that copy from this one. Each poll is given the next.

@@ -195,5 +195,8 @@ func (r *Role) patience() time.Duration {
 	} else if r.draft.firstRun && r.draft.stable > 0 && r.draft.stable < placement.SafeCopies && !r.draft.hadPlenty { // more labs may be starting with it
 		least = min(max(least, time.Duration(r.env.Overlay.Population())*firstPatiencePerNode), 2*budget.Settle)
 	}
+	if r.draft.stable > 0 && len(r.env.Overlay.Keepers().List) >= peer.WindowSize { // laptops that are about to resign may have crowded the labs out
+		least = max(least, 3*budget.Settle)
+	}
 	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, least), mostPatience)
 }

@@ -74,3 +74,25 @@ func TestANewLaptopGivesTheLabsThatStartWithItTime(t *testing.T) {
 		t.Errorf("among 50 nodes it waited %v", now)
 	}
 }
+
+// crowdedOut is the overlay of a laptop whose full list has one lab, since other laptops were drafted.
+type crowdedOut struct{ noKeepers }
+
+func (crowdedOut) Keepers() peer.Keepers {
+	view := (&someLabs{count: peer.WindowSize}).Keepers()
+	for i := range view.List[1:] {
+		view.List[1+i].Stable = false
+	}
+	return view
+}
+
+func TestALaptopWaitsForDraftedOnesToResignBeforeItJoinsThem(t *testing.T) {
+	r := New(&env.Env{Overlay: crowdedOut{}, Peers: new(rpc.Peers)})
+	now := time.Second
+	for ; !r.Drafted() && now < time.Minute; now += time.Second {
+		r.Review(now, true)
+	}
+	if now < 20*time.Second || !r.Drafted() {
+		t.Errorf("it waited %v", now)
+	}
+}
