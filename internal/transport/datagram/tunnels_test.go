@@ -1,10 +1,12 @@
 package datagram
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,8 +19,11 @@ import (
 func withTunnels(t *testing.T) (*Socket, <-chan heard) {
 	for {
 		s, err := Listen(netip.MustParseAddrPort("127.92.0.9:0"))
-		if err != nil {
+		if errors.Is(err, syscall.EADDRNOTAVAIL) {
 			t.Skip("this machine cannot listen there:", err)
+		}
+		if err != nil {
+			t.Fatal(err)
 		}
 		if s.AddTunnels() != nil { // that TCP port is another's
 			s.Close()
