@@ -53,7 +53,7 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 
 	// A laptop takes its first list from one of its successors on the ring, so the attacker becomes one.
 	attacker := n.addCaller(storer)
-	for laptop.ID.DistanceTo(attacker.ID) > laptop.ID.DistanceTo(contactOf(after(laptop.ID, 5)).ID) {
+	for laptop.ID.DistanceTo(attacker.ID) > laptop.ID.DistanceTo(contactOf(after(laptop.ID, 3)).ID) {
 		attacker = n.addCaller(storer)
 	}
 	var lies atomic.Int64
@@ -105,7 +105,9 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 	})
 	// The laptop draws that successor at random, so it is started until it has drawn the attacker.
 	for starts := 1; !slices.Contains(witness.window(laptop, laptop.ID), list[1].ID); starts++ {
-		t.Log("start", starts)
+		if starts > 250 { // about one in fifteen succeeds
+			t.Fatal("the laptop never copied the attacker's list")
+		}
 		for _, other := range n.keepers {
 			attacker.send(mux.Overlay, contactOf(other), keeper.gossip(gossip.Ring, emptyExchange))
 		}
