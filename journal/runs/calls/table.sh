@@ -1,6 +1,7 @@
 #!/bin/bash
 # One turn of the table of calls, on 32 cores: table.sh PROGRAM CHECK-FOLDER CHECK BENCH PEERS-FOLDER [slow]
 # CHECK is the independent check's program, and BENCH is driftwood-bench. A slow program's sections share the disk, to save time.
+# It needs nginx and python3-libtorrent.
 program=$1 folder=$2 check=$3 bench=$4 peers=$5 out=$(mktemp -d)
 export AWS_ACCESS_KEY_ID=dummy AWS_SECRET_ACCESS_KEY=dummy AWS_EC2_METADATA_DISABLED=true
 on() { taskset -c "$1" "$check" -sizes 1K,2M -big 2048 -small 20000 -only "${@:2}" "$program" > "$out/$2" 2>&1 || echo "FAILED $2: $(tail -1 "$out/$2")"; }
@@ -10,7 +11,7 @@ on() { taskset -c "$1" "$check" -sizes 1K,2M -big 2048 -small 20000 -only "${@:2
 	on 16-23 roof,weed,garage -dir /dev/shm -weed "$peers/weed" -garage "$peers/garage"
 } > "$out/failed1" &
 {
-	taskset -c 24-31 "$bench" --dir /dev/shm --only first,blobs,large,small --keepers 9 --sizes 3kB,50kB,5MB --span 1500ms --files 7000 --large 300MiB "$program" > "$out/.other" 2>&1 ||
+	taskset -c 24-31 "$bench" --dir /dev/shm --only first,blobs,large,small --keepers 10 --sizes 3kB,50kB,5MB --span 1500ms --files 7000 --large 300MiB "$program" > "$out/.other" 2>&1 ||
 		echo "FAILED $(tail -1 "$out/.other")"
 } > "$out/failed2" &
 {
@@ -38,6 +39,7 @@ cat "$out"/* | tr -s ' ' | sed -nE '
 	s|^([0-9]+) .*publish ([0-9.]+) s, again ([0-9.]+) s, fetch ([0-9.]+).*|\1: \2 \3 \4|p
 	s|^a seek.*1024 KiB: |seek |p
 	s|^(tcp.*fsync).*|\1|p
+	s/^fetch big ([0-9.]+).*/fetch \1/p
 	/FAILED|WRONG/p' | sort -u | cut -c1-110
 sed -n '/== roof/,/== weed/p' "$out"/roof* | grep -i 'sha\|seal' | tr -s ' ' | cut -c1-60
 tr -s ' ' < "$out/.other" | awk '/at a new node/ {a = a " " $NF} /x1:/ {next} /: a second/ {b = b " " $NF} /^(large|small)/ {c = c " " $NF} END {print "first" a "\nrates" b "\nfiles" c}'
