@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 )
 
 // cubic is a model of one endless TCP download (RFC 9438). The experiments in package bulk have the real one.
@@ -94,17 +95,38 @@ func TestACubicDownloadKeepsAFairShareBehindAShallowBuffer(t *testing.T) {
 	}
 }
 
+// moveToARadio has a laptop download behind a buffer of some depth, and then on a lossy link with a deep one.
+// It returns the second download's time, in floors.
+func moveToARadio(t *testing.T, seed uint64, before time.Duration, loss float64) float64 {
+	const size = 32 << 20
+	n := newNetwork(seed)
+	reader, source := n.warm(laptop, 0), n.warm(lab, 40*ms)
+	reader.down.depth = before
+	endsWithin(t, reader.get(size, source), floor(size, 40*ms)*3/2)
+	n.runFor(time.Second)
+	reader.down.depth, n.loss, n.jitter = 50*ms, loss, 3*ms
+	second := reader.get(size, source).wait()
+	if !second.whole() {
+		t.Fatal("the second download failed")
+	}
+	return second.took.Seconds() / floor(size, 40*ms).Seconds()
+}
+
 func TestALongDownloadDoesNotTakeARadioForAShallowBuffer(t *testing.T) {
 	t.Parallel()
-	const size = 32 << 20
-	// The laptop has been behind a buffer of some depth. To unlearn a shallow one may cost it half a second.
-	for before, slack := range map[time.Duration]time.Duration{50 * ms: 0, 5 * ms: 500 * ms} {
-		n := newNetwork(1)
-		reader, source := n.warm(laptop, 0), n.warm(lab, 40*ms)
-		reader.down.depth = before
-		endsWithin(t, reader.get(size, source), floor(size, 40*ms)*3/2)
-		n.runFor(time.Second)
-		reader.down.depth, n.loss, n.jitter = 50*ms, 0.01, 3*ms
-		endsWithin(t, reader.get(size, source), floor(size, 40*ms)*6/5+slack)
+	for before, most := range map[time.Duration]float64{50 * ms: 1.2, 5 * ms: 1.25} {
+		if floors := moveToARadio(t, 1, before, 0.01); floors > most {
+			t.Errorf("after a buffer of %v it took %.2f times the floor", before, floors)
+		}
 	}
+}
+
+func TestALongDownloadDoesNotTakeABadRadioForAShallowBuffer(t *testing.T) {
+	t.Parallel()
+	const aim, bound = 1.25, 2
+	var misses []known.Miss
+	if floors := moveToARadio(t, 1, 5*ms, 0.05); floors > aim {
+		misses = append(misses, known.Miss{What: "times the floor, at 5% loss", Figure: floors, Bound: bound})
+	}
+	known.Bounded(t, "known issue", true, misses)
 }

@@ -82,8 +82,8 @@ func TestGetsStayInTimeThroughALongSplit(t *testing.T) {
 
 func (c split) check(t *testing.T, span time.Duration, leastCopied float64) {
 	times, copied := c.run(1, span)
-	most := times[len(times)*9/10]
-	t.Logf("%v: nine gets in ten took up to %v, and copies had %.2f", c, most, copied)
+	most := times[len(times)*99/100]
+	t.Logf("%v: 99 gets in 100 took up to %v, and copies had %.2f", c, most, copied)
 	if most > 2*time.Second || copied < leastCopied {
 		t.Fail()
 	}
