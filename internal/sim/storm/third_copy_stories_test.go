@@ -1,12 +1,14 @@
 package storm
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/upkeep"
 )
 
@@ -66,5 +68,41 @@ func spendAllForHeartbeats(m *whole.Machine) {
 	m.Process.Do(func(now peer.Time) {
 		m.Process.Ceiling.Charge(now, 60*upkeep.Limit)
 		m.Process.Ceiling.Grant(now, upkeep.Holders, 60*upkeep.Limit)
+	})
+}
+
+// loseOneOnEach destroys a lab machine on each of the first campuses, and waits for third copies after each.
+func (s *storm) loseOneOnEach(campuses int, blobs []*whole.Blob) {
+	for campus := range campuses {
+		s.Pick(func(m *whole.Machine) bool { return m.Running() && m.Campus == campus }).Destroy()
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	}
+}
+
+func lackingAFourth(blobs []*whole.Blob) error {
+	for _, b := range blobs {
+		if b.Sound < placement.Copies {
+			return fmt.Errorf("%.8s has %d copies", b.Key, b.Sound)
+		}
+	}
+	return nil
+}
+
+func TestFourthCopiesDoNotWaitWhileLabsDieOnEveryCampus(t *testing.T) {
+	university(t, 15, 3, func(t *testing.T, s *storm) {
+		blobs := s.stocked(300)
+		s.loseOneOnEach(3, blobs)
+		s.demand(FullCopies, s.Await(2*repairTime, func() error { return lackingAFourth(blobs) }))
+	})
+}
+
+func TestFourthCopiesWaitForTwoSilentLabs(t *testing.T) {
+	university(t, 15, 3, func(t *testing.T, s *storm) {
+		blobs := s.stocked(300)
+		s.loseOneOnEach(2, blobs)
+		s.Run(2 * repairTime)
+		if lackingAFourth(blobs) == nil {
+			t.Error("every blob has been given a fourth copy")
+		}
 	})
 }

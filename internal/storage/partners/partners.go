@@ -49,6 +49,7 @@ type Table struct {
 	heardAnyAt peer.Time     // from a partner
 	gap        time.Duration // between two heartbeats to one partner
 	lost       int           // see LatelyLost
+	dyingOn    []peer.Campus // see watchLosses
 	searched   int           // bytes of comparisons and checks that have yet to find anything
 	view       filling
 }
@@ -272,13 +273,10 @@ func (t *Table) Beat(now peer.Time) {
 		return !p.calling && (idle && !t.owesWord(p) || forgotten)
 	})
 	watcher{t}.beat(now)
-	t.lost = 0
+	t.watchLosses(now)
 	for _, p := range t.list {
 		if p.absentFrom != 0 {
 			t.judge(now, p)
-		}
-		if p.silent && now-p.absentFrom < 5*budget.Refresh {
-			t.lost++
 		}
 		reconciler{t}.advance(now, p)
 	}
@@ -298,7 +296,7 @@ func (t *Table) logAbsences(now peer.Time) {
 func (t *Table) judge(now peer.Time, p *partner) {
 	state := placement.Live
 	switch {
-	case p.absentFrom != 0 && p.writtenOff:
+	case p.absentFrom != 0 && p.writtenOff, t.isGivenUp(now, p):
 		state = placement.Out
 	case p.absentFrom != 0:
 		state = placement.StateOfSilent(p.Role, p.habit(), now-p.absentFrom, t.OutAfter, t.Wall(now), t.labs)

@@ -1,0 +1,62 @@
+package partners
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/placement"
+)
+
+// A blob waits for a silent lab machine because the next loss is unlikely to come before its return.
+// That is not so while labs are dying all over the network, and then fourth copies are made without waiting.
+
+const (
+	// lately is for how long a loss tells of more to come. It also bounds the copying that a false alarm can cause.
+	lately = 5 * budget.Refresh
+	// Labs are dying if one has lately been lost for every so many that are live. Chance absences are far rarer.
+	livePerLoss = 8
+)
+
+func (p *partner) isLatelyLost(now peer.Time) bool { return p.silent && now-p.absentFrom < lately }
+
+// mayHaveDied picks out the lab machines that are lately lost, and not at their usual hour, on some campuses.
+func (t *Table) mayHaveDied(now peer.Time, p *partner, on []peer.Campus) bool {
+	if !p.Stable || !p.isLatelyLost(now) || !slices.Contains(on, p.Campus) {
+		return false
+	}
+	return !p.off.Around(t.Wall(now).Add(p.absentFrom - now))
+}
+
+// isGivenUp reports whether a partner is not waited for just now.
+func (t *Table) isGivenUp(now peer.Time, p *partner) bool { return t.mayHaveDied(now, p, t.dyingOn) }
+
+// watchLosses finds out whether labs are dying. It leaves out campuses that are silent as a whole, for those nearly always return.
+// And the losses must be on several, since those of one may have a single cause.
+func (t *Table) watchLosses(now peer.Time) {
+	t.lost, t.dyingOn = 0, nil
+	for _, p := range t.list {
+		if p.isLatelyLost(now) {
+			t.lost++
+		}
+	}
+	if t.lost < placement.Campuses {
+		return
+	}
+	var live, lost []peer.Campus // of each such partner
+	for _, p := range t.list {
+		if p.state == placement.Live {
+			live = append(live, p.Campus)
+		}
+	}
+	for _, p := range t.list {
+		if t.mayHaveDied(now, p, live) && now-p.absentFrom >= budget.Settle {
+			lost = append(lost, p.Campus)
+		}
+	}
+	many := livePerLoss*len(lost) >= len(live)
+	slices.Sort(lost)
+	if many && len(slices.Compact(lost)) >= placement.Campuses {
+		t.dyingOn = live
+	}
+}
