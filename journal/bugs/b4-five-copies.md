@@ -24,3 +24,15 @@ Behind the cut no deletion would last. A holder on one side cannot tell it from 
 Only counting a copy on another node's word would avoid that, and [S3](s3-false-holders.md) and [L8](l8-copies-counted-on-hearsay.md) show what that loses.
 
 **Tests.** `TestAPutInAnOverloadLeavesFourCopiesAtMost` and `TestAPutBehindACutBetweenTwoCampusesLeavesFourCopiesAtMost` are expected to fail.
+
+## On real processes
+
+In the check's `overload` (seed 7201), 22 blobs of about 4,000 kept five copies, all put during the flood of puts. A log of each ask and each arrival shows 23.
+
+| How | Blobs |
+|---|---|
+| The first three keepers were late, so two more were asked, and all five stored it | 17 |
+| Keepers were given up as silent, and had stored it all the same | 6 |
+
+We had hoped that a put could hold its fifth ask back while its node lags. But fourteen of those seventeen were made with no lag yet known, most within a second of the start, in the first moments of the flood.
+A fixed wait would delay every put that meets two dead keepers, and leave the second row as it is. So nothing was changed, and it is a row in the known issues.

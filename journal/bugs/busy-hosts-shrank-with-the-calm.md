@@ -30,3 +30,4 @@ What remains true is that failures have not become as much cheaper as the calm. 
 | 79e63034 | 57,000 | 3 |
 
 The test now has the fixed 57,000, with the same bound and seeds. Both programs go on offering such links about three times what they carry: upkeep keeps to its account, and does not yield to loss.
+The narrower uplinks are played too, by `TestOneRingWithinFortyRoundsOfAHealBehindUplinksThatTheCalmKeepsBusy`, as a known issue.

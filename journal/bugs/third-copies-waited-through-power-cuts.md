@@ -35,6 +35,7 @@ Other changes landed between the rows, and cf50dd8 was not measured. With all fo
 
 ## Price, and what is left
 
-- Part 3 takes the trial `busy-hosts` over a bound: the ring is late after a return. Keeping the full 20 s under lag or congestion mends that.
+- Part 3 takes the trial `busy-hosts` over a bound: the ring is late after a return. Keeping the full 20 s under lag or congestion seemed to mend that, but [did not](a-swamped-host-paid-for-old-hellos.md), and was undone.
 - `roll-out` and the story of two crash loops failed too. The story already failed on three seeds of five.
 - A starved view is still slow to tell of a death, which then shows only at the next heartbeat, 30 s later or more.
+- [The margin was measured afterwards](../decisions/fourth-copies-while-labs-die.md). It was thin, so fourth copies no longer wait while labs are dying.

@@ -54,3 +54,10 @@ Measured with eleven labs at 77781110, the first bell's p99 was 1,088 and **1,15
 ## One slow holder of two
 
 Of 24 simulated cases, with a link at a tenth or a slow disk, 21 take the same time as at b00934b3. Three are **slower,** all at a reader of 100 Mbit/s with a holder on a slow link: 87 to 90 ms and 281 to 300 at 10 ms, and 402 to 511 at 150 ms. The cause was not found.
+
+## The tests, made strict again
+
+77781110 had given the laptop that moves to a radio half a second more, and dropped its case at 5% loss. At 1% the first bound of 1.25 times the floor holds again (1.17 to 1.23 on six seeds).
+At 5% it does not: 1.28 to 1.84 after a shallow buffer, and 1.10 to 1.72 after a deep one. That case is back as a known issue.
+The first download takes 1.22 times the floor behind the shallow buffer, but 1.8 on two seeds of six, which is over the test's bound.
+The gets of a split were held to nine in ten within 2 s, and are now held to 99 in 100.

@@ -31,7 +31,20 @@ func TestAThirdCopyIsNotLeftToAHolderThatKeepsRestarting(t *testing.T) {
 }
 
 // The two holders that are left hear each other, and one of them hears nobody else.
-func TestAThirdCopyIsNotLeftToAHolderThatMakesNone(t *testing.T) {
+func TestAThirdCopyIsNotLeftToAHolderThatMakesNone(t *testing.T) { playALameHolder(t, 0) }
+
+func TestAHolderThatLagsStandsInAsSoon(t *testing.T) { playALameHolder(t, 150*time.Millisecond) }
+
+// lag has a node take its messages to have waited so long, for as long as it runs.
+func (s *storm) lag(m *whole.Machine, waited time.Duration) {
+	const data, gap = 0x02, 10 * time.Millisecond
+	if waited > 0 && m.Running() {
+		m.Process.Do(func(now peer.Time) { m.Process.NoteWait(now, []byte{data}, waited) })
+		s.After(gap, func() { s.lag(m, waited) })
+	}
+}
+
+func playALameHolder(t *testing.T, lag time.Duration) {
 	t.Parallel()
 	for lame := range 2 {
 		t.Run("", func(t *testing.T) {
@@ -39,6 +52,7 @@ func TestAThirdCopyIsNotLeftToAHolderThatMakesNone(t *testing.T) {
 				blobs := s.stocked(1)
 				holders := blobs[0].Holders()
 				each(holders[2:], (*whole.Machine).Destroy)
+				s.lag(holders[1-lame], lag)
 				s.Sever(func(a, b *whole.Machine) bool {
 					ends := []*whole.Machine{a, b}
 					return slices.Contains(ends, holders[lame]) && !slices.Contains(ends, holders[1-lame])

@@ -70,7 +70,27 @@ func (s *strained) resizeUplinks(rate int64) {
 	}
 }
 
-// This is the trial busy-uplinks, with the calm's load kept up after the heal. About one seed in sixteen is late, so on some deals none is.
+// healUnderLoad is the failures of the trial busy-uplinks, with the calm's load kept up after the heal.
+func (s *strained) healUnderLoad() error {
+	s.crowd(s.anyThree)
+	s.loseAFifth()
+	heal := s.Sever(acrossTheSplit)
+	s.phase("a split", phaseTime)
+	heal()
+	return s.oneRingInTime()
+}
+
+func TestOneRingWithinFortyRoundsOfAHealBehindUplinksThatTheCalmKeepsBusy(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `rounds after the heal`)
+	search(t, func(f *fleet) error {
+		s := f.strain()
+		defer s.calm((*strained).uplinks, true)()
+		return s.healUnderLoad()
+	})
+}
+
+// On wider uplinks about one seed in sixteen is late, so on some deals none is.
 func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
 	t.Parallel()
 	const mostLate = 4
@@ -81,12 +101,7 @@ func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
 		s := f.strain()
 		defer s.calm((*strained).uplinks, true)()
 		s.resizeUplinks(allUplinks)
-		s.crowd(s.anyThree)
-		s.loseAFifth()
-		heal := s.Sever(acrossTheSplit)
-		s.phase("a split", phaseTime)
-		heal()
-		if err := f.oneRingInTime(); err != nil {
+		if err := s.healUnderLoad(); err != nil {
 			late = append(late, err)
 		}
 		return nil
