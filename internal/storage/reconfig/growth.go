@@ -174,8 +174,8 @@ func (l *leader) leavesToHead(now peer.Time) bool {
 	if !slices.ContainsFunc(sparse, func(mine run) bool { return mine.Contains(p) }) {
 		p = sparse[0].Roundest()
 	}
-	if current := l.Index.Vote(p).History.Current().ConfigID; current != l.turn.of || l.turn.since == 0 {
-		l.turn = turn{of: current, since: now}
+	if current := l.Index.Vote(p).History.Current(); current.ConfigID != l.turn.of || l.turn.since == 0 {
+		l.turn = turn{of: current.ConfigID, since: l.turnsFrom(now, current)}
 	}
 	size := l.blockSize(now, p)
 	if size != 0 && size <= p.Roundness() && l.growth.lately(now, headTime) && !l.headsBlock() {
@@ -185,6 +185,15 @@ func (l *leader) leavesToHead(now peer.Time) bool {
 	}
 	isHeaded := l.turn.headedAt != 0 && now-l.turn.headedAt < turnTime || l.headsBlock()
 	return size != 0 || isHeaded && now-l.turn.since < headTime
+}
+
+// turnsFrom is when the first turn at a configuration began. If that takes no puts, the heads have had their turns while the leader
+// sought it: the end of a block that its head left out would else wait for both in a row.
+func (l *leader) turnsFrom(now peer.Time, c quorum.Config) peer.Time {
+	if len(c.Members) >= quorum.MinMembers || l.fetching.since == 0 {
+		return now
+	}
+	return min(now, l.fetching.since+turnTime)
 }
 
 // awaitsView reports whether a new keeper's short list, or wide span, may only be all that it has found so far. Many such leaders would propose

@@ -71,3 +71,15 @@ func TestOnlyAStreamOfNewcomersIsGrowth(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatHasLongSoughtTheFoundersConfigurationDoesNotWaitForHeadsAgain(t *testing.T) {
+	const now, sought = time.Hour, 5 * turnTime
+	l := leader{fetching: wait{since: now - sought}}
+	founders, full := quorum.Config{Members: make([]quorum.Member, 1)}, quorum.Config{Members: make([]quorum.Member, peer.WindowSize)}
+	if passed := now - l.turnsFrom(now, founders); passed != sought-turnTime {
+		t.Errorf("%v of the turns have passed", passed)
+	}
+	if l.turnsFrom(now, full) != now {
+		t.Error("a configuration that takes puts can wait for its heads")
+	}
+}
