@@ -42,6 +42,20 @@ We reckoned that the last would gain two to four times, since fourth copies are 
 
 That prototype also gave up the machines of a campus that was silent as a whole. The rule as committed does not.
 
+## As committed (measured)
+
+Six fresh seeds, 7131 to 7136, played the whole case of 40 cuts, and all held. One needed a vouch. [The copy of the case](../runs/margin-of-a-term.diff) only adds the measurement.
+
+| Cores for each fleet | Runs | Spells | Over 12 s | Longest | Blobs down to one copy |
+|---|---|---|---|---|---|
+| Three quarters | 4 | 578 | 0 | 10.5 s | 0 |
+| One for two fleets and two busy loops | 2 | 180 | 0 | 10.5 s | 0 |
+
+That is three spells for each cut, where there were 27. A run makes about 5,000 copies, which is what four for each blob and one for each that died come to.
+
+Four other cases near repair held once each, and `busy-links-starve-repair` three times. `campus-power-cut` failed once, with all 300 gets refused within 0.4 s, while it shared three cores with two cases that fill them on purpose.
+Its errors were not recorded, so overload is only the likely cause. On the same seed with a core of its own it held, as did af978f26.
+
 ## The price, and what is left
 
 - A mass failure that is spread over campuses, or a patch night that has a tenth of the labs down at once on three of them, now starts fourth copies. That is background work, for five minutes, and the copies are surplus if the machines return. Its volume at full size was not simulated: the model of capacity does not have this rule.

@@ -30,6 +30,7 @@ Weights could not do it, since a fair queue hands copies whatever a get's source
 - **Under endless gets it is slower.** In an independent check, 24 readers fill eight labs' uplinks of 2 MB/s, and two labs die. Third copies took 40 s before, twice, and 80 to 90 s after, three times, where 90 are allowed (measured).
   No single rule was the cause. Remembering an overload through pauses made it 60, 60 and 90. With half of the window for copies once clients have swamped a node for 8 s, it is 60, 60, 70 and 80.
   Those two changes leave the simulated split as it was. The real one was not run again.
+  At 809b71e0 third copies took 50 s on links that the kernel shaped (once), and 20 and 30 s on links held by `--upload-limit`.
 - **Beside one endless TCP download,** last copies have 0.09 to 0.39 of a link over 80 s. With patience that never ends they had 0.01 to 0.13. A node cannot tell that download from other labs' gets, except by how long its queue stands.
 
 Lower weights for repair everywhere would have been simpler. But on a node's own link nobody else's get is hurt, and the old shares still hold there.
