@@ -43,7 +43,7 @@ func (w *World) count(c confirmation, asked func(write) time.Duration) confirmat
 	c.counted = c.keepers.where(func(member quorum.Member) bool {
 		return slices.ContainsFunc(c.confirmers, func(word write) bool {
 			left := func(e historyEntry) bool { return e.at < asked(word) && e.leaves(c) && word.by.remembers(e.write) }
-			return word.by.m.ID == member.ID && w.couldVote(member, asked(word), c.at) && !slices.ContainsFunc(word.by.m.histories, left)
+			return word.by.m.ID == member.ID && w.couldVote(word.by.m, member, asked(word), c.at) && !slices.ContainsFunc(word.by.m.histories, left)
 		})
 	})
 	c.sufficed = c.keepers.hasQuorumOf(func(member quorum.Member) bool { return c.counted.has(member.ID) })

@@ -665,6 +665,29 @@ func TestAListThatItsKeepersHaveLeftIsNoQuorum(t *testing.T) {
 	}
 }
 
+// Storm 52202785.
+func TestClonesAreNoQuorumThoughTheirOriginalsRun(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 3)
+	s.put()
+	c := s.blob.acks[0].quorums[0]
+	asked := func(write) time.Duration { return s.Now() }
+	s.isolate(s.labs)
+	c.confirmers = slices.Clone(c.confirmers)
+	if c.at = s.Now(); !s.count(c, asked).sufficed {
+		t.Fatal("the originals are no quorum")
+	}
+	for i, word := range c.confirmers {
+		clone := word.by.m.Twin(true)
+		clone.Start()
+		c.confirmers[i].by = clone.Process
+	}
+	s.Run(time.Second)
+	if c.at = s.Now(); s.count(c, asked).sufficed {
+		t.Error("the clones are a quorum")
+	}
+}
+
 // Keepers that have the key already write nothing to confirm it, and their list may be newer than their record.
 func TestARepeatedPutIsJudgedByTheListsOfItsOwnTime(t *testing.T) {
 	t.Parallel()

@@ -66,10 +66,11 @@ func (w *World) heirsOf(member quorum.Member) (heirs []*run) {
 	return heirs
 }
 
-// couldVote reports whether, at some time in a stretch, a member ran, or an heir of its that the operator had vouched for.
-func (w *World) couldVote(member quorum.Member, from, until time.Duration) bool {
+// couldVote reports whether, at some time in a stretch, a machine ran as a member, or as an heir of its that the operator had vouched for.
+// A clone has no vote just because its original runs.
+func (w *World) couldVote(m *Machine, member quorum.Member, from, until time.Duration) bool {
 	return slices.ContainsFunc(w.runs[member.ID], func(r *run) bool {
-		if r.ended < from || r.began > until {
+		if r.m != m || r.ended < from || r.began > until {
 			return false
 		}
 		return r.Incarnation == member.Incarnation || r.Disk == member.Disk && w.vouchedFor(r, until)
