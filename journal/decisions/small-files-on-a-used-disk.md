@@ -1,7 +1,7 @@
 # Small puts, small files and wake-ups, a second time
 
 Puts of 1 KiB ran at about 1,300 a second, and 20,000 files took 16 to 30 s to publish. Figures are measured on eight cores with six keepers, unless they say otherwise.
-**The whole table was not taken again in turn with cf50dd8.** [Its script](../runs/calls/table.sh) has been tried only in parts.
+[The whole table](../runs/the-table-of-calls.md) was taken later, on a quieter host.
 
 The floors are about 1.2 CPU-ms for a put of 1 KiB and 20 for one of 2 MiB (reckoned). They take 3.5 and 43.
 On an unused part of an idle disk the unchanged code made 1,746 to 1,831 puts a second. The worse runs had three causes:
