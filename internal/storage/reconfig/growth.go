@@ -155,23 +155,13 @@ type turn struct {
 
 // blockSize is that of the blocks whose turn it is at a partition. It is zero once every leader is to act for itself.
 func (l *leader) blockSize(now peer.Time, p partition.ID) int {
-	return blockSizeAfter(now-l.turn.since, l.Overlay.Keepers().List, l.Index.Vote(p).History, p)
-}
-
-func blockSizeAfter(waited time.Duration, keepers []peer.Info, h quorum.History, p partition.ID) int {
-	least, halvings := leastBlock(keepers, p), int(waited/turnTime)
-	if len(h.Current().Members) < quorum.MinMembers {
-		halvings = stepsInHaste(halvings)
-	}
-	size := max(least, shareOf(oldest(h), p)) >> halvings
+	least := leastBlock(l.Overlay.Keepers().List, p)
+	size := max(least, shareOf(oldest(l.Index.Vote(p).History), p)) >> ((now - l.turn.since) / turnTime)
 	if size < least {
 		return 0
 	}
 	return size
 }
-
-// stepsInHaste is how far some turns get where puts wait. Few blocks are left after the second, so each then takes two steps.
-func stepsInHaste(turns int) int { return max(turns, 2*turns-1) }
 
 // leavesToHead reports whether one of the leader's configurations is sparse, and a head may yet replace it. It makes this node one in its turn.
 func (l *leader) leavesToHead(now peer.Time) bool {

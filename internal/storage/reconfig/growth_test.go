@@ -83,12 +83,3 @@ func TestALeaderThatHasLongSoughtTheFoundersConfigurationDoesNotWaitForHeadsAgai
 		t.Error("a configuration that takes puts can wait for its heads")
 	}
 }
-
-func TestAmongThousandsNoLeaderLeavesTheFoundersConfigurationToHeadsForLong(t *testing.T) {
-	keepers, founders := randomKeepers(6000), quorum.Found(quorum.Config{Members: []quorum.Member{{ID: 1}}, Open: true})
-	for waited, want := range map[time.Duration]int{0: 4096, turnTime: 2048, 16 * time.Second: 0} {
-		if size := blockSizeAfter(waited, keepers, founders, 100); size != want {
-			t.Errorf("after %v it is the turn of blocks of %d, not %d", waited, size, want)
-		}
-	}
-}

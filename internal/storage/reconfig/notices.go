@@ -173,7 +173,7 @@ func (l *leader) claim(now peer.Time, p partition.ID) int {
 	case turns == 0 && p.Roundness() < leastBlock(l.Overlay.Keepers().List, p) && len(l.list) == peer.WindowSize:
 		return 0
 	}
-	return p.Roundness() << min(stepsInHaste(turns), 12)
+	return p.Roundness() << min(turns, 12)
 }
 
 // hasOutrun reports whether the list lacks a quorum of a configuration, with one to spare. Each put or 404 must then
