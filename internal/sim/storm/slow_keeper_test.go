@@ -37,6 +37,20 @@ func TestOneSlowKeeperDoesNotHoldUpRepair(t *testing.T) {
 	})
 }
 
+// Storm 52203068.
+func TestALastCopyIsRepairedOnceItsHolderHasStoppedDripping(t *testing.T) {
+	university(t, 8, 2, func(t *testing.T, s *storm) {
+		blobs := s.Stock(1, 200<<10)
+		s.Run(10 * time.Second)
+		holders := slices.Clone(blobs[0].Holders())
+		holders[0].Conduct = whole.Drips
+		each(holders[1:], destroy)
+		s.Run(15 * time.Second)
+		holders[0].Conduct = whole.Honest
+		s.demand(FullCopies, s.Await(repairTime/2, safe(blobs)))
+	})
+}
+
 // Every holder chooses the same keeper, whose bytes keep coming and would take half an hour.
 func TestACopyThatOnlyDripsHoldsUpNoOther(t *testing.T) {
 	university(t, 8, 2, func(t *testing.T, s *storm) {

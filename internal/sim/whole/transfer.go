@@ -234,15 +234,24 @@ func (s *stream) waitFor(a *arrival) {
 	s.pullAfter(noteGap)
 }
 
+// carry calls arrived once so many bytes have come. A source that stops dripping sends the rest at its link's speed.
+func (s *stream) carry(size int64, arrived func()) {
+	from, to, w := s.from, s.p.m, s.from.w
+	switch {
+	case from.Conduct != Drips:
+		w.After(max(from.uplink.carry(w.now, size), to.downlink.carry(w.now, size), w.haul(from, to, size, s.cause))-w.now, arrived)
+	case size <= dripRate:
+		w.After(timeFor(size, dripRate), arrived)
+	default:
+		w.After(time.Second, func() { s.carry(size-dripRate, arrived) })
+	}
+}
+
 func (s *stream) send(piece int, content []byte) {
-	from, to, w, size := s.from, s.p.m, s.from.w, s.body.pieceSize()
+	from, w, size := s.from, s.from.w, s.body.pieceSize()
 	s.stopWaiting()
 	s.asked[piece]++
-	arrives := w.now + timeFor(size, dripRate)
-	if from.Conduct != Drips {
-		arrives = max(from.uplink.carry(w.now, size), to.downlink.carry(w.now, size), w.haul(from, to, size, s.cause))
-	}
-	w.After(arrives-w.now, func() {
+	s.carry(size, func() {
 		s.asked[piece]--
 		switch {
 		case s.over || !s.connected() || s.body.has[piece]:
