@@ -34,6 +34,21 @@ func TestOneRememberedPeerIsEnoughForANodeWithNoRoom(t *testing.T) {
 	rememberOnePeer(t, upkeep.Limit)
 }
 
+// Storm 52210436. All that its join addresses can name are dead, and it remembers nobody but them.
+func TestANodeThatRemembersOnlyItsJoinAddressesGetsPastTheirDeadReferrals(t *testing.T) {
+	w := newWorld(t, 0, 0)
+	a, b, n := w.NewMember(), w.NewMember(), w.NewMember()
+	var dead []peer.Info
+	for range 64 {
+		dead = append(dead, w.NewMember().Info())
+	}
+	w.Start(a, []netip.AddrPort{b.Host.Addr()}, dead)
+	w.Start(b, []netip.AddrPort{a.Host.Addr()}, dead)
+	w.within(40*w.Round, "the two have met", w.ringRight)
+	w.Start(n, []netip.AddrPort{a.Host.Addr(), b.Host.Addr()}, []peer.Info{a.Info(), b.Info()})
+	w.within(5*w.Round, "there is one ring", w.ringRight)
+}
+
 // That node spends so many bytes a second on other work.
 func rememberOnePeer(t *testing.T, spent int) {
 	w := grown(t, 10, 1, 0)

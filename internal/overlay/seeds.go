@@ -141,8 +141,12 @@ func (s *seeds) nextReferral() peer.Contact {
 // nextSeed picks a seed to ask for help. A whole crowd may have been given the same join address, so all that
 // a newcomer asks of one is whom to ask instead: a few of its samples, which are ever new (journal/decisions/bursts.md).
 func (o *Overlay) nextSeed() (peer.Contact, bool) {
+	referred := len(o.seeds.referrals) > 0
 	seed, ok := o.seeds.next()
 	if ok && seed.ID == 0 && !o.routable && slices.Contains(o.seeds.join, seed.Addr) {
+		if referred && len(o.seeds.referrals) > 0 { // new ones would replace them, and only the last, the door itself, may be alive
+			return o.seeds.nextReferral(), true
+		}
 		o.enquire(o.now, seed.Addr)
 		return peer.Contact{}, false
 	}
