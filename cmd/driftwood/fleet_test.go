@@ -86,8 +86,9 @@ func TestALargeFleetKnowsItself(t *testing.T) {
 
 // askAboutSets draws half of them from blobs' holders.
 func (l labs) askAboutSets() {
-	disks, nodes, outcomes, began := slices.Collect(maps.Values(l.onDisks())), l.Nodes(), map[string]int{}, time.Now()
+	nodes, outcomes, began := l.Nodes(), map[string]int{}, time.Now()
 	for i := range 1000 {
+		disks := slices.Collect(maps.Values(l.onDisks())) // for each question, since fourth copies are still being made
 		var set []string
 		if i%2 == 0 {
 			set = slices.Clone(disks[rand.N(len(disks))][rand.N(2):])

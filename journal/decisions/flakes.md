@@ -66,3 +66,5 @@ We listed each test on the real clock that had failed in any of them, and also t
 | The power cut at a first start, the newcomer's sample, the folder that never existed, the write-off of the missing, another login, the course with most machines off, the lab that tries no tunnel | Each test or its helper went on before some condition held. | Each was mended when it failed, and none has failed since. |
 | By reading: the tunnels' tests | They listen for seconds at a port that a dead node of another test may just have had, and a stray datagram had failed one of them. | They have a loopback address of their own. |
 | By reading: the two tests of a ticket's end | They gave the first pull one second. | They wait until a ticket works. |
+
+Then all of `make test-real` passed once with `GOMAXPROCS=6` at a low priority on a full machine (3771c0d3), and so did 25 runs of the short tests of 51 packages above and around the node, without the race detector (f6e347b4).
