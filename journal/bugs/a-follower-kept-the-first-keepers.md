@@ -24,3 +24,14 @@ So its pleas never rose. Meanwhile it gave a window of two keepers for every key
 A keeper's mean upkeep in that minute did not rise: 4,330 to 4,430 B/s before, and 4,060 to 4,310 without the taps.
 
 **The tests** are in `internal/overlay/keepers/copier_test.go`.
+
+## Long lines where keepers are few
+
+`TestAFleetThatJoinsInAnyOrderSettlesInTimeOnEverySeed` then failed on one seed of 400, where a follower lacked a keeper for 15.2 s. Followers could stay with a source whose line was ten seconds long, to spare a handshake, and nobody in a line is told of a change.
+Where the list is whole they now move on once the line is four seconds long. Fleets that were not right after nine seconds fell from 14 of 400 to none.
+
+## Drafted laptops drafted more
+
+In `drafted` with 600 nodes, three seeds of eight had partitions without a configuration after 10 s. The mistaken keepers had crowded the labs out of some lists: 27 places then hold six labs on average, and under three in one list of thirty.
+The laptops with such lists drafted themselves just as the others resigned, and had no view for five seconds. A laptop now waits 30 s if its list is full and has a lab, since no put is waiting for it. The same three seeds then passed.
+The test is `TestALaptopWaitsForDraftedOnesToResignBeforeItJoinsThem`.

@@ -47,3 +47,5 @@ It also added some 600 lines, where fewer were wanted.
 - `rush` with 6,000 nodes took all puts after 10 s and gave all 404s after 60, and its worst minute fell from about 100,000 B/s to 12,531. But 100 partitions had no configuration after 10 s, and some none until 30 s.
   Two likely causes were then mended, and it passes with 1,500. It was not run again with 6,000.
 - `drafted` with 600 nodes passed on four seeds while changes could still overdraw the account. It now misses on all four: on two, 197 and 523 partitions have no configuration after 10 s, one refuses a put, and three give 98.5 to 99.6% of their 404s.
+
+[A later run](../runs/boots-and-upkeep-before-the-release.md) has both again.
