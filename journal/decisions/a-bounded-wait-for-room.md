@@ -51,3 +51,6 @@ The mean of these is 5,541 against 5,635. The hard account passed the limit in 1
 | Two neighbours in crash loops | 3 seeds of 6 fail | 0 of 12 |
 | A reboot every ten seconds beside two loops: time without votes | 9 to 24 s | 9 s |
 | A search for 50 keys of 20,000, in endless debt | 124 s | 3 s |
+
+With 36 seeds beside the loops, none failed at a7b19046. [Of 4,000 fresh storms](../runs/storms-with-a-bounded-wait.md) none was late for want of room, though a wait of 2 s had a part in one failure.
+The three waits were not varied, so what each gains by itself is not known.
