@@ -12,11 +12,13 @@
 - [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
 - [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
 - [A drain waited behind routine upkeep](a-drain-behind-routine-upkeep.md)
+- [A drip outlasted its fault](a-drip-outlasted-its-fault.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A fetch could run 32 MB ahead of its disk](a-fetch-ran-far-ahead-of-its-disk.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
 - [A fingerprint hid a drain](a-fingerprint-hid-a-drain.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
+- [A follower kept the first keepers of a mass start](a-follower-kept-the-first-keepers.md)
 - [A former keeper that knew the key was not asked (open)](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
@@ -49,6 +51,7 @@
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
+- [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
 - [A revoked keeper and a restored campus took puts that the others denied (fixed; open after a write-off)](a-revoked-keeper-and-a-restored-campus.md)
@@ -56,6 +59,7 @@
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
+- [A lab machine on a slow link holds up its campus's gets](a-slow-lab-holds-up-its-campus.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [An upgrade of one machine after another leaves a gap (open)](a-slow-upgrade-leaves-a-gap.md)
 - [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
@@ -63,6 +67,7 @@
 - [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
 - [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
 - [A sudden flood of gets leaves under 80% of the best (open)](a-sudden-flood.md)
+- [A swamped host paid for old hellos](a-swamped-host-paid-for-old-hellos.md)
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
 - [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
@@ -154,6 +159,7 @@
 - [L9: three small ways to lose a copy](l9-store-mishaps.md)
 - [Labs were taken for laptops after a mass restart](labs-taken-for-laptops.md)
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
+- [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
 - [Late 503s on a host that is many times overloaded (open)](late-503s-on-a-tiny-host.md)
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
@@ -213,6 +219,7 @@
 - [Where a witness's proof runs out (open)](the-bounds-of-a-witness.md)
 - [A founder's death left a doubt on some seeds](the-founder-alone-off-a-campus.md)
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
+- [The judge gave a clone its original's vote](the-judge-gave-a-clone-its-originals-vote.md)
 - [`ok-to-stop` judged only the last of two campuses](the-last-of-two-campuses.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)

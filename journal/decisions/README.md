@@ -2,6 +2,7 @@
 
 `tools/index-journal` writes this list.
 
+- [A bounded wait for room](a-bounded-wait-for-room.md)
 - [A get's path through memory and threads](a-gets-path-through-memory.md)
 - [What a get of 2 MiB costs](a-gets-processor-time.md)
 - [A hard account for upkeep](a-hard-account.md)
@@ -36,6 +37,7 @@
 - [What a forged ledger may do](forged-ledgers.md)
 - [Dropping the names of arcs that a keeper has left](forgetting.md)
 - [Founding once, and naming the gone](founding.md)
+- [Fourth copies while labs are dying](fourth-copies-while-labs-die.md)
 - [The front door: who may call the API](front-door.md)
 - [Keeping four copies when the holders are full](full-stores.md)
 - [A get turns to an ordered list of sources](get-sources.md)

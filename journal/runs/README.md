@@ -12,6 +12,7 @@
 - [An operator's day: each promise, run](an-operators-day.md)
 - [Benchmarks](benchmarks.md)
 - [The boot of 60,000 real nodes](boot-of-60000.md)
+- [Boots and upkeep before the release](boots-and-upkeep-before-the-release.md)
 - [Days and nights of 60,000 nodes and 400 TB](capacity.md)
 - [Verdicts of the check of the promises, seed 101](check-seed-101.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
@@ -41,8 +42,10 @@
 - [60,000 real nodes through every failure](sixty-thousand.md)
 - [Storms, sweeps and promises, as the account became hard](storms-and-promises-under-the-hard-account.md)
 - [Storms under the rule for reboots](storms-under-the-rule-for-reboots.md)
+- [Storms and sweeps, with a bounded wait for room](storms-with-a-bounded-wait.md)
 - [What became of each simulated test under the rule for reboots](tests-under-the-rule-for-reboots.md)
 - [The cost of each call](the-cost-of-each-call.md)
 - [The page on 10 files and on 100,000](the-page.md)
+- [The table of calls, for v0.3.0](the-table-of-calls.md)
 - [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)

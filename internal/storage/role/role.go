@@ -183,10 +183,10 @@ func (r *Role) judgeScarcity(now peer.Time) {
 }
 
 // patience outlasts a reboot of the stable machines, if there have been enough of them. While those in reach can
-// still bear a few crashes it outlasts most cuts too, for to draft every laptop costs more than the cut itself.
+// still take puts and bear a few crashes it outlasts most cuts too, for to draft every laptop costs more than the cut itself.
 func (r *Role) patience() time.Duration {
 	least := leastPatience
-	if r.draft.hadPlenty && r.draft.stable >= 2*placement.SafeCopies {
+	if r.draft.hadPlenty && r.draft.stable >= 2*placement.SafeCopies && r.withRoom() >= placement.SafeCopies {
 		least = mostPatience
 	} else if r.draft.hadPlenty && r.draft.stable >= placement.SafeCopies {
 		least = budget.Settle * 3 / 2
@@ -199,4 +199,14 @@ func (r *Role) patience() time.Duration {
 		least = max(least, 3*budget.Settle)
 	}
 	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, least), mostPatience)
+}
+
+// withRoom counts the keepers in view that take new copies.
+func (r *Role) withRoom() (count int) {
+	for _, k := range r.env.Overlay.Keepers().List {
+		if k.Weight > 0 {
+			count++
+		}
+	}
+	return count
 }

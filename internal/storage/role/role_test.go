@@ -39,7 +39,8 @@ func TestALaptopThatIsItselfLateIsNotDrafted(t *testing.T) {
 // someLabs is the overlay of a laptop that knows of so many lab machines.
 type someLabs struct {
 	noKeepers
-	count int
+	count  int
+	weight uint8
 }
 
 func (o *someLabs) KeepersVersion() uint64 { return uint64(o.count) }
@@ -47,7 +48,7 @@ func (o *someLabs) KeepersVersion() uint64 { return uint64(o.count) }
 func (o *someLabs) Keepers() peer.Keepers {
 	view := peer.Keepers{Arc: ring.Whole}
 	for i := range o.count {
-		view.List = append(view.List, peer.Info{Contact: peer.Contact{ID: ring.ID(1 + i)}, Role: peer.Role{Keeper: true, Stable: true}})
+		view.List = append(view.List, peer.Info{Contact: peer.Contact{ID: ring.ID(1 + i)}, Role: peer.Role{Keeper: true, Stable: true, Weight: o.weight}})
 	}
 	return view
 }
@@ -60,6 +61,21 @@ func TestALaptopIsSpareWhileItWaitsForLabsToReturn(t *testing.T) {
 	r.Review(2*time.Second, true)
 	if r.Idle() || !r.Spare() {
 		t.Errorf("as it waits it is idle: %t, and spare: %t", r.Idle(), r.Spare())
+	}
+}
+
+func TestALaptopWaitsMinutesForLostLabsOnlyIfTheRestHaveRoom(t *testing.T) {
+	for _, weight := range []uint8{0, 100} {
+		labs := &someLabs{count: 15, weight: weight}
+		r := New(&env.Env{Overlay: labs, Peers: new(rpc.Peers)})
+		r.Review(time.Second, true)
+		labs.count = 10
+		for now := 2 * time.Second; now < time.Minute; now += time.Second {
+			r.Review(now, true)
+		}
+		if full := weight == 0; r.Drafted() != full {
+			t.Errorf("the labs are full: %t, and it is drafted: %t", full, r.Drafted())
+		}
 	}
 }
 
