@@ -1,6 +1,6 @@
 #!/bin/sh
-# run.sh PROGRAM SEED [OUT]: all nine parts, in about seven minutes on eight cores. It exits 0 if all held.
-# It needs root, tc, nft, mkfs.ext4, Chromium, and about 14 GB of memory.
+# run.sh PROGRAM SEED [OUT]: all nine parts, in six to eight minutes on six cores. It exits 0 if all held.
+# It needs root, tc, nft, mkfs.ext4, Chromium, and /dev/shm (or $SCRATCH) for its disks.
 program=${1:?give a program and a seed} seed=${2:?give a seed} out=${3:-$(mktemp -d)}
 mkdir -p "$out"
 for lane in mix outages losses churn "edges courses secrecy power room"; do
