@@ -45,6 +45,7 @@
 - [Storms and sweeps, with a bounded wait for room](storms-with-a-bounded-wait.md)
 - [What became of each simulated test under the rule for reboots](tests-under-the-rule-for-reboots.md)
 - [The cost of each call](the-cost-of-each-call.md)
+- [The last independent check](the-last-independent-check.md)
 - [The page on 10 files and on 100,000](the-page.md)
 - [The table of calls, for v0.3.0](the-table-of-calls.md)
 - [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
