@@ -10,6 +10,7 @@
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
 - [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
 - [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
+- [A doubt kept a proposal from being outbid](a-doubt-kept-a-proposal-from-being-outbid.md)
 - [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
 - [A drain waited behind routine upkeep](a-drain-behind-routine-upkeep.md)
 - [A drip outlasted its fault](a-drip-outlasted-its-fault.md)

@@ -1,0 +1,24 @@
+# A doubt kept a proposal from being outbid
+
+**Open.** All figures are simulated, at 80059352.
+
+**How it showed.** Storm 53000238 broke "puts and 404s work again". After cuts and the power cuts of two campuses, 75 s into the calm, one leader had 16,035 partitions in doubt and another had 696. Every machine was running.
+
+**Cause.** Three rules wait for each other.
+
+1. Configuration 10 has 13 members. Six have handed off, and six have rebooted, so that only their heirs have. It waits for the last, a laptop that is no longer a keeper.
+2. The laptop answers, and has handed off. But it also tells of proposal 11, of 24 laptops, which was made behind a cut and never opened. The keepers could not retire that one and no witness knows it, so the leader refuses the whole report (`reconfig/belief.go`), and counts the laptop as silent.
+3. A refused configuration is meant to be outbid: a newer one opens, the floor passes it, and the teller drops it. Configuration 14 is open. But the floor stays at 10 for as long as configuration 10 is active.
+
+**Harm.** Here there was next to none. The six heirs are a quorum, so the partitions lie in a gap after reboots whether or not the laptop is believed.
+Of 60 absent keys all got the gap's error, with the `vouch` command, and 20 of 20 puts were taken. What is wrong is the leaders' count of partitions in doubt, and that they list a running laptop as missing.
+The judge gives no vouch while a doubt is unexplained, and so it stopped there.
+
+**What ends it.** Not time: it was the same after ten more minutes. A vouch retires configuration 10 without the laptop, and puts and 404s worked everywhere 2.8 s after it.
+
+**What was not seen.** By reasoning, the same can happen where a list waits for such a laptop and for dead machines, which are a quorum only together. No vouch would help there, and a write-off would name the laptop too, and leave a gap. No storm has shown that.
+
+**No small fix.** Taking the hand-off without the proposal is unsafe: the laptop may have helped to open it, and its hand-off is how the others learn of that.
+The leader could call the proposal's own members, and believe it once enough of them have answered to retire it. That changes what a rogue can make a leader do, and needs the attacks run again.
+
+**Test.** `TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut` replays the seed.
