@@ -6,6 +6,7 @@
 - [An independent check of the changed tests, and of proving each block](a-check-of-the-changed-tests.md)
 - [A check of the changes to upkeep and speed](a-check-of-the-changes-to-upkeep-and-speed.md)
 - [A student's and a lecturer's day: each promise, run](a-students-and-a-lecturers-day.md)
+- [`afternoon` and `lecture-hall`, for v0.3.0](afternoon-and-hall-for-v0.3.0.md)
 - [An independent check of homes, relays, caches and courses](an-independent-check-of-homes-and-courses.md)
 - [An independent check of the rule for reboots](an-independent-check-of-reboots.md)
 - [An independent check of the last changes](an-independent-check-of-the-last-changes.md)
