@@ -71,6 +71,7 @@
 - [A swamped host paid for old hellos](a-swamped-host-paid-for-old-hellos.md)
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
 - [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
+- [A takedown waited behind other orders](a-takedown-waited-behind-other-orders.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
 - [A transfer on a very fast link never ended](a-transfer-that-never-ended.md)
 - [A true write-off behind a cut can give a false 404 (open)](a-true-write-off-behind-a-cut.md)
