@@ -60,6 +60,7 @@
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
+- [A simulated write-off left a lost one out](a-simulated-write-off-left-a-lost-one-out.md)
 - [A lab machine on a slow link holds up its campus's gets](a-slow-lab-holds-up-its-campus.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [An upgrade of one machine after another leaves a gap (open)](a-slow-upgrade-leaves-a-gap.md)
