@@ -60,7 +60,6 @@
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
-- [A simulated write-off left a lost one out](a-simulated-write-off-left-a-lost-one-out.md)
 - [A lab machine on a slow link holds up its campus's gets](a-slow-lab-holds-up-its-campus.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [An upgrade of one machine after another leaves a gap (open)](a-slow-upgrade-leaves-a-gap.md)
@@ -78,6 +77,7 @@
 - [A true write-off behind a cut can give a false 404 (open)](a-true-write-off-behind-a-cut.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
+- [A vouch brought back a lost write-off](a-vouch-brought-back-a-lost-write-off.md)
 - [A vouch overtook the write-off of restored machines](a-vouch-overtook-a-write-off.md)
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
 - [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)

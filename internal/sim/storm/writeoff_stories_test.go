@@ -118,3 +118,23 @@ func giveGap(m *whole.Machine) {
 		m.Process.Storage.Index.Amend(partition.Everything, quorum.History{WrittenOff: true}.Merge)
 	})
 }
+
+// Storm 53002976. The lists are dated after the lost order, so it only takes the heirs of the machines that it names.
+func TestAVouchThatBringsBackALostWriteOffLeavesNoDoubt(t *testing.T) {
+	known.Issue(t, `leads \d+ partitions in doubt, and 0 that refuse puts`)
+	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
+	desk := s.Machines[11]
+	image := desk.Backup()
+	heal := s.Sever(func(from, to *whole.Machine) bool { return (from == desk) != (to == desk) })
+	desk.Process.WriteOff(idsOf(s.Machines[:8]))
+	s.Run(time.Second)
+	desk.CutPower()
+	desk.PutBack(image)
+	heal()
+	desk.Start()
+	s.Run(5 * time.Second)
+	desk.Process.WriteOff([]ring.ID{desk.ID})
+	s.Run(time.Minute)
+	s.rebootAllAndVouch(nil)
+	s.demand(NoOperator, s.Await(serviceTime, s.checkUnaidedService))
+}
