@@ -45,6 +45,7 @@
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
 - [A publisher had honest keepers named for revocation, and took them past 300 MB](a-publisher-framed-honest-keepers.md)
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
+- [A rebooted laptop waited twice for its votes](a-rebooted-laptop-waited-twice-for-its-votes.md)
 - [A put that waited for a quorum borrowed other puts' time](a-refusal-borrowed-time.md)
 - [A claim that was refused blocked a course](a-refused-claim-blocked-a-course.md)
 - [A write-off carried out a takedown that had been refused, and not those that a restore had undone](a-refused-takedown-was-carried-out.md)

@@ -23,3 +23,10 @@ func TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut(t *test
 	known.Issue(t, `leads \d+ partitions in doubt, and 0 that refuse puts`)
 	replay(t, 53000238)
 }
+
+// See journal/bugs/a-rebooted-laptop-waited-twice-for-its-votes.md.
+func TestALaptopThatRebootsJustAfterAWriteOffHasItsVotesInTime(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "has no votes")
+	replay(t, 53004038)
+}
