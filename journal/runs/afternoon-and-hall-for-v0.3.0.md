@@ -35,4 +35,6 @@ All three runs of today's code pass, with every get in time. All three of cf50dd
 | Gets in time, % | 58, 42, 65 | 100, 99.7, 99.95 | 99.8, 99.9, 99.8 | 86, 56, 43 |
 | Crossings | 22, 24, 16 | 1.15, 1.20, 1.16 | 1.50, 1.49, 1.47 | 4.7, 5.4, 6.8 |
 
+v0.1.0 (8081ce5) played it once afterwards, alone on 16 cores, and failed. In the four phases 42, 99.0, 83 and 20% of its gets were in time, with 24, 1.41, 2.14 and 7.5 crossings. Its morning's first reads took 350 / 2,532.
+
 [At 8f95f414](a-campus-at-full-size.md), on fewer cores, the morning's p99 was 525 to 556 and the second bell's 701 to 722. Both are higher now, by about a tenth. The two series were not taken in turn, and the cause was not sought.

@@ -36,6 +36,9 @@ Rows marked † are from a second series, at 8795337e, which has the same code. 
 The peers' data and that of the idle rows, the seeks and the first puts was on tmpfs. The old program's small files shared the disk with its blobs and its large file, to save time.
 That may have slowed those rows, though they are within the range of earlier runs. The floor of 4.0 CPU-ms is from earlier runs, in which SHA-256 was as fast. The peers' puts and rclone were not recorded.
 
+After the day's fixes, the rows of blobs were taken three more times at aac57449, with no other rig beside them and no old program. Nothing had become slower beyond the noise.
+Gets of 1 KiB were 19,105, 18,609 and 22,586 a second, and of 2 MiB 556, 575 and 653, at 9.4, 7.9 and 7.3 CPU-ms for one client. Puts were 1,846, 1,950 and 1,940, and 160, 155 and 185.
+
 `make bench` ran to its end on four cores. Three keepers with 700,000 blobs peaked at 261 MiB as they filled, and at 293 MiB after a restart, where the check allows 300.
 
 ## Sizes and a fleet that nothing was tuned on
