@@ -40,3 +40,5 @@ So each key of that machine comes at its link's rate, and at 10 Mbit/s a blob of
 | A reader adds a holder from afar once a source with the whole blob is far slower than its last gets | It helps from the first get, but a crowded access point looks the same. |
 
 The second is what we would build. Neither was tried: the miss was found in the last hour before the release, and both need the halls and `eduroam` run again.
+
+**Test.** `TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime` takes 1.70 s in the simulator.

@@ -223,6 +223,13 @@ func (h *lectureHall) readWithin(m *whole.Machine, most time.Duration) {
 	h.demandCrossings(once)
 }
 
+func TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime(t *testing.T) {
+	known.Issue(t, `after 1\.\d+s: <nil>`)
+	h := hallOf(t, 1, 1, whole.Spec{})
+	h.labs[0].Throttle(10_000_000 / 8)
+	h.readWithin(h.students[0], time.Second)
+}
+
 func TestALenderThatHasLeftCostsNoTime(t *testing.T) {
 	h := hallWithCopies(t)
 	h.students[2].CutPower()

@@ -173,7 +173,7 @@ func (s *bodies) Discard(key blob.Key) {
 	}
 }
 
-func (s *bodies) UploadRate() int64 { return s.p.m.uplink.rate }
+func (s *bodies) UploadRate() int64 { return s.p.m.uplink.rate + s.p.m.unnoticed }
 
 func (s *bodies) Size(key blob.Key) int64 { return s.p.m.w.byKey[key].Size }
 

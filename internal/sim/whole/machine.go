@@ -53,6 +53,7 @@ type Machine struct {
 	note             []byte // in its run folder
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe
+	unnoticed        int64 // by how much the node overrates its uplink
 	meter            *meter
 
 	// What the judges know of its past.
@@ -92,7 +93,12 @@ func (w *World) AddWithID(id ring.ID, spec Spec, join ...*Machine) *Machine {
 func (m *Machine) String() string { return fmt.Sprintf("n%d/%.4s", m.number, m.ID) }
 
 // LimitUpload caps the bytes of bodies that the machine sends in a second.
-func (m *Machine) LimitUpload(rate int64) { m.uplink.rate = rate }
+func (m *Machine) LimitUpload(rate int64) { m.uplink.rate, m.unnoticed = rate, 0 }
+
+// Throttle is LimitUpload without the node's knowledge, as when a port falls back to a lower speed.
+func (m *Machine) Throttle(rate int64) {
+	m.uplink.rate, m.unnoticed = rate, m.unnoticed+m.uplink.rate-rate
+}
 
 // LimitDownload is LimitUpload for the bodies that it fetches.
 func (m *Machine) LimitDownload(rate int64) { m.downlink.rate = rate }
