@@ -1,0 +1,25 @@
+# The check of v0.3.0
+
+The program is that of 80059352. The audit and the cases ran on 22553269, which lacks only [a change to when laptops are drafted beside full labs](../bugs/laptops-waited-beside-full-labs.md).
+Each check ran once, side by side with the others on 32 cores, on seeds that had been set aside. **None found a loss or a wrong answer that the contract does not count apart.**
+The two [known false 404s](../../docs/known-issues.md) remain.
+
+| Check | Result |
+|---|---|
+| The audit's twelve workloads | All pass. [`afternoon` and `lecture-hall`](afternoon-and-hall-for-v0.3.0.md) ran on a machine of their own, and `afternoon` only its phase of load. The harness was overloaded in a judged phase of `no-labs` and of `faults`. |
+| The 126 cases and modes, seed 5401 | 125 pass. `page-features-blocked` passes in [the copy that gives consent](../decisions/an-origin-for-each-course.md). |
+| The promises, seed 5401, with [the mended judge of bare titles](bare-titles-in-a-gap.diff): 695,759 calls and 1,961 faults | 64 hold, 11 are not checked, and **four are broken.** P13: 59 blobs got a fifth copy in overloads. P16: on busy hosts 96.2% of gets were in time in a split, and 94.0% as every lab restarted. P22 and P23: upkeep reached 10,961 and 5,643 B/s. Each is a known issue. |
+| [An independent check](the-last-independent-check.md), seeds 5401 to 5403, and 5404 after the last fix | Eight parts of nine hold, and the ninth fails by [a known 503](../../docs/known-issues.md) for a rotten 1 KiB blob. On 5404 the part on secrecy also failed its own control, which wants one of seven keys to have its home at one given laptop. It found no leak, but proves less. |
+| 5,000 storms from 53,000,000 (simulated) | **Five fail,** by lateness or a needless 503: 238, 2663, 2976, 4038 and 4272. Each has an entry among [the bugs](../bugs/README.md). They counted apart 36 false 404s after untrue write-offs, and 2,191 after untrue vouches. |
+| `make soak`, with those storms in place of its own | Its sweeps, planted bugs and 36 crash loops pass. |
+
+## The rungs below 60,000 nodes
+
+No machines could be borrowed any more, so [the run at full size](sixty-thousand.md) was not repeated.
+
+| Rung | Commit | Result |
+|---|---|---|
+| `driftwood-sim rehearse consortium-60000 --nodes 1200` | c5b17c83 | Only upkeep fails: 11,014 B/s in the boot, 6,692 as the campus returns, 8,449 in the split, 7,247 after it, and 5,774 as the labs restart. |
+| `driftwood-lab run evening --nodes 600`, on four cores | c5b17c83 | As half of the labs close, 99.998% of gets are in time, and every put and 404 works. It fails on upkeep in the boot, 7,154 B/s, and on puts in the fill, 97.7%, with the cores 75% busy. |
+| `driftwood-lab run churn`, 2,000 processes on 18 cores | 80059352 | The machine ran out of threads after 190 s, at about 15 a node, since we had not limited `GOMAXPROCS` as the manual says. Upkeep had already reached 6,622 B/s. |
+| The same, with `--node-env GOMAXPROCS=2` | 80059352 | All 147,156 gets are in time, with first reads at 3 / 41 ms, and all 5,500 blobs are read back. **It fails on upkeep under churn, with a worst minute of 5,203 B/s.** The boot, which it does not judge, took 12,946. |
