@@ -66,8 +66,8 @@ func TestASignedOrderIsGivenAtEachContactAndARefusedOneIsNeverSigned(t *testing.
 	expect(&clerk{failAt: []string{"/v1/orders", "/v1/orders/lacking"}, status: http.StatusForbidden}, exitRefused, revoke(1))
 	expect(&clerk{}, 0, writeOff, member.WriteOff)
 	expect(&clerk{failAt: []string{"/v1/orders"}, status: http.StatusServiceUnavailable}, exitRetryLater, revoke(2))
-	expect(&clerk{}, 0, writeOff, member.Revoke, member.WriteOff) // and not the earlier write-off
-	expect(&clerk{}, 0, revoke(3), member.Revoke, member.Revoke)
+	expect(&clerk{}, 0, writeOff, member.Revoke, member.WriteOff, member.WriteOff)
+	expect(&clerk{}, 0, revoke(3), member.Revoke, member.Revoke) // and no write-off
 
 	issuer, err := authority.Open(m.AuthorityDir())
 	if err != nil {

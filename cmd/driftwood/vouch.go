@@ -49,7 +49,7 @@ func (c vouchCommand) Run(ctx context.Context) error {
 		return c.withdraw(ctx, issuer, status)
 	}
 	if err := giveWriteOffs(ctx, issuer, c.client()); err != nil {
-		return err
+		return fmt.Errorf("nothing was vouched for, since the node may lack an earlier write-off: %w", err)
 	}
 	if c.Standing {
 		return c.stand(ctx, issuer, status)
@@ -66,16 +66,6 @@ func (c vouchCommand) Run(ctx context.Context) error {
 	}
 	_, err = fmt.Printf("Node %s has the order that vouches for the reboots so far of the machines in reach, and is passing it on.\n", status.ID)
 	return err
-}
-
-// giveWriteOffs comes before every vouch. A node that has missed a write-off would vouch for the restored machines that it names.
-func giveWriteOffs(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
-	for _, order := range issuer.NumberedWriteOffs() {
-		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
-			return fmt.Errorf("nothing was vouched for, since the node may lack an earlier write-off: %w", err)
-		}
-	}
-	return nil
 }
 
 // vouchForReboots returns the runs that it has named, and the keepers that did not answer.

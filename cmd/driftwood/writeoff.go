@@ -149,6 +149,11 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 	if err := checkTakesOrders(ctx, issuer, node); err != nil {
 		return "", nil, err
 	}
+	if already == nil {
+		if err := giveWriteOffs(ctx, issuer, node); err != nil {
+			return "", nil, fmt.Errorf(unrestored, err)
+		}
+	}
 	// One date for all. An order does nothing unless it is dated after every earlier write-off, and any clock may be wrong.
 	date := slices.MaxFunc([]time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond), issuer.LastWriteOff().Add(time.Millisecond)}, time.Time.Compare)
 	ordinal := 1 + max(status.WriteOffs, issuer.CountWriteOffs())
@@ -162,6 +167,17 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 		return "", nil, fmt.Errorf("the write-off stands, but keepers that have lost their whole history may go on waiting, so give it again, with the ids %v: %w", gone, errors.Join(rollErr, err))
 	}
 	return status.ID, gone, nil
+}
+
+// giveWriteOffs gives the earlier ones again, since restored disks may have lost them. It comes before every vouch, which would
+// otherwise cover the restored machines that they name, and before every write-off, whose lists no earlier order can reach.
+func giveWriteOffs(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
+	for _, order := range issuer.NumberedWriteOffs() {
+		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // machines returns those that the command names, in ring order.

@@ -8,7 +8,7 @@ import (
 )
 
 // Numbered returns the orders of one write-off, each with its ordinal after the ids. Nodes that were emptied or
-// restored never hear of the earlier write-offs again, and still know by that how many there were.
+// restored may not hear of the earlier write-offs again, and still know by that how many there were.
 func Numbered(writeOff []Order, ordinal int) []Order {
 	var w wire.Writer
 	w.U32(uint32(ordinal))

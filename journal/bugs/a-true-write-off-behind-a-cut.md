@@ -18,6 +18,7 @@ We had believed that `write-off-denies-later-keepers` stood in the way. It passe
 | Other options | Why not |
 |---|---|
 | Refuse only orders that name silent machines | Emptied machines can have successors too. And dead machines are what the order is for. |
+| Take every order, but let it replace a quorum only if each machine that may store has answered or is named | Among 60,000 some laptop is always asleep, so the operator would have to name thousands that are not gone. The same 404 would follow, and only the blame would move. An order that was complete when it was signed can also meet a stale list later. Not built. |
 | The far side withholds 404s while any member of a retired list has not handed off | One dead machine would end them, and five keepers must bear two. A history that starts afresh needs no member at all. |
 
 **Write-offs were kept,** although the project's rule is to take the side with no wrong answer where the contract asks the impossible. The contract accepts the same false 404 after a write-off of keepers that still run, which is the likelier mistake, for the sake of this very recovery.

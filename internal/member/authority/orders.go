@@ -92,7 +92,7 @@ func (a *Authority) CountWriteOffs() int {
 	return count.Total()
 }
 
-// NumberedWriteOffs are those that a vouch must not overtake. One with no ordinal never spoke of a restore, and may have been refused.
+// NumberedWriteOffs are those that no vouch or later write-off may overtake. One with no ordinal never spoke of a restore, and may have been refused.
 func (a *Authority) NumberedWriteOffs() []member.Order {
 	return slices.DeleteFunc(a.writeOffs(), func(order member.Order) bool { return order.Ordinal() == 0 })
 }

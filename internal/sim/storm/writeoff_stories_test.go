@@ -119,9 +119,8 @@ func giveGap(m *whole.Machine) {
 	})
 }
 
-// Storm 53002976. The lists are dated after the lost order, so it only takes the heirs of the machines that it names.
+// Storms 53002976 and 53004272. Lists that were dated after a lost order would wait for the machines that it names, once it came back.
 func TestAVouchThatBringsBackALostWriteOffLeavesNoDoubt(t *testing.T) {
-	known.Issue(t, `leads \d+ partitions in doubt, and 0 that refuse puts`)
 	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
 	desk := s.Machines[11]
 	image := desk.Backup()

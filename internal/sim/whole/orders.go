@@ -74,6 +74,7 @@ func (p *Process) WriteOff(gone []ring.ID) {
 	}
 	w.Tell("the operator writes off %.4s at %v", gone, p.m)
 	roll := p.callRoll()
+	p.giveWriteOffs()
 	p.give(&order{gone: gone}, member.WriteOffsOf(gone)...)
 	if roll.Lacking {
 		p.give(new(order), member.NamingRuns(member.RollCall, roll.Running)...)

@@ -29,7 +29,7 @@ func (p *Process) Vouch() {
 	}
 }
 
-// giveWriteOffs does as the command does before any vouch.
+// giveWriteOffs does as the commands do before any vouch or write-off.
 func (p *Process) giveWriteOffs() {
 	for _, o := range p.m.w.orders {
 		if len(o.gone) > 0 {
