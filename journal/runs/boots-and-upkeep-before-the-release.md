@@ -29,7 +29,9 @@ In `days` four of the twelve labs that close did not say within three minutes th
 
 In these events under 0.6% of the nodes' minutes are over, and up to 4% in a cold start. `shocks` also has 12,419 in a minute that overlaps its cold start. The cold start of `quiet` with 6,000 nodes took 19,026.
 **None of these parts was made smaller.** No one part would bring the events under the limit. On a returning campus of 160 nodes the roster cost each lab 25 to 67 KB, so there is no one hot spot left to spare.
-In `consortium` only 69 to 71% of the 404s came back after a fifth of the fleet was destroyed and written off. The trial does not judge that, and it was not compared with older code.
+In `consortium` only 69 to 71% of the 404s came back after a fifth of the fleet was destroyed and written off. The trial does not judge that.
+It was traced later, with 1,000 nodes on one seed: 78% were 404s, and all but 3 of the other 146 named a gap after a write-off. The trial's site is several campuses, so the contract allows that where the dead could have been a quorum.
+Seven or more of 24 keepers are among a random fifth in 19% of the lists, and a key has two lists, so up to 34% of keys may lie in a gap (reckoned).
 
 ## Why `rush` still misses
 
