@@ -24,6 +24,7 @@ But write-offs are not among those (`Authority.Final`). Only `vouch` gives them 
 
 **Fix.** `authority write-off` now gives the earlier ones again first, as `vouch` does. A lost order then comes with the next one, and no list is dated after an order that the network lacks.
 The story below passed on 4 seeds of 4 with that, and on none without. Both storms pass too, but they then draw other faults, so that shows little.
+1,000 fresh storms pass (from 53,005,000), and so do 18 of the consortium's cases and modes about write-offs, reboots and restores, on real processes (seed 5405).
 
 The price is that a lost write-off of machines that run takes effect, with any gap that it leaves, in a network that might never have needed a vouch. The operator was told that it could not be undone.
 The other way was to let a member that has drawn a new disk give up its old seat by its own word. That would change the model-checked rule for the sake of a 503, so it was not built.
