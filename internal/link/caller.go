@@ -85,7 +85,8 @@ func (l *Link) callByID(now peer.Time, id sessionID) *call {
 
 func (l *Link) sendAfterHandshake(now peer.Time, to peer.Contact, message []byte, port Port) (cost int) {
 	c := l.callTo(now, to)
-	if size := Cost(to.Addr, message) + Overhead; c.waitingBytes+size <= maxWaiting {
+	const overhead = Overhead - 3 // a young session's counter has one byte
+	if size := Cost(to.Addr, message) + overhead; c.waitingBytes+size <= maxWaiting {
 		c.waiting, c.waitingBytes, cost = append(c.waiting, bytes.Clone(message)), c.waitingBytes+size, size
 	}
 	if (c.bare < burstHellos || now-c.bareAt >= burstGap) && l.mayKnock(now, to.Addr) {

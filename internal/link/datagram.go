@@ -10,12 +10,12 @@ import (
 	"driftwood/internal/wire"
 )
 
-// Every datagram opens with a byte of version and kind, and the session that it is about.
+// Every datagram opens with a byte of version and kind, and the session that it is about. A counter takes one to four bytes.
 //
-//	hello      head | to 8 | dialled 8 | flags 1 | stamp 4 | counter 4 | share 32 | certificate | cookie | message | signature 64 | tag 4
-//	welcome    head | share 32 | seen at 8 | certificate | signature 64 | tag 4 | counter 4 | sealed message
-//	data       head | counter 4 | sealed message
-//	bounce     head | counter 4 | sealed message       a data or welcome that its receiver could not open
+//	hello      head | to 8 | dialled 8 | flags 1 | stamp 4 | counter | share 32 | certificate | cookie | message | signature 64 | tag 4
+//	welcome    head | share 32 | seen at 8 | certificate | signature 64 | tag 4 | counter | sealed message
+//	data       head | counter | sealed message
+//	bounce     head | counter | sealed message         a data or welcome that its receiver could not open
 //	challenge  head | cookie 20                        say hello again, with this
 //	refusal    head | reason 1                         a hint for the operator
 const (
@@ -33,7 +33,10 @@ const (
 
 	headSize = 1 + 4
 
-	// Overhead is what a datagram adds to a message once there is a session.
+	// lastCounter ends a session. It is the most that four bytes of a varint hold, and most sessions never need a second.
+	lastCounter = 1<<28 - 1
+
+	// Overhead is the most that a datagram adds to a message once there is a session.
 	Overhead = headSize + 4 + TagSize
 
 	maxHelloOverhead = headSize + 8 + 8 + 1 + 4 + 4 + len(Share{}) + member.MaxCertificate +
@@ -63,6 +66,14 @@ type sessionID uint32
 
 func (s Share) sessionID() sessionID { return sessionID(binary.BigEndian.Uint32(s[:])) }
 
+func readCounter(r *wire.Reader) uint32 {
+	counter := r.Uvarint()
+	if counter > lastCounter {
+		r.Fail()
+	}
+	return uint32(counter)
+}
+
 // hello opens a session, and carries a public message or none.
 type hello struct {
 	to      ring.ID // zero: whoever is there
@@ -82,7 +93,7 @@ func (h *hello) write(w *wire.Writer) {
 	w.U64(uint64(h.dialled))
 	w.Flags(h.trusted)
 	w.U32(h.stamp)
-	w.U32(h.counter)
+	w.Uvarint(uint64(h.counter))
 	w.Raw(h.share[:])
 	h.caller.Write(w)
 	w.Bytes(h.cookie)
@@ -92,7 +103,7 @@ func (h *hello) write(w *wire.Writer) {
 func readHello(r *wire.Reader) (h hello) {
 	h.to, h.dialled = ring.ID(r.U64()), place(r.U64())
 	r.Flags(&h.trusted)
-	h.stamp, h.counter = r.U32(), r.U32()
+	h.stamp, h.counter = r.U32(), readCounter(r)
 	r.Fill(h.share[:])
 	h.caller = member.ReadCertificate(r)
 	h.cookie, h.message = r.Bytes(), r.Bytes()

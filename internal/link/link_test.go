@@ -121,7 +121,7 @@ func TestSizesAreAsDocumentedAndTheFakeAgrees(t *testing.T) {
 			sizes = append(sizes, len(p.bytes))
 		}
 		// hello, challenge, hello with cookie, welcome, data, data
-		if want := []int{248, 25, 268, 249, 26, 26}; !slices.Equal(sizes, want) {
+		if want := []int{245, 25, 265, 246, 23, 23}; !slices.Equal(sizes, want) {
 			t.Errorf("%T: datagrams of %v bytes, want %v", w.suite, sizes, want)
 		}
 	}
@@ -142,7 +142,7 @@ func TestAMessageWithNoReplyStillOpensASession(t *testing.T) {
 	a, b := w.pair()
 	a.say(b, "one")
 	w.settle()
-	if cost := a.say(b, "two"); cost != 28+link.Overhead+3 {
+	if cost := a.say(b, "two"); cost != 28+link.Overhead-3+len("two") { // its counter has one byte of four
 		t.Errorf("the second message cost %d bytes", cost)
 	}
 }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -157,7 +156,7 @@ func (l *Link) seal(now peer.Time, s *session, to netip.AddrPort, greeting *welc
 	if greeting != nil {
 		greeting.write(l.begin(kindWelcome, s.id))
 	}
-	w.U32(s.next)
+	w.Uvarint(uint64(s.next))
 	if cost = Cost(to, *w) + len(message) + TagSize; !s.proved {
 		if cost > int(s.credit) {
 			return 0, false
@@ -169,13 +168,13 @@ func (l *Link) seal(now peer.Time, s *session, to netip.AddrPort, greeting *welc
 	}
 	*w = l.Suite.Seal(*w, s.key, nonce(s.weCalled, s.next), message)
 	s.next++
-	s.lost = s.lost || s.next == math.MaxUint32
+	s.lost = s.lost || s.next == lastCounter
 	return l.transmit(to, port), true
 }
 
 // receiveSealed handles data, and the end of a welcome.
 func (l *Link) receiveSealed(in arrival, r *wire.Reader) bool {
-	counter, sealed := r.U32(), r.Rest()
+	counter, sealed := readCounter(r), r.Rest()
 	if len(sealed) < TagSize {
 		return false
 	}
@@ -210,13 +209,13 @@ func (l *Link) unseal(s *session, fromCaller bool, counter uint32, sealed []byte
 // It is no larger than what drew it. A limit on its rate would let a stranger use up the members' bounces.
 func (l *Link) bounce(in arrival, counter uint32, sealed []byte) {
 	w := l.begin(kindBounce, in.session)
-	w.U32(counter)
+	w.Uvarint(uint64(counter))
 	w.Raw(sealed)
 	l.transmit(in.from, in.port)
 }
 
 func (l *Link) receiveBounce(in arrival, r *wire.Reader) bool {
-	counter, sealed := r.U32(), r.Rest()
+	counter, sealed := readCounter(r), r.Rest()
 	s := l.sessions.byID(in.session)
 	if !r.OK() || s == nil || counter < s.burstFirst || in.now-s.burstAt > 2*burstLength ||
 		!l.unseal(s, s.weCalled, counter, sealed) {

@@ -2,7 +2,6 @@ package link
 
 import (
 	"iter"
-	"math"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -76,7 +75,7 @@ func (t *table) latest(id ring.ID) *session { return t.at(t.peers[id]) }
 
 // heard makes s the session that replies to that address go out on.
 func (t *table) heard(now peer.Time, s *session) {
-	s.heardAt, s.lost = now, s.next == math.MaxUint32
+	s.heardAt, s.lost = now, s.next == lastCounter
 	if t.at(t.peers[s.peer]) != s {
 		t.unlist(s)
 		s.older, t.peers[s.peer] = t.peers[s.peer], t.ids[s.id]
