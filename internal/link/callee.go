@@ -33,7 +33,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	hasCookie := l.gate.goodCookie(in, h.cookie)
 	// A hello to "whoever is there" would be as good at any other member, so its stamp is not enough.
 	if !hasCookie && (h.to == 0 || !l.isFresh(in.now, &h)) {
-		l.challenge(in)
+		l.challenge(in, h)
 		return true
 	}
 	if hasCookie && l.gate.blamed(in) {
@@ -61,7 +61,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	}
 	l.sessions.heard(in.now, s)
 
-	if hasCookie {
+	if hasCookie && in.detour == 0 {
 		in.detour = Cost(in.from, in.datagram) + Cost(in.from, nil) + headSize // the same without the cookie, and the challenge
 	}
 	before := s.next
@@ -107,11 +107,4 @@ func (l *Link) answer(in arrival, h *hello) *session {
 		l.greeting[s.id] = v
 	}
 	return s
-}
-
-// challenge needs no limit on its rate: it is a tenth of the hello's size, and honest callers depend on it.
-func (l *Link) challenge(in arrival) {
-	l.stats.Challenges++
-	l.begin(kindChallenge, in.session).Raw(l.gate.cookie(in, ticksOf(in.now)))
-	l.transmit(in.from, in.port)
 }

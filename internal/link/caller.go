@@ -44,7 +44,6 @@ type call struct {
 	welcomes   int // whose signatures were checked
 
 	sent         []numbered // went in hellos
-	challenged   int        // so many of the first of them go again after the welcome, since one hello is enough to answer a challenge
 	waiting      [][]byte   // for the welcome
 	waitingBytes int
 	bare         int // hellos sent without a message
@@ -53,8 +52,9 @@ type call struct {
 
 // numbered keeps a message's counter, so that the callee delivers it once however often it is sent.
 type numbered struct {
-	counter uint32
-	message []byte
+	counter, stamp uint32
+	message        []byte
+	challenged     bool // it goes again after the welcome, since one hello is enough to answer a challenge
 }
 
 func (c *call) over(now peer.Time) bool { return now-c.startedAt > 2*callLife }
@@ -127,17 +127,23 @@ func (l *Link) hadEnough(now peer.Time, among func(netip.AddrPort) bool) bool {
 
 func (l *Link) sendInHello(now peer.Time, to peer.Contact, message []byte, port Port) int {
 	c := l.callTo(now, to)
-	m := numbered{c.next, bytes.Clone(message)}
+	m := numbered{counter: c.next, stamp: l.stamp(now), message: bytes.Clone(message)}
 	c.next++
 	if len(c.sent) < maxKept {
 		c.sent = append(c.sent, m)
 	}
-	return l.sendHello(now, c, m, port)
+	return l.sendHello(c, m, port)
 }
 
-func (l *Link) sendHello(now peer.Time, c *call, m numbered, port Port) int {
+func (l *Link) sendHello(c *call, m numbered, port Port) int {
+	l.writeHello(c, m)
+	return l.transmit(c.to.Addr, port)
+}
+
+// writeHello leaves a hello in l.out.
+func (l *Link) writeHello(c *call, m numbered) {
 	h := hello{
-		to: c.to.ID, dialled: l.placeOf(c.to.Addr), trusted: slices.Contains(l.Trusted, c.to.Addr), stamp: l.stamp(now), counter: m.counter,
+		to: c.to.ID, dialled: l.placeOf(c.to.Addr), trusted: slices.Contains(l.Trusted, c.to.Addr), stamp: m.stamp, counter: m.counter,
 		share: c.secret.Share(), caller: l.Credential.Certificate, cookie: c.cookie, message: m.message,
 	}
 	w := l.begin(kindHello, c.id)
@@ -146,21 +152,6 @@ func (l *Link) sendHello(now peer.Time, c *call, m numbered, port Port) int {
 	w.Raw(signature[:])
 	tag := l.memberTag(*w)
 	w.Raw(tag[:])
-	return l.transmit(c.to.Addr, port)
-}
-
-func (l *Link) receiveChallenge(in arrival, r *wire.Reader) bool {
-	cookie := r.Raw(cookieSize)
-	c := l.callByID(in.now, in.session)
-	if !r.OK() || c == nil || len(c.sent) == 0 || c.challenges == maxChallenges || bytes.Equal(cookie, c.cookie) {
-		return false
-	}
-	c.challenges++
-	c.detour += Cost(in.from, in.datagram)
-	c.cookie = bytes.Clone(cookie)
-	c.detour += l.sendHello(in.now, c, c.sent[len(c.sent)-1], in.port)
-	c.challenged = len(c.sent) - 1
-	return true
 }
 
 func (l *Link) receiveWelcome(in arrival, r *wire.Reader) bool {
@@ -204,8 +195,8 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	l.seen(s, v.seenAt, slices.Contains(l.Trusted, c.to.Addr))
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	l.stats.Refusals, l.stats.Refusal = 0, 0
-	for _, m := range c.sent[:c.challenged] {
-		if len(m.message) > 0 {
+	for _, m := range c.sent {
+		if m.challenged && len(m.message) > 0 {
 			s.next = m.counter
 			cost, _ := l.seal(in.now, s, c.to.Addr, nil, m.message, in.port)
 			s.owed += int32(cost)

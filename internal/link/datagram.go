@@ -16,7 +16,8 @@ import (
 //	welcome    head | share 32 | seen at 8 | certificate | signature 64 | tag 4 | counter | sealed message
 //	data       head | counter | sealed message
 //	bounce     head | counter | sealed message         a data or welcome that its receiver could not open
-//	challenge  head | cookie 20                        say hello again, with this
+//	challenge  head | cookie 20 | counter              say hello again, with this; the counter, if any, is of a hello that is held
+//	response   head | counter | signature 64 | tag 4   stands for that hello with the cookie, whose signature and tag these are
 //	refusal    head | reason 1                         a hint for the operator
 const (
 	kindHello = version%8<<4 + iota // the top bit belongs to the transfer of bodies
@@ -25,6 +26,7 @@ const (
 	kindBounce
 	kindChallenge
 	kindRefusal
+	kindResponse
 )
 
 const (
@@ -48,7 +50,9 @@ const (
 )
 
 // IsHello picks out the datagrams that may cost a handshake.
-func IsHello(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == kindHello }
+func IsHello(datagram []byte) bool {
+	return len(datagram) > 0 && (datagram[0] == kindHello || datagram[0] == kindResponse)
+}
 
 // Cost is the size of a datagram with its UDP and IP headers. By TCP it has a length, and is acknowledged by a segment of its own.
 func Cost(addr netip.AddrPort, datagram []byte) int {

@@ -68,6 +68,7 @@ type Link struct {
 	sessions table
 	calls    []*call
 	greeting map[sessionID]*welcome // for new sessions, until the caller shows that it has the key
+	held     []heldHello            // the oldest first
 	gate     gate
 	own      ownPlaces
 	campuses map[peer.Campus]string
@@ -178,6 +179,8 @@ func (l *Link) Receive(now peer.Time, from netip.AddrPort, datagram []byte, port
 			accepted = l.receiveBounce(in, r)
 		case kindChallenge:
 			accepted = l.receiveChallenge(in, r)
+		case kindResponse:
+			accepted = l.receiveResponse(in, r)
 		case kindRefusal:
 			accepted = l.receiveRefusal(in, r)
 		}

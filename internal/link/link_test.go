@@ -120,8 +120,8 @@ func TestSizesAreAsDocumentedAndTheFakeAgrees(t *testing.T) {
 		for _, p := range w.record {
 			sizes = append(sizes, len(p.bytes))
 		}
-		// hello, challenge, hello with cookie, welcome, data, data
-		if want := []int{245, 25, 265, 246, 23, 23}; !slices.Equal(sizes, want) {
+		// hello, challenge, response, welcome, data, data
+		if want := []int{245, 26, 74, 246, 23, 23}; !slices.Equal(sizes, want) {
 			t.Errorf("%T: datagrams of %v bytes, want %v", w.suite, sizes, want)
 		}
 	}

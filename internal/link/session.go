@@ -125,6 +125,7 @@ func (l *Link) sweep(now peer.Time) {
 	}
 	l.nextSweep = now + sweepInterval
 	l.calls = slices.DeleteFunc(l.calls, func(c *call) bool { return c.over(now) })
+	l.releaseStale(now)
 	wall := l.Wall(now)
 	for s := range l.sessions.all {
 		if now-s.lastUsed() > keepLimit || s.expires.Passed(wall) && !s.pinned(now) {
