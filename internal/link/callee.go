@@ -9,6 +9,24 @@ import (
 // maxCredit stops a caller from saving up for one great burst at somebody else's address.
 const maxCredit = 16 << 10
 
+// A greeting is a welcome that the caller may not have yet. One goes for each hello, and one more if data bounces.
+type greeting struct {
+	welcome
+	due          bool
+	repeatedFrom uint32 // the counter of that one, or lastCounter
+}
+
+// repeatFor reports whether a lost welcome explains a bounce, and then has it go again. If what followed the repeat bounces too, the caller has restarted.
+func (g *greeting) repeatFor(bounced, next uint32) bool {
+	if g == nil || bounced >= g.repeatedFrom {
+		return false
+	}
+	if g.repeatedFrom == lastCounter {
+		g.due, g.repeatedFrom = true, next
+	}
+	return true
+}
+
 // receiveHello makes its checks in order of cost: comparisons, two MACs, two signatures, a key agreement.
 func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	h := readHello(r)
@@ -60,6 +78,9 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 		s.stamp = max(s.stamp, h.stamp)
 	}
 	l.sessions.heard(in.now, s)
+	if g := l.greeting[s.id]; g != nil {
+		g.due = true
+	}
 
 	if hasCookie && in.detour == 0 {
 		in.detour = Cost(in.from, in.datagram) + Cost(in.from, nil) + headSize // the same without the cookie, and the challenge
@@ -104,7 +125,7 @@ func (l *Link) answer(in arrival, h *hello) *session {
 		l.seen(s, h.dialled, false)
 		v := &welcome{share: secret.Share(), seenAt: from, callee: l.Credential.Certificate, signature: l.Suite.Sign(l.Credential.PrivateKey, script)}
 		v.tag = l.memberTag(v.tagged(s.id))
-		l.greeting[s.id] = v
+		l.greeting[s.id] = &greeting{welcome: *v, repeatedFrom: lastCounter}
 	}
 	return s
 }

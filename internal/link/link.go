@@ -67,8 +67,8 @@ type Link struct {
 	Config
 	sessions table
 	calls    []*call
-	greeting map[sessionID]*welcome // for new sessions, until the caller shows that it has the key
-	held     []heldHello            // the oldest first
+	greeting map[sessionID]*greeting // for new sessions, until the caller shows that it has the key
+	held     []heldHello             // the oldest first
 	gate     gate
 	own      ownPlaces
 	campuses map[peer.Campus]string
@@ -86,7 +86,7 @@ func New(now peer.Time, config Config) *Link {
 	l := &Link{
 		Config:   config,
 		sessions: newTable(),
-		greeting: map[sessionID]*welcome{},
+		greeting: map[sessionID]*greeting{},
 		campuses: map[peer.Campus]string{},
 	}
 	l.gate = newGate(config.Suite, l.randomKey(), l.stamp(now))

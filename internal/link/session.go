@@ -136,17 +136,19 @@ func (l *Link) sweep(now peer.Time) {
 	}
 }
 
-// sendSealed sends data. While the caller may still lack the key it sends a welcome instead, since
-// any one of them may be lost or overtaken. It sends nothing that an unproved address has not paid for.
+// sendSealed sends data, or a welcome if one is due. It sends nothing that an unproved address has not paid for.
 func (l *Link) sendSealed(now peer.Time, s *session, to netip.AddrPort, message []byte, port Port) (cost int, sent bool) {
-	greeting := l.greeting[s.id]
-	if now-s.greetedAt > burstLength {
-		greeting = nil
+	g := l.greeting[s.id]
+	if g == nil || !g.due {
+		return l.seal(now, s, to, nil, message, port)
 	}
-	if greeting == nil || len(message) <= MaxMessage {
-		return l.seal(now, s, to, greeting, message, port)
+	if len(message) <= MaxMessage {
+		cost, sent = l.seal(now, s, to, &g.welcome, message, port)
+		g.due = !sent
+		return cost, sent
 	}
-	bare, _ := l.seal(now, s, to, greeting, nil, port)
+	bare, welcomed := l.seal(now, s, to, &g.welcome, nil, port)
+	g.due = !welcomed
 	cost, sent = l.seal(now, s, to, nil, message, port)
 	return bare + cost, sent
 }
@@ -223,7 +225,10 @@ func (l *Link) receiveBounce(in arrival, r *wire.Reader) bool {
 		return false
 	}
 	l.stats.Bounces++
-	s.lost, s.burstFirst = true, counter+1
+	s.burstFirst = counter + 1
+	if in.now-s.greetedAt > burstLength || !l.greeting[s.id].repeatFor(counter, s.next) {
+		s.lost = true
+	}
 	if len(l.opened) > 0 && len(l.opened) <= MaxSealed {
 		// Not to where the bounce came from: anybody on the path could have sent it.
 		public := in.port.IsPublic(l.opened)
