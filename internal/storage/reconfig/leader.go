@@ -71,6 +71,7 @@ type follower struct {
 	draining    bool      // it said so then
 	stale       bool      // a proposal waits for it to report again
 	spared      bool      // others are enough to back a proposal, and to know of a retirement
+	backs       bool      // the proposal needs it, though some runs may be backed without it
 
 	disbelieved bool // it answers, and counts as silent until a new configuration has outbid what it tells of
 }
@@ -118,6 +119,9 @@ func (l *leader) work(now peer.Time) {
 	l.revision = l.Index.Revision
 	l.fetchHistory(now)
 	l.chooseBackers()
+	if l.canvassing {
+		l.chooseCanvass()
+	}
 	l.holdRound(now)
 }
 
@@ -217,6 +221,30 @@ func (l *leader) chooseBackers() {
 	}
 }
 
+// chooseCanvass marks those who must see a proposal before it opens: a quorum of each run, with members that have left the list
+// only if the rest are too few. While a fleet grows those are many, and a head's runs have few members in common.
+func (l *leader) chooseCanvass() {
+	var able []*follower
+	voters := []quorum.Member{l.Index.Member}
+	for _, f := range l.followers {
+		if f.backs = f.report == nil || f.report.catchingUp || f.report.draining || !f.report.keeper; !f.backs {
+			able, voters = append(able, f), append(voters, f.report.member)
+		}
+	}
+	for _, run := range l.Index.In(l.span) {
+		c := run.Value.History.Current()
+		backers, enough := c.Backers(l.asMembers(c, voters))
+		for _, f := range able {
+			f.backs = f.backs || !enough || len(c.Members) < smallestConfig || hasID(backers, f.ID) && hasID(c.Members, f.ID)
+		}
+	}
+}
+
+// isBystander reports whether a proposal can open without a follower, which is not in it or has just said that it keeps.
+func (l *leader) isBystander(now peer.Time, f *follower) bool {
+	return !f.backs && (!f.listed || now-f.heardAt < 2*budget.Call)
+}
+
 // asMembers puts the members of a configuration in the places of their heirs that are vouched for.
 func (x *exchanger) asMembers(c quorum.Config, voters []quorum.Member) []quorum.Member {
 	members, orders := slices.Clone(voters), x.Index.Orders
@@ -240,7 +268,7 @@ func (l *leader) holdRound(now peer.Time) {
 		}
 		switch wanted := (f.stale || f.calledAt < l.freshFrom) && !f.silent; {
 		case f.calling, f.spared && l.canvassing, !wanted && now < l.refreshAt(f) && l.agreesWith(f, mine):
-		case l.canvassing && l.isFreshNewcomer(now, f), l.tellsLater(f, mine):
+		case l.canvassing && (l.isFreshNewcomer(now, f) || l.isBystander(now, f)), l.tellsLater(f, mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.heardAt == 0 && !f.announced && l.wentWithOthers(now, f.ID):
