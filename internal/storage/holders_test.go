@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 )
 
 // The first holder of a large body dies, or is emptied, while the others are slow to take theirs.
@@ -66,5 +67,36 @@ func TestAPutCountsNoHolderWhoseDiskHasDiedMeanwhile(t *testing.T) {
 		if b.run(time.Minute); slices.Contains(named, sick.self.ID) || len(named) < 3 {
 			t.Errorf("hangs is %v on %v, and the put has the holders %v", hangs, sick.self.ID, named)
 		}
+	}
+}
+
+// Each of two holders lists a blob that the other does not, and has news of it just as the first heartbeat goes.
+func TestHeartbeatsDoNotKeepHoldersFromTellingEachOtherTheirNews(t *testing.T) {
+	b, keys := benchOf(4, 4), []blob.Key{blob.KeyOf([]byte{0}), blob.KeyOf([]byte{1})}
+	b.after(100*time.Millisecond, func(peer.Time) { b.hosts[1].start(Boot{}) }) // so that the two beat in turn
+	b.run(time.Minute)
+	for _, key := range keys {
+		b.hosts[0].Blobs.Put(b.now, key, 1, false, func(peer.Time, []ring.ID, error) {})
+	}
+	b.run(2 * time.Minute)
+	pair, heartbeats := b.hosts[:2], 0
+	for i, h := range pair {
+		h.Inventory.Note(keys[i], pair[1-i].self.ID, false)
+	}
+	b.tap = func(from, to *host, frame []byte) []byte {
+		if rpc.Kind(frame[0]) == rpc.Copy { // repair would mend the lists first
+			return nil
+		}
+		if i := slices.Index(pair, from); i >= 0 && to == pair[1-i] && rpc.Kind(frame[0]) == rpc.Heartbeat {
+			if heartbeats++; heartbeats == 1 {
+				from.partners.Tell(keys[1-i], to.self.ID)
+				to.partners.Tell(keys[i], from.self.ID)
+			}
+		}
+		return frame
+	}
+	b.run(time.Minute)
+	if mine, theirs := pair[0].Inventory.Shared(pair[1].self.ID), pair[1].Inventory.Shared(pair[0].self.ID); heartbeats > 10 || mine != theirs || mine.Count != 2 {
+		t.Errorf("after %d heartbeats one shares %v, and the other %v", heartbeats, mine, theirs)
 	}
 }

@@ -199,6 +199,8 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		case reply.OK:
 			w.heard(now, p, reply.From, m.role, m.off)
 			w.checkDigest(now, p, m.shared)
+			// News waits for this call. Until it has gone the digests differ, and each side's heartbeat brings on the other's.
+			reconciler(w).advance(now, p)
 		case !w.letsOff(now, p, hearing):
 			w.missed(now, p)
 		case p.owedFrom == 0 && w.isLate(now, p):
