@@ -147,7 +147,7 @@ func histories(span partition.Span, records uint32, runs ...quorum.History) rpc.
 	for i, h := range runs {
 		cut := func(i int) partition.ID { return span.First + partition.ID(i*span.Len()/len(runs)) }
 		partition.Span{First: cut(i), Last: cut(i+1) - 1}.Write(&w)
-		keyindex.State{History: h}.Write(&w, new(quorum.Known))
+		keyindex.State{History: h}.Write(&w, &quorum.Known{ShortIDs: true})
 	}
 	return rpc.Raw(w)
 }

@@ -148,7 +148,7 @@ func (s *saboteur) report(span partition.Span, keys uint32, h quorum.History) rp
 	keyset.Digest{}.Write(&w)
 	w.Uvarint(1)
 	span.Write(&w)
-	keyindex.State{History: h}.Write(&w, new(quorum.Known))
+	keyindex.State{History: h}.Write(&w, &quorum.Known{ShortIDs: true})
 	return rpc.Raw(w)
 }
 

@@ -18,8 +18,11 @@ type Known struct {
 	// which may be nil. It sets Puzzled if it misses one, and what it has read is then of no use.
 	Brief, Puzzled bool
 	Others         iter.Seq[Member]
+	// ShortIDs must be the same for the writer and the reader. The log on disk does not use them.
+	ShortIDs bool
 
-	spelt []Member // by the message so far
+	spelt []Member   // by the message so far
+	named []ConfigID // the same
 }
 
 // Add notes the configurations of a history. For a writer's purposes their members may be missing.
@@ -49,7 +52,7 @@ func (h History) Write(w *wire.Writer, known *Known) {
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
 		brief := known.Brief && !omitted && c.where(func(m Member) bool { return placeOf(m, before, earlier) == 0 }).len() >= briefFrom
-		c.ConfigID.write(w)
+		known.writeID(w, c.ConfigID)
 		isFixed, hasOthers := c.Fixed != Threshold{} && !omitted, c.Inherited|c.GivenUp != 0
 		w.Flags(c.Open, omitted, brief, hasOthers, isFixed, c.Nameless)
 		w.Uvarint(uint64(c.HandedOff))
@@ -71,7 +74,7 @@ func (h History) Write(w *wire.Writer, known *Known) {
 	}
 	w.Uvarint(uint64(len(h.Retired)))
 	for _, id := range h.Retired {
-		id.write(w)
+		known.writeID(w, id)
 	}
 	known.Add(h)
 }
@@ -153,7 +156,7 @@ func Read(r *wire.Reader, known *Known) History {
 	r.Flags(&h.WrittenOff)
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
-		c := Config{ConfigID: readID(r)}
+		c := Config{ConfigID: known.readID(r)}
 		var omitted, brief, hasOthers, isFixed bool
 		r.Flags(&c.Open, &omitted, &brief, &hasOthers, &isFixed, &c.Nameless)
 		c.HandedOff = Set(readNumber(r))
@@ -176,7 +179,7 @@ func Read(r *wire.Reader, known *Known) History {
 		h.Active, before = append(h.Active, c), c.Members
 	}
 	for range r.Count(maxRetired) {
-		h.Retired = append(h.Retired, readID(r))
+		h.Retired = append(h.Retired, known.readID(r))
 	}
 	if h = h.Merge(History{}); !h.Valid() { // merging puts it in order, whatever the sender did
 		r.Fail()

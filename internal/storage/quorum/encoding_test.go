@@ -97,14 +97,16 @@ func TestAFixedThresholdHoldsForReads(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	for i, h := range histories() {
 		if i%50 == 0 {
-			var w wire.Writer
-			h.Write(&w, new(Known))
-			f.Add([]byte(w))
+			for _, short := range []bool{false, true} {
+				var w wire.Writer
+				h.Write(&w, &Known{ShortIDs: short})
+				f.Add([]byte(w), short)
+			}
 		}
 	}
-	f.Fuzz(func(t *testing.T, message []byte) {
+	f.Fuzz(func(t *testing.T, message []byte, short bool) {
 		r := wire.NewReader(message)
-		h := Read(r, new(Known))
+		h := Read(r, &Known{ShortIDs: short})
 		if !r.OK() {
 			return
 		}
@@ -125,9 +127,9 @@ func FuzzRead(f *testing.F) {
 			return
 		}
 		var w wire.Writer
-		h.Write(&w, new(Known))
+		h.Write(&w, &Known{ShortIDs: short})
 		r = wire.NewReader(w)
-		if again := Read(r, new(Known)); !r.OK() || !same(again, h) {
+		if again := Read(r, &Known{ShortIDs: short}); !r.OK() || !same(again, h) {
 			t.Fatalf("took %s\npassed on %s", describe(h), describe(again))
 		}
 	})

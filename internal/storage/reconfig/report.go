@@ -69,7 +69,7 @@ func (m report) Write(w *wire.Writer) {
 	}
 	if !m.sameRuns {
 		w.Uvarint(uint64(len(m.runs)))
-		known := quorum.Known{Histories: slices.Clip(m.known), Brief: m.brief}
+		known := quorum.Known{Histories: slices.Clip(m.known), Brief: m.brief, ShortIDs: true}
 		for _, run := range m.runs {
 			run.Span.Write(w)
 			run.Value.Write(w, &known)
@@ -125,6 +125,7 @@ func (m *report) readRuns(r *wire.Reader, knownNear func(partition.ID) *quorum.K
 		span := partition.ReadSpan(r)
 		if i == 0 {
 			m.span, known = span, knownNear(span.First)
+			known.ShortIDs = true
 		} else if int(span.First) != int(m.span.Last)+1 {
 			r.Fail()
 		}
