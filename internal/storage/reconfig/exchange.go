@@ -121,8 +121,10 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 	if x.Role.Ranges().At(mine.span.First) != nil {
 		x.noteFellow(to.ID)
 	}
+	// A stranger may be a newcomer, and know nobody. But to a node that has restarted, its old leaders are strangers too.
 	_, met := x.met[to.ID]
-	mine.brief = met && !mine.amongStrangers // a stranger may be a newcomer, and know nobody
+	isOldLeader := !mine.asLeader && x.Role.Ranges().At(mine.span.First) != nil && hasID(mine.runs[0].Value.History.Current().Members, to.ID)
+	mine.brief = (met || isOldLeader) && !mine.amongStrangers
 	var send func(peer.Time, report)
 	send = func(now peer.Time, mine report) {
 		x.post(now, to, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
