@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
 )
@@ -136,4 +137,34 @@ func TestBusyLabsThatAllRebootHaveTheirVotesSoonAfterTheVouch(t *testing.T) {
 	s.Run(25 * time.Second)
 	s.Machines[0].Process.Vouch()
 	t.Log(s.timeVotes(s.Machines))
+}
+
+// The first keepers of a network once had the records of the whole ring, and still have its first histories.
+func TestAWriteOffMakesNoEarlyKeeperFetchTheRecordsOfFarLists(t *testing.T) {
+	s := story(t, shape{Size: 6, Campuses: 8, AlwaysOn: 1})
+	early := slices.Clone(s.Machines)
+	for range 144 {
+		s.newcomer()
+		s.Run(200 * time.Millisecond)
+	}
+	s.Run(2 * time.Minute)
+	s.Record(whole.Catalogue{}, 3000)
+	s.Machines[149].Destroy()
+	s.Run(time.Minute)
+	records := func() (sum int) {
+		for _, m := range early {
+			index := m.Process.Storage.Index
+			sum += index.Len()
+			for _, near := range partition.StartingOn(m.Process.Overlay.Keepers().Arc) {
+				sum -= int(index.Count(near.Arc()))
+			}
+		}
+		return sum
+	}
+	before := records()
+	s.Machines[0].Process.WriteOff([]ring.ID{s.Machines[149].ID})
+	s.Run(3 * time.Minute)
+	if after := records(); after > before+100 {
+		t.Errorf("beyond their views they had %d records, and now have %d", before, after)
+	}
 }

@@ -171,7 +171,11 @@ func (m *member) report(now peer.Time) {
 		m.spoke(now, mine.span, false)
 		if leader.ID != m.Self.ID {
 			m.reporting++
-			m.exchange(now, leader.Contact, mine, func(now peer.Time, theirs *report) {
+			tell := m.exchange
+			if last.at < m.orderedAt && m.onlyRemembers(mine.runs) {
+				tell = m.offer
+			}
+			tell(now, leader.Contact, mine, func(now peer.Time, theirs *report) {
 				m.reporting--
 				if spoken := m.spoken.At(first); theirs != nil && !theirs.catchingUp {
 					spoken.met = true
@@ -183,6 +187,30 @@ func (m *member) report(now peer.Time) {
 		m.Alarms.Set(now, m.report)
 	}
 	m.Ceiling.Bill(func() { m.Directory.Leader(now, first, take) })
+}
+
+// onlyRemembers reports whether this node keeps none of some far partitions, and nobody there waits for it.
+func (m *member) onlyRemembers(runs []run) bool {
+	return !m.isAboutToGo() && !slices.ContainsFunc(runs, func(mine run) bool {
+		isUntold := slices.ContainsFunc(m.untold.In(mine.Span), func(r partition.Run[flag]) bool { return bool(r.Value) })
+		return mine.Value.History.Awaits(m.Index.Member) || isUntold || m.Overlay.Keepers().Arc.Contains(mine.First.Start())
+	})
+}
+
+// offer is exchange, but first asks whether the leader could have any use for the report. After a write-off an early keeper brings its old
+// histories of the whole ring, and nearly every leader has long retired them. To exchange would also fetch each one's members and records.
+func (m *member) offer(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+	question := mine.asQuestion()
+	question.outline = true
+	m.call(now, to, question, func(now peer.Time, theirs *report) {
+		if theirs == nil || theirs.hasOutlived(&mine) {
+			done(now, theirs)
+			return
+		}
+		again := m.compose(mine.span, nil)
+		again.priority = mine.priority
+		m.exchange(now, to, again, done)
+	})
 }
 
 // mayReport reports whether this node has room for a report, or has waited long enough for that.

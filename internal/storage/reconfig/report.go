@@ -40,6 +40,8 @@ type report struct {
 	// brief names members by their fingerprints, and asks the same of the reply. puzzled is set if the reader could not
 	// place them all. Sent as a reply, it is all that is said.
 	brief, puzzled bool
+	// outline asks for a reply that names no members.
+	outline bool
 }
 
 // A run is partitions on which a node has one state.
@@ -50,15 +52,19 @@ const (
 	// follows once those runs have been reconfigured into one.
 	maxRuns   = 48
 	maxSought = 64
-	// priorityBits share a number with a date that is nearly always zero.
-	priorityBits = 3
+	// A priority and outlineBit share a number with a date that is nearly always zero.
+	outlineBit, dateShift = 1 << 3, 4
 )
 
 func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
 	w.U32(m.serial)
-	w.Uvarint(uint64(m.obeyed)<<priorityBits | uint64(m.priority))
+	shared := uint64(m.obeyed)<<dateShift | uint64(m.priority)
+	if m.outline {
+		shared |= outlineBit
+	}
+	w.Uvarint(shared)
 	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.draining, m.sameDigests, m.sameRuns, m.brief, m.puzzled)
 	if m.puzzled {
 		return
@@ -88,8 +94,8 @@ func readReport(body rpc.Raw, from peer.Identity, knownNear func(partition.ID) *
 	r := wire.NewReader(body)
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial = r.U32()
-	both := r.Uvarint()
-	m.obeyed, m.priority = int64(both>>priorityBits), upkeep.Priority(both%(1<<priorityBits))
+	shared := r.Uvarint()
+	m.obeyed, m.outline, m.priority = int64(shared>>dateShift), shared&outlineBit != 0, upkeep.Priority(shared%outlineBit)
 	if request != nil {
 		m.priority, m.isReply = request.priority, true
 	}
@@ -142,10 +148,31 @@ func (m *report) sees(id ring.ID) bool {
 
 // inReplyTo leaves out what a request has said already.
 func (m report) inReplyTo(request *report) report {
-	m.brief = request.brief
+	if m.brief = request.brief; request.outline {
+		m.known = historiesOf(m.runs)
+	}
 	m.sameDigests = m.keys == request.keys && m.located == request.located
 	m.sameRuns = slices.EqualFunc(m.runs, request.runs, func(a, b run) bool { return a.Span == b.Span && a.Value.Equal(b.Value) })
 	return m
+}
+
+// hasOutlived reports whether another report would be no news to this one's sender.
+func (m *report) hasOutlived(other *report) bool {
+	for _, theirs := range other.runs {
+		for _, mine := range m.runs {
+			if mine.Overlaps(theirs.Span) && !outlives(mine.Value.History, theirs.Value.History) {
+				return false
+			}
+		}
+	}
+	return m.span == other.span
+}
+
+// outlives reports whether a history has retired every configuration of an old one, or still has it as its current one.
+// It needs no members. Where either has a gap it says no.
+func outlives(h, old quorum.History) bool {
+	isNews := func(c quorum.Config) bool { return c.Epoch >= h.Floor && c.ConfigID != h.Current().ConfigID }
+	return !h.WrittenOff && !old.WrittenOff && old.Floor <= h.Floor && len(old.Retired) == 0 && !slices.ContainsFunc(old.Active, isNews)
 }
 
 // vote is the reporter's on a partition, if the report covers it.
