@@ -368,22 +368,6 @@ func (l *leader) hasFinished(runs []run) bool {
 	})
 }
 
-// awaitsScouts reports whether a head that lacks some of its block's history calls a follower only after the last two of its list,
-// who see furthest into the block. Else each of some forty would spell out the same lists. Where puts wait, it calls all at once.
-func (l *leader) awaitsScouts(now peer.Time, f *follower, runs []run) bool {
-	const scouts = 2
-	lacks := slices.ContainsFunc(runs, func(mine run) bool { return mine.Value.History.Empty() })
-	if !l.isHead() || !lacks || now-l.startAt >= 2*budget.Answer || len(runs[0].Value.History.Current().Members) < smallestConfig {
-		return false
-	}
-	last := l.list[max(0, len(l.list)-scouts):]
-	unheard := func(k peer.Info) bool {
-		scout := find(l.followers, k.ID)
-		return scout != nil && scout.heardAt == 0
-	}
-	return !placement.Includes(last, f.ID) && slices.ContainsFunc(last, unheard)
-}
-
 // tellsLater reports whether a head keeps its news from a follower until it has finished. It may first have to see others'
 // changes through, in which that one has no part.
 func (l *leader) tellsLater(f *follower, runs []run) bool {

@@ -268,7 +268,7 @@ func (l *leader) holdRound(now peer.Time) {
 		}
 		switch wanted := (f.stale || f.calledAt < l.freshFrom) && !f.silent; {
 		case f.calling, f.spared && l.canvassing, !wanted && now < l.refreshAt(f) && l.agreesWith(f, mine):
-		case l.canvassing && (l.isFreshNewcomer(now, f) || l.isBystander(now, f)), l.tellsLater(f, mine), l.awaitsScouts(now, f, mine):
+		case l.canvassing && (l.isFreshNewcomer(now, f) || l.isBystander(now, f)), l.tellsLater(f, mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.heardAt == 0 && !f.announced && l.wentWithOthers(now, f.ID):
