@@ -89,6 +89,7 @@ func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
 
 func (r *Roster) pageFor(now peer.Time, m *gossip.Message, p poll) page {
 	answer := r.pageFrom(p.serial)
+	answer.words = slices.DeleteFunc(answer.words, func(w word) bool { return slices.Contains(p.words, w) || slices.Contains(p.offers, w) }) // it has just said those
 	r.followers = slices.DeleteFunc(r.followers, func(f follower) bool { return f.ID == m.From.ID || now >= f.until })
 	answer.pause = longPause
 	if len(r.followers) < maxFollowers {
