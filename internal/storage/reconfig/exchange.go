@@ -1,7 +1,6 @@
 package reconfig
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -112,7 +111,23 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, reques
 // knownNear is what a report that begins at a partition may leave out. A member that thousands of leaders call has a run
 // for each of them, and cannot search them all for every call.
 func (x *exchanger) knownNear(p partition.ID) *quorum.Known {
-	return &quorum.Known{Histories: historiesOf(x.Index.Around(p, 2*maxRuns)), Others: maps.Values(x.met)}
+	return &quorum.Known{Histories: historiesOf(x.Index.Around(p, 2*maxRuns)), Others: x.acquaintances}
+}
+
+// acquaintances yields the members that this node has met, and those of the rumours that it is asking about, whom a witness will name.
+func (x *exchanger) acquaintances(yield func(quorum.Member) bool) {
+	for _, m := range x.met {
+		if !yield(m) {
+			return
+		}
+	}
+	for _, r := range x.inquiries {
+		for _, c := range r.Value.History.Active {
+			if slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return !yield(m) }) {
+				return
+			}
+		}
+	}
 }
 
 // call sends a report, and calls done with the one that comes back, or with nil. The caller has seen to it that there is room.
