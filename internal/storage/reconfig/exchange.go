@@ -140,12 +140,16 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 	_, met := x.met[to.ID]
 	isOldLeader := !mine.asLeader && x.Role.Ranges().At(mine.span.First) != nil && hasID(mine.runs[0].Value.History.Current().Members, to.ID)
 	mine.brief = (met || isOldLeader) && !mine.amongStrangers
+	known := mine.known
+	if mine.brief && !mine.asLeader { // a leader is the first to retire what has been replaced, and says so if it lacks any of that
+		mine.known = slices.Concat(known, replacedIn(mine.runs))
+	}
 	var send func(peer.Time, report)
 	send = func(now peer.Time, mine report) {
 		x.post(now, to, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 			theirs, ok := x.read(now, reply.From, body, &mine)
 			if theirs.puzzled && mine.brief {
-				mine.brief = false
+				mine.brief, mine.known = false, known
 				send(now, mine)
 				return
 			}
@@ -192,6 +196,13 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 func (x *exchanger) hasNews(theirs *report) bool {
 	return slices.ContainsFunc(theirs.runs, func(told run) bool {
 		return x.anyHistory(told.Span, func(h quorum.History) bool { return !h.Merge(told.Value.History).Equal(h) })
+	})
+}
+
+// lacksMembers reports whether a report has left out members that it could not be merged without.
+func (x *exchanger) lacksMembers(theirs *report) bool {
+	return slices.ContainsFunc(theirs.runs, func(told run) bool {
+		return x.anyHistory(told.Span, func(h quorum.History) bool { return !h.Merge(told.Value.History).Complete() })
 	})
 }
 
@@ -267,8 +278,9 @@ func (x *exchanger) noteUntold(runs ...run) {
 
 func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {
 	theirs, ok := x.read(now, from, body, nil)
-	if theirs.puzzled {
+	if theirs.puzzled || ok && theirs.brief && !theirs.asLeader && x.lacksMembers(theirs) {
 		respond(now, report{puzzled: true})
+		return
 	}
 	if !ok {
 		return

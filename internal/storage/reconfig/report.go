@@ -218,3 +218,12 @@ func configsWhere(runs []run, test func(quorum.Config) bool) []quorum.History {
 	}
 	return []quorum.History{h}
 }
+
+// replacedIn is historiesOf with only the configurations that are older than their history's current one.
+func replacedIn(runs []run) []quorum.History {
+	histories := historiesOf(runs)
+	for i, h := range histories {
+		histories[i].Active = h.Active[:max(0, slices.IndexFunc(h.Active, func(c quorum.Config) bool { return c.ConfigID == h.Current().ConfigID }))]
+	}
+	return histories
+}
