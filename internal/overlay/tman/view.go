@@ -253,7 +253,7 @@ func (v *View) Forgive() {
 func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	self, placed := v.port.Self.ID, v.ranking.Placed()
 	consider := func(e *Entry, rank int) {
-		if best == nil || rank < bestRank || rank == bestRank && apart(self, e.ID) < apart(self, best.ID) {
+		if best == nil || rank < bestRank || rank == bestRank && e.goesBefore(best, self) {
 			best, bestRank = e, rank
 		}
 	}
@@ -275,6 +275,15 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 		}
 	}
 	return best, bestRank
+}
+
+// goesBefore puts the nearer peer first, unless a notice has named only the other. That is more than a summary's lack of it,
+// and an overloaded node asks only one member in a round.
+func (e *Entry) goesBefore(other *Entry, self ring.ID) bool {
+	if e.accused != other.accused {
+		return e.accused
+	}
+	return apart(self, e.ID) < apart(self, other.ID)
 }
 
 // stalest finds the member with the most staleness, of those not being asked. That can wait in an overload, and
