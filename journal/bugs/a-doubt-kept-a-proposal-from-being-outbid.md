@@ -21,4 +21,4 @@ The judge gives no vouch while a doubt is unexplained, and so it stopped there.
 **No small fix.** Taking the hand-off without the proposal is unsafe: the laptop may have helped to open it, and its hand-off is how the others learn of that.
 The leader could call the proposal's own members, and believe it once enough of them have answered to retire it. That changes what a rogue can make a leader do, and needs the attacks run again.
 
-**Test.** `TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut` replays the seed.
+**Test.** `TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut` replays the seed. [Cheaper messages](../decisions/less-to-say.md) have since dealt it anew, and it passes with no fix, so only that commit shows the bug.

@@ -19,4 +19,4 @@
 
 **A fix that was not tried.** A keeper that finds its former run in its own history of a range could report to that leader at once, as it does when that run is in the current configuration (`member.reportTime`).
 
-**Test.** `TestALaptopThatRebootsJustAfterAWriteOffHasItsVotesInTime` replays the seed.
+**Test.** `TestALaptopThatRebootsJustAfterAWriteOffHasItsVotesInTime` replays the seed. [Cheaper messages](../decisions/less-to-say.md) have since dealt it anew, and it passes with no fix, so only that commit shows the bug.

@@ -433,3 +433,14 @@ func TestANoticeEvictsNobodyAndALiarIsSoonIgnored(t *testing.T) {
 		t.Errorf("the lies cost %d exchanges a minute, and the members %v", count, r.silent)
 	}
 }
+
+func TestAMemberThatANoticeNamesIsAskedBeforeNearerOnesInDoubt(t *testing.T) {
+	r := newRig(full...)
+	r.run(time.Minute)
+	r.view.doubtAll(r.now)
+	far := r.members.Find(r.port.Self.ID, info(1040).ID)
+	far.accused = true
+	if next, _ := r.selectPeer(r.now); next != far {
+		t.Errorf("it asks %v", next.ID)
+	}
+}

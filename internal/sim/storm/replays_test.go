@@ -1,13 +1,9 @@
 package storm
 
-import (
-	"testing"
+import "testing"
 
-	"driftwood/internal/known"
-)
-
-// These tests replay storms that show an open bug. Any change of protocol deals a seed anew, so one that begins to pass
-// proves no fix: look for the cause that its journal entry gives.
+// These tests replay storms that showed an open bug at 80059352. Changes of protocol have since dealt their seeds anew,
+// so that they pass proves no fix: look for the cause that the journal entry gives.
 
 func replay(t *testing.T, seed uint64) {
 	t.Helper()
@@ -20,13 +16,11 @@ func replay(t *testing.T, seed uint64) {
 // See journal/bugs/a-doubt-kept-a-proposal-from-being-outbid.md.
 func TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `leads \d+ partitions in doubt, and 0 that refuse puts`)
 	replay(t, 53000238)
 }
 
 // See journal/bugs/a-rebooted-laptop-waited-twice-for-its-votes.md.
 func TestALaptopThatRebootsJustAfterAWriteOffHasItsVotesInTime(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, "has no votes")
 	replay(t, 53004038)
 }
