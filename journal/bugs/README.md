@@ -26,6 +26,7 @@
 - [A guest went on calling the dead](a-guest-went-on-calling-the-dead.md)
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
+- [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
 - [A keeper fetched a lecture twice](a-lecture-was-fetched-twice.md)
@@ -140,6 +141,7 @@
 - [H9: a large put, `/files/` and the commands answered late, or never](h9-late-answers.md)
 - [H9: naming a course was answered late, or never](h9-naming-calls.md)
 - [Another login took a node past 500 MB, with headers or lists of orders](headers-and-orders-filled-memory.md)
+- [Heartbeats kept two holders' news waiting](heartbeats-kept-news-waiting.md)
 - [Heirs handed off, and their leader did not ask](heirs-that-nobody-asked.md)
 - [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
 - [Places that brought nothing did not yield](idle-places-did-not-yield.md)

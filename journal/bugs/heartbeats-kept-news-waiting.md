@@ -2,7 +2,7 @@
 
 All figures are simulated.
 
-**How it showed.** In a rehearsal of `churn` with 2,000 nodes, the busiest keeper had 400 to 560 heartbeats in a minute, in three runs of five that were traced. Nearly all were with one partner, eight a second for 35 s or more. That is 1,340 B/s at each end.
+**How it showed.** In a rehearsal of `churn` with 2,000 nodes, the busiest keeper had 400 to 560 heartbeats in a minute, in three runs of four that were traced. Nearly all were with one partner, eight a second for 35 s or more. That is 1,340 B/s at each end.
 
 **The cause.** Each of two holders listed a blob that the other did not, so their counts were equal and their digests were not. Each also had news that would have ended that.
 A heartbeat with another digest has its callee look for itself, at its next beat. A beat sends the heartbeat first, and news only if no call is under way. So the two took turns, and the news never left.

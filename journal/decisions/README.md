@@ -55,6 +55,7 @@
 - [Labs that close at night](labs-that-close.md)
 - [Half a million blobs, on real processes](large-catalogue.md)
 - [A large file is hashed as it arrives, and crosses the network once](large-downloads.md)
+- [Less to say](less-to-say.md)
 - [Keeping a history small](lines.md)
 - [Authenticating every datagram inside 5 KB/s](link.md)
 - [Lists under a hard account](lists-under-a-hard-account.md)
