@@ -98,3 +98,40 @@ func TestCopiesAreNotSafeUntilAQuorumHasTheirRecord(t *testing.T) {
 		}
 	}
 }
+
+// checksASecond has one publisher verify the same small blobs for a while, as fast as it is answered, and counts the copies that an average keeper hashes.
+func (b *bench) checksASecond(keys []blob.Key, span time.Duration) float64 {
+	const atOnce, copies = 16, 3
+	end, shown := b.now+span, 0
+	var again func(peer.Time, []blob.Key, error)
+	again = func(now peer.Time, safe []blob.Key, _ error) {
+		if now < end {
+			shown += len(safe)
+			b.later(func(now peer.Time) { b.hosts[0].Blobs.Verify(now, keys, again) })
+		}
+	}
+	for range atOnce {
+		again(b.now, nil, nil)
+	}
+	b.run(span + 10*time.Second)
+	return float64(shown*copies) / float64(len(b.hosts)) / span.Seconds()
+}
+
+func TestALargeCourseIsVerifiedAsFastAsASmallOneButNotWithoutEnd(t *testing.T) {
+	b := newBench()
+	keys := b.putSome(t, 256)
+	for _, h := range b.hosts {
+		h.hashTime = -20 * time.Millisecond // which leaves none
+	}
+	short, long := b.checksASecond(keys, time.Second), b.checksASecond(keys, 3*time.Second)
+	if long < 15_000 || long < 0.9*short {
+		t.Errorf("a keeper checks %.0f copies a second for one second, and %.0f for three", short, long)
+	}
+	publisher := b.hosts[0].self.ID
+	for _, h := range b.hosts {
+		h.Blobs.Budget.Charge(b.now, publisher, budget.Checks, h.Blobs.Budget.Left(b.now, publisher, budget.Checks))
+	}
+	if paced := b.checksASecond(keys, 3*time.Second); paced < 2000 || paced > 4500 {
+		t.Errorf("once the quota is spent, a keeper checks %.0f copies a second", paced)
+	}
+}

@@ -17,8 +17,6 @@ const (
 	maxConfigs = 64
 	// rehashTime is how long a holder works on one call. It leaves the caller time for a second round.
 	rehashTime = 3 * budget.Call / 2
-	// leastRehash is what it costs to open a file, in bytes hashed.
-	leastRehash = 16 << 10
 )
 
 // ballots is a keeper's reply to a Survey: the records that it has, each with its vote on that key's partition.
@@ -85,7 +83,7 @@ func (s *Service) serveSurvey(now peer.Time, _ peer.Identity, keys keyset.Keys, 
 	})
 }
 
-// serveRehash hashes copies one after another, at the pace of the caller's quota, for as long as it has time.
+// serveRehash hashes copies one after another, at the pace of the caller's quotas, for as long as it has time.
 func (s *Service) serveRehash(now peer.Time, from peer.Identity, keys keyset.Keys, respond rpc.Respond) {
 	sound, until, next := map[blob.Key]bool{}, now+rehashTime, 0
 	var hashNext func(peer.Time)
@@ -105,7 +103,9 @@ func (s *Service) serveRehash(now peer.Time, from peer.Identity, keys keyset.Key
 				hashNext(now)
 			})
 		}
-		if wait := s.Budget.Reserve(now, from.ID, budget.Rehashes, int(max(s.Bodies.Size(key), leastRehash))); wait > 0 {
+		toOpen := s.Budget.Reserve(now, from.ID, budget.Checks, 1)
+		toHash := s.Budget.Reserve(now, from.ID, budget.Rehashes, int(s.Bodies.Size(key)))
+		if wait := max(toOpen, toHash); wait > 0 {
 			s.Alarms.Set(now+wait, hash)
 		} else {
 			hash(now)
