@@ -213,8 +213,9 @@ type check func(file vfs.File, size int64) error
 func hashCheck(key blob.Key) check {
 	return func(file vfs.File, size int64) error {
 		defer file.Close()
-		hasher := blob.NewHasher()
-		if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, size)); err != nil || hasher.Matches(key) {
+		hasher, buffer := blob.NewHasher(), disk.NewBuffer()
+		defer buffer.Release()
+		if _, err := io.CopyBuffer(hasher, io.NewSectionReader(file, 0, size), buffer[:]); err != nil || hasher.Matches(key) {
 			return err
 		}
 		return spool.ErrCorrupt
