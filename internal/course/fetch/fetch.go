@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
@@ -107,6 +109,7 @@ type job struct {
 	library   *course.Library
 	root      *os.Root // confines every write, whatever links lie in wait on the disk
 	window    *course.Window
+	unsummed  *semaphore.Weighted // room for the parts that await a runningSum
 	group     group
 	progress  Progress
 	isTree    bool // and not one file
@@ -125,6 +128,7 @@ type job struct {
 
 func newJob(ctx context.Context, library *course.Library, root *os.Root, progress Progress) *job {
 	j := &job{library: library, root: root, progress: progress, began: time.Now(), ledger: &ledger{}, names: newNameIndex(root.FS())}
+	j.unsummed = semaphore.NewWeighted(maxUnsummed)
 	j.window, j.ctx = course.NewWindow(ctx)
 	return j
 }

@@ -71,7 +71,7 @@ func (j *job) update(path string, entry manifest.Entry) error {
 func (d *download) run() error {
 	// The parts are the manifest's, but that they make the stated sum is only the manifest's word.
 	if d.entry.IsCut() || d.entry.Size == 0 {
-		d.sum = newRunningSum(d.file)
+		d.sum = newRunningSum(d.file, d.unsummed)
 	}
 	d.users.Add(1)
 	return d.release(d.startParts())
@@ -107,21 +107,23 @@ func (d *download) startParts() error {
 }
 
 func (d *download) part(span course.Span) error {
-	if err := d.write(span); err != nil || d.sum == nil {
+	body, err := d.write(span)
+	if err != nil || d.sum == nil {
 		return err
 	}
 	beginWriteback(d.file, span)
-	return d.sum.add(span)
+	return d.sum.add(span, body)
 }
 
-func (d *download) write(span course.Span) error {
+// write returns the part, unless an earlier fetch left it.
+func (d *download) write(span course.Span) ([]byte, error) {
 	if span.End() <= d.resumable && course.CheckSum(io.NewSectionReader(d.file, span.Offset, span.Size), span.Key) == nil {
 		d.progress.Advance(span.Size, true)
-		return nil
+		return nil, nil
 	}
 	body, err := d.library.Read(d.ctx, span)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	d.writing.Lock()
 	if span.Offset < d.resumable { // zeros too must replace what an earlier fetch left
@@ -131,11 +133,11 @@ func (d *download) write(span course.Span) error {
 	}
 	d.writing.Unlock()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	d.received.Add(span.Size)
 	d.progress.Advance(span.Size, false)
-	return nil
+	return body, nil
 }
 
 // release ends one use of the download, which err says the outcome of.
@@ -146,8 +148,13 @@ func (d *download) release(err error) error {
 	} else if err != nil {
 		d.failed.Store(true)
 	}
+	if d.users.Add(-1) > 0 {
+		return d.blame(err)
+	}
+	if d.sum != nil {
+		d.sum.abandon()
+	}
 	switch {
-	case d.users.Add(-1) > 0:
 	case d.gone.Load():
 		d.notify(TakenDown, d.path)
 		if !d.isUnnamed() {

@@ -6,45 +6,77 @@ import (
 	"io"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 )
 
-// A runningSum hashes a file from its start while its parts arrive in any order. It reads them
-// back from the file, so that one late part holds up no other.
+// maxUnsummed bounds the parts that a fetch keeps in memory until their turn to be hashed. It is two of the widest windows.
+const maxUnsummed = 64 << 20
+
+// A runningSum hashes a file from its start while its parts arrive in any order. They wait in memory while there is room.
+// Beyond that they are read back from the file, so that one late part holds up no other.
 type runningSum struct {
 	file io.ReaderAt
+	room *semaphore.Weighted
 
 	mu      sync.Mutex
-	waiting map[int64]int64 // the ends of the parts that are on the disk, by their offsets
+	waiting map[int64]unsummed // by their offsets
 	hashed  int64
 	hash    hash.Hash // belongs to whoever has taken the part at hashed
 }
 
-func newRunningSum(file io.ReaderAt) *runningSum {
-	return &runningSum{file: file, waiting: map[int64]int64{}, hash: sha256.New()}
+// unsummed is a part that is in the file.
+type unsummed struct {
+	course.Span
+	body []byte // or nil
 }
 
-// add notes a part that has been written, and hashes all that it was the last to hold up.
-func (s *runningSum) add(part course.Span) error {
+func newRunningSum(file io.ReaderAt, room *semaphore.Weighted) *runningSum {
+	return &runningSum{file: file, room: room, waiting: map[int64]unsummed{}, hash: sha256.New()}
+}
+
+// add notes a part that has been written, and hashes all that it was the last to hold up. Its body may be nil.
+func (s *runningSum) add(part course.Span, body []byte) error {
+	if !s.room.TryAcquire(int64(len(body))) {
+		body = nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.waiting[part.Offset] = part.End()
+	s.waiting[part.Offset] = unsummed{part, body}
 	for {
-		from := s.hashed
-		end, isThere := s.waiting[from]
+		next, isThere := s.waiting[s.hashed]
 		if !isThere {
 			return nil
 		}
-		delete(s.waiting, from)
+		delete(s.waiting, next.Offset)
 		s.mu.Unlock()
-		_, err := io.Copy(s.hash, io.NewSectionReader(s.file, from, end-from))
+		err := s.extend(next)
 		s.mu.Lock()
 		if err != nil {
 			return err
 		}
-		s.hashed = end
+		s.hashed = next.End()
 	}
+}
+
+func (s *runningSum) extend(part unsummed) (err error) {
+	defer s.room.Release(int64(len(part.body)))
+	if part.body != nil {
+		_, err = s.hash.Write(part.body)
+	} else {
+		_, err = io.Copy(s.hash, io.NewSectionReader(s.file, part.Offset, part.Size))
+	}
+	return err
+}
+
+// abandon gives back the room of the parts whose turn never came. It is for when every add has returned.
+func (s *runningSum) abandon() {
+	for _, part := range s.waiting {
+		s.room.Release(int64(len(part.body)))
+	}
+	clear(s.waiting)
 }
 
 // check is for when every add has returned.
