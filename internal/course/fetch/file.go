@@ -100,8 +100,8 @@ func (d *download) startParts() error {
 			return d.part(span)
 		}
 		d.users.Add(1)
-		room := span.Size / course.Widening(d.received.Load(), d.began)
-		if err := d.window.Go(room, func() error { return d.release(d.part(span)) }); err != nil {
+		// The window is never widened, since a fetch that is killed loses all that is in it.
+		if err := d.window.Go(span.Size, func() error { return d.release(d.part(span)) }); err != nil {
 			return d.release(err)
 		}
 	}
