@@ -21,7 +21,6 @@ type download struct {
 	path, partial string // the second is empty while the file has no name
 	placed        bool   // it has gone from no name to its own
 	file          *os.File
-	writer        io.WriterAt // the file, or a faster way into it
 	sum           *runningSum // nil for a file that is one part, whose key is its sum
 	resumable     int64       // the size that an earlier fetch left
 	private       bool        // the partial file has a name that no later fetch will look for
@@ -74,7 +73,6 @@ func (d *download) run() error {
 	if d.entry.IsCut() || d.entry.Size == 0 {
 		d.sum = newRunningSum(d.file, d.unsummed)
 	}
-	d.writer = writerFor(d.file, d.entry.Size)
 	d.users.Add(1)
 	return d.release(d.startParts())
 }
@@ -100,8 +98,8 @@ func (d *download) startParts() error {
 			return d.part(span)
 		}
 		d.users.Add(1)
-		// The window is never widened, since a fetch that is killed loses all that is in it.
-		if err := d.window.Go(span.Size, func() error { return d.release(d.part(span)) }); err != nil {
+		room := span.Size / course.Widening(d.received.Load(), d.began)
+		if err := d.window.Go(room, func() error { return d.release(d.part(span)) }); err != nil {
 			return d.release(err)
 		}
 	}
@@ -113,9 +111,7 @@ func (d *download) part(span course.Span) error {
 	if err != nil || d.sum == nil {
 		return err
 	}
-	if d.writer == d.file {
-		beginWriteback(d.file, span)
-	}
+	beginWriteback(d.file, span)
 	return d.sum.add(span, body)
 }
 
@@ -131,9 +127,9 @@ func (d *download) write(span course.Span) ([]byte, error) {
 	}
 	d.writing.Lock()
 	if span.Offset < d.resumable { // zeros too must replace what an earlier fetch left
-		_, err = d.writer.WriteAt(body, span.Offset)
+		_, err = d.file.WriteAt(body, span.Offset)
 	} else {
-		err = writeSparse(d.writer, body, span.Offset)
+		err = writeSparse(d.file, body, span.Offset)
 	}
 	d.writing.Unlock()
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 	"driftwood/internal/course"
 )
 
-// maxUnsummed bounds the parts that a fetch keeps in memory until their turn to be hashed. It is a tenth of a second at the fastest.
+// maxUnsummed bounds the parts that a fetch keeps in memory until their turn to be hashed. It is two of the widest windows.
 const maxUnsummed = 64 << 20
 
 // A runningSum hashes a file from its start while its parts arrive in any order. They wait in memory while there is room.

@@ -4,13 +4,10 @@ package fetch
 
 import (
 	"errors"
-	"io"
 	"os"
 
 	"driftwood/internal/course"
 )
-
-func writerFor(file *os.File, _ int64) io.WriterAt { return file }
 
 func beginWriteback(*os.File, course.Span) {}
 
