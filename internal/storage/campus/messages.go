@@ -1,6 +1,7 @@
 package campus
 
 import (
+	"math"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -15,10 +16,11 @@ import (
 type part uint8
 
 const (
-	asHome   part = iota // give me a source
-	asDeputy             // get it for me: the home has sent me
-	asLender             // lend what you have, or are getting: here is your pass
-	asHolder             // as asHome, and be it if you have a durable copy. No reader of such a hall crosses, so a key may have several
+	asHome       part = iota // give me a source
+	asDeputy                 // get it for me: the home has sent me
+	asLender                 // lend what you have, or are getting: here is your pass
+	asHolder                 // as asHome, and be it if you have a durable copy. No reader of such a hall crosses, so a key may have several
+	asLastResort             // lend it if you have all of it, and fetch nothing: you are slow
 
 	parts
 )
@@ -126,6 +128,7 @@ type answer struct {
 	verdict verdict
 	offer   env.Offer
 	afar    bool            // the offered body comes from another campus, on the asker's account
+	wired   bool            // it is offered by a lab machine
 	next    fetch.Referral  // whom to ask
 	spares  fetch.Referrals // more laptops that have all of it
 	doubted bool            // they may have left, and the home is finding out
@@ -140,7 +143,7 @@ func (m answer) Write(w *wire.Writer) {
 	w.U8(uint8(m.verdict))
 	switch m.verdict {
 	case offered:
-		w.Flags(m.afar)
+		w.Flags(m.afar, m.wired)
 		m.offer.Write(w)
 	case referred, elsewhere:
 		w.U64(uint64(m.next.ID))
@@ -158,7 +161,7 @@ func (m *answer) Read(r *wire.Reader) {
 	}
 	switch m.verdict {
 	case offered:
-		r.Flags(&m.afar)
+		r.Flags(&m.afar, &m.wired)
 		m.offer.Read(r)
 	case referred, elsewhere:
 		m.next.ID, m.next.Addr, m.next.Pass = ring.ID(r.U64()), r.Addr(), fetch.Pass(r.U64())
@@ -170,6 +173,12 @@ func (m *answer) Read(r *wire.Reader) {
 		}
 	}
 }
+
+// gauged is what a lab machine has just delivered to all its readers, in bytes a second. Zero says nothing.
+type gauged struct{ rate int64 }
+
+func (m gauged) Write(w *wire.Writer) { w.Uvarint(uint64(m.rate)) }
+func (m *gauged) Read(r *wire.Reader) { m.rate = int64(min(r.Uvarint(), math.MaxInt64)) }
 
 // have tells a home of bodies that the sender can lend, or has given up on.
 type have struct {

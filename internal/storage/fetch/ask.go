@@ -101,7 +101,7 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 	f.ranked = placement.Rank(f.key, keepers, nil, 2*placement.Copies)
 	likely := f.ranked[:min(len(f.ranked), placement.Copies)]
 	distance := func(k peer.Info) time.Duration {
-		if k.Campus == f.n.Self.Campus && f.OffCampus {
+		if k.Campus == f.n.Self.Campus && f.OffCampus || f.avoids(k.ID) {
 			return peer.Never
 		}
 		if k.Campus == f.n.Self.Campus {

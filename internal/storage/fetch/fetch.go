@@ -21,6 +21,8 @@ type Fetch struct {
 	Began func(peer.Time)
 	// Failed is told of each source from Borrow that a transfer has given up.
 	Failed func(now peer.Time, id ring.ID, fault env.Fault)
+	// Avoids, which may be nil, tells of the nodes that are to be used only if nobody else will do.
+	Avoids func(ring.ID) bool
 	// Done is called once.
 	Done func(peer.Time, error)
 	// Hopeless has each silent node asked only twice, and nobody on a guess once holders are named.
@@ -68,6 +70,8 @@ func (f *Fetch) advance(now peer.Time) {
 		}
 	}
 }
+
+func (f *Fetch) avoids(id ring.ID) bool { return f.Avoids != nil && f.Avoids(id) }
 
 // Over reports whether Done has been called.
 func (f *Fetch) Over() bool { return f.asks.Closed() }

@@ -133,7 +133,7 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 	if strikes := f.n.strikesOf(now, c.ID); strikes > 0 {
 		return suspect + strikes
 	}
-	if c.Busy {
+	if c.Busy || f.avoids(c.ID) {
 		return busy
 	}
 	if c.Engaged && f.purpose == env.ForClient && c.Size > smallBody {

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 )
@@ -93,6 +94,21 @@ func (r *Reader) BytesReceived() int64 { return r.received }
 
 // BytesCrossed counts the IP bytes that have come from other campuses, wanted or not.
 func (r *Reader) BytesCrossed() int64 { return r.crossed }
+
+// Trails reports whether a client's fetch waits for the way from a source, and not for that source's own, nor for its caller.
+// A relay is always a piece or two ahead.
+func (r *Reader) Trails(source ring.ID) bool {
+	const usualLead = 2
+	for _, f := range r.fetches {
+		for _, s := range f.streams {
+			ahead := s.pieces >= f.pieces || s.pieces > f.pieces-f.missing+usualLead
+			if s.ID == source && f.class == traffic.Client && s.arrived > 0 && s.outstanding > 0 && ahead && !f.backedUp() {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // Rate is the downlink's pace, in bytes a second.
 func (r *Reader) Rate(now peer.Time) int64 { return int64(r.downlink.Rate(now) * ChunkSize) }
