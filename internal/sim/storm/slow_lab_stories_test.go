@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -119,4 +120,19 @@ func TestAFullUplinkIsBlamedOnNoLab(t *testing.T) {
 	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
 	h.Uplinks[hallCampus].In.Rate = slowLink
 	h.demandRead(h.blob, 2*time.Second, once, h.students[0])
+}
+
+// A home asks one holder at first. Each has its turn at being slow, and the home reads the lecture twice.
+func TestASlowHolderOnAnotherCampusCostsLittleTime(t *testing.T) {
+	t.Parallel()
+	for which := range 4 {
+		t.Run(fmt.Sprint(which), func(t *testing.T) {
+			h := hallOf(t, 1, 1, whole.Spec{})
+			h.labs[0].CacheSize, h.students[0].CacheSize = 0, 0
+			h.blob.Holders()[which].Throttle(slowLink)
+			h.demandRead(h.blob, 400*time.Millisecond, once, h.students[0])
+			h.Run(10 * time.Second)
+			h.demandRead(h.blob, 250*time.Millisecond, once, h.students[0])
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/fetch"
 )
 
 // This file finds a lab machine whose own link is slow. A get is as slow behind a full uplink, in a crowd, or on crowded
@@ -20,19 +21,13 @@ import (
 // The reader then turns to the key's next home, as do all others who find the same, and so they still share one fetch.
 
 const (
-	// A lab is slow if it brings under a slowShare of the reader's usual rate.
-	slowShare = 4
-	// That rate is taken to lie between a laptop's link and a lab machine's. It is learnt from gets of tellingBytes or more.
-	leastUsual, mostUsual, tellingBytes = 100e6 / 8, 1e9 / 8, 128 << 10
-	// A reader looks at a new transfer after each glanceTime, and at an older one more seldom.
-	glanceTime = 10 * time.Millisecond
 	// gaugeTime is how long a lab measures what it delivers: some twenty datagrams at 10 Mbit/s.
 	gaugeTime = 20 * time.Millisecond
 	// quietTrip is the longest round trip on a campus that has met no queue. The transport lets one grow to 8 ms before it yields.
 	quietTrip = 8 * time.Millisecond
-	// A slow lab is passed over for trialTime, and for verdictTime once gets have proved faster without it.
+	// A slow lab is passed over for trialTime, and for fetch.SlowFor once gets have proved faster without it.
 	// If they have proved no faster, the reader suspects none for as long.
-	trialTime, verdictTime = 5 * time.Second, 2 * time.Minute
+	trialTime = 5 * time.Second
 	// maxSlowLabs leaves most of a want's list to other blame.
 	maxSlowLabs = 4
 )
@@ -40,7 +35,7 @@ const (
 // slowLabs is what a reader has learnt of its campus's links.
 type slowLabs struct {
 	list      []slowLab
-	best      int64 // bytes a second, of its gets
+	usual     fetch.Usual
 	calmUntil peer.Time
 }
 
@@ -51,9 +46,6 @@ type slowLab struct {
 	onTrial bool
 }
 
-// limit is the rate under which a lab is slow.
-func (s *slowLabs) limit() int64 { return min(max(s.best, leastUsual), mostUsual) / slowShare }
-
 func (s *slowLabs) current(now peer.Time) []slowLab {
 	s.list = slices.DeleteFunc(s.list, func(lab slowLab) bool { return now >= lab.until })
 	return s.list
@@ -63,35 +55,22 @@ func (s *slowLabs) has(now peer.Time, id ring.ID) bool {
 	return slices.ContainsFunc(s.current(now), func(lab slowLab) bool { return lab.ID == id })
 }
 
-// A reading is a count of bytes at some time.
-type reading struct {
-	at    peer.Time
-	bytes int64
-}
-
-func (r reading) rateSince(before reading) int64 {
-	return int64(float64(r.bytes-before.bytes) / max(r.at-before.at, time.Microsecond).Seconds())
-}
-
-// intake counts all the bodies that this node receives, since they share its link.
-func (c *Campus) intake(now peer.Time) reading { return reading{now, c.Bodies.BytesReceived()} }
-
 // A suspicion is a visit's watch on the lab machine that is its source.
 type suspicion struct {
 	lab   peer.Contact
 	began peer.Time
-	spell reading // since when the lab has had bytes to spare and has been slow, or zero
+	spell fetch.Reading // since when the lab has had bytes to spare and has been slow, or zero
 	tries int
 }
 
-// watchLab begins that watch.
+// watchLab begins that watch. It looks more seldom as the transfer ages.
 func (v *Visit) watchLab(now peer.Time, lab peer.Contact) {
 	v.suspicion = &suspicion{lab: lab, began: now}
 	v.glanceLater(now, v.suspicion)
 }
 
 func (v *Visit) glanceLater(now peer.Time, s *suspicion) {
-	v.Alarms.SetUnless(now+max(glanceTime, (now-s.began)/4), func() bool { return !v.suspects(s) }, func(now peer.Time) {
+	v.Alarms.SetUnless(now+max(fetch.GlanceTime, (now-s.began)/4), func() bool { return !v.suspects(s) }, func(now peer.Time) {
 		switch {
 		case v.slow.has(now, s.lab.ID): // another get has found it so
 			v.leaveLab(now, s.lab)
@@ -108,18 +87,12 @@ func (v *Visit) suspects(s *suspicion) bool {
 	return v.stage == onCampus && v.suspicion == s && !v.leftLab
 }
 
-// isHeldUp reports whether the lab has had bytes to spare since the last glance or longer, and few have come. If none has, it may only be pausing.
 func (v *Visit) isHeldUp(now peer.Time, s *suspicion) bool {
-	mayJudge := now >= v.slow.calmUntil && v.Limit == 0 && !v.Peers.Lagging(now) && len(v.slow.list) < maxSlowLabs
-	if !mayJudge || !v.Bodies.Trails(s.lab.ID) {
-		s.spell = reading{}
+	if now < v.slow.calmUntil || v.Limit > 0 || len(v.slow.current(now)) >= maxSlowLabs {
+		s.spell = fetch.Reading{}
 		return false
 	}
-	intake := v.intake(now)
-	if s.spell.at == 0 || intake.rateSince(s.spell) >= v.slow.limit() {
-		s.spell = intake
-	}
-	return intake.bytes > s.spell.bytes
+	return v.Fetcher.IsHeldUp(now, s.lab.ID, v.slow.usual, &s.spell)
 }
 
 // examine asks the lab and a third machine at once.
@@ -131,7 +104,7 @@ func (v *Visit) examine(now peer.Time, s *suspicion) {
 		case waiting > 0 || !v.suspects(s):
 		case !cleared && v.isHeldUp(now, s) && s.spell == spell:
 			if !v.slow.has(now, s.lab.ID) {
-				v.slow.list = append(v.slow.list, slowLab{s.lab, v.intake(now).rateSince(spell), now + trialTime, true})
+				v.slow.list = append(v.slow.list, slowLab{s.lab, v.Fetcher.Intake(now).RateSince(spell), now + trialTime, true})
 			}
 			v.leaveLab(now, s.lab)
 		default:
@@ -146,7 +119,7 @@ func (v *Visit) examine(now peer.Time, s *suspicion) {
 		})
 	}
 	rpc.CallNear(v.Calls, now, s.lab, rpc.Gauge, fullPatience, rpc.Raw{}, func(now peer.Time, g gauged, reply rpc.Reply) {
-		heard(now, reply.OK && g.rate > 0 && g.rate < v.slow.limit())
+		heard(now, reply.OK && g.rate > 0 && g.rate < v.slow.usual.Limit())
 	})
 }
 
@@ -167,9 +140,9 @@ func (c *Campus) serveGauge(now peer.Time, from peer.Identity, _ rpc.Raw, respon
 		respond(now, gauged{})
 		return
 	}
-	before := reading{now, c.Bodies.BytesDelivered()}
+	before := fetch.Reading{At: now, Bytes: c.Bodies.BytesDelivered()}
 	c.Alarms.Set(now+gaugeTime, func(now peer.Time) {
-		respond(now, gauged{reading{now, c.Bodies.BytesDelivered()}.rateSince(before)})
+		respond(now, gauged{fetch.Reading{At: now, Bytes: c.Bodies.BytesDelivered()}.RateSince(before)})
 	})
 }
 
@@ -182,26 +155,24 @@ func (v *Visit) leaveLab(now peer.Time, lab peer.Contact) {
 }
 
 func (v *Visit) passOver(now peer.Time, lab peer.Contact) {
-	v.bad, v.passedOver, v.without = append(v.bad, lab.ID), append(v.passedOver, lab), v.intake(now)
+	v.bad, v.passedOver, v.without = append(v.bad, lab.ID), append(v.passedOver, lab), v.Fetcher.Intake(now)
 }
 
 // learnRates is for the end of a get. It settles the trials of the labs that the get has done without.
 func (v *Visit) learnRates(now peer.Time) {
 	s := &v.slow
-	if v.received() >= tellingBytes {
-		s.best = max(s.best, reading{now, v.received()}.rateSince(reading{at: v.firstBegan}))
-	}
+	s.usual.Note(v.firstBegan, now, v.received())
 	for i := range s.current(now) {
 		lab := &s.list[i]
 		if !lab.onTrial || !slices.Contains(v.passedOver, lab.Contact) {
 			continue
 		}
-		intake := v.intake(now)
-		switch rate, bytes := intake.rateSince(v.without), intake.bytes-v.without.bytes; {
-		case bytes >= tellingBytes && rate >= lab.rate*slowShare*2/3:
-			lab.onTrial, lab.until = false, now+verdictTime
-		case v.received() >= 4*tellingBytes && rate < lab.rate*5/4: // a smaller body's time is mostly round trips
-			lab.until, s.best, s.calmUntil = now, 0, now+verdictTime
+		intake := v.Fetcher.Intake(now)
+		switch rate, bytes := intake.RateSince(v.without), intake.Bytes-v.without.Bytes; {
+		case bytes >= fetch.TellingBytes && rate >= lab.rate*fetch.SlowShare*2/3:
+			lab.onTrial, lab.until = false, now+fetch.SlowFor
+		case v.received() >= 4*fetch.TellingBytes && rate < lab.rate*5/4: // a smaller body's time is mostly round trips
+			lab.until, s.usual, s.calmUntil = now, fetch.Usual{}, now+fetch.SlowFor
 		}
 	}
 }

@@ -45,7 +45,7 @@ type Visit struct {
 	suspicion  *suspicion
 	leftLab    bool           // in mid-transfer, for being slow
 	passedOver []peer.Contact // the slow labs that it does without
-	without    reading        // since then
+	without    fetch.Reading  // since then
 	askedSlow  int            // how many of them it has turned to after all
 	askingSlow bool
 	ringTurns  int

@@ -1,5 +1,5 @@
 // Package fetch gets one body from whichever nodes have it, for a client, a put or a repair. It asks for offers (ask.go),
-// has the host transfer the body (transfer.go), and remembers who failed (strikes.go). It also answers those who ask
+// has the host transfer the body (transfer.go), and remembers who failed (strikes.go) or was slow (slow.go). It also answers those who ask
 // this node for one (source.go). The host moves the bytes, and proves each block.
 package fetch
 
@@ -70,8 +70,6 @@ func (f *Fetch) advance(now peer.Time) {
 		}
 	}
 }
-
-func (f *Fetch) avoids(id ring.ID) bool { return f.Avoids != nil && f.Avoids(id) }
 
 // Over reports whether Done has been called.
 func (f *Fetch) Over() bool { return f.asks.Closed() }
