@@ -95,14 +95,18 @@ func (r *Reader) BytesReceived() int64 { return r.received }
 // BytesCrossed counts the IP bytes that have come from other campuses, wanted or not.
 func (r *Reader) BytesCrossed() int64 { return r.crossed }
 
-// Trails reports whether a client's fetch waits for the way from a source, and not for that source's own, nor for its caller.
-// A relay is always a piece or two ahead.
+// Trails reports whether a client's fetch waits for the way between this node and a source, and not for its own caller, nor for
+// that source's source. A relay is always a piece or two ahead. But if a queue stands between two machines of one campus,
+// the relay's own link may be what it waits for.
 func (r *Reader) Trails(source ring.ID) bool {
-	const usualLead = 2
+	const usualLead, queuedTrip = 2, 12 * time.Millisecond
 	for _, f := range r.fetches {
 		for _, s := range f.streams {
+			if s.ID != source || f.class != traffic.Client || s.arrived == 0 || f.backedUp() {
+				continue
+			}
 			ahead := s.pieces >= f.pieces || s.pieces > f.pieces-f.missing+usualLead
-			if s.ID == source && f.class == traffic.Client && s.arrived > 0 && s.outstanding > 0 && ahead && !f.backedUp() {
+			if ahead && s.outstanding > 0 || s.Near && s.awaited() && s.window.RTT() > queuedTrip {
 				return true
 			}
 		}
