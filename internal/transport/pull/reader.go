@@ -99,14 +99,14 @@ func (r *Reader) BytesCrossed() int64 { return r.crossed }
 // that source's source. A relay is always a piece or two ahead. But if a queue stands between two machines of one campus,
 // the relay's own link may be what it waits for.
 func (r *Reader) Trails(source ring.ID) bool {
-	const usualLead, queuedTrip = 2, 12 * time.Millisecond
+	const usualLead, longQueue = 2, 8 * time.Millisecond
 	for _, f := range r.fetches {
 		for _, s := range f.streams {
 			if s.ID != source || f.class != traffic.Client || s.arrived == 0 || f.backedUp() {
 				continue
 			}
 			ahead := s.pieces >= f.pieces || s.pieces > f.pieces-f.missing+usualLead
-			if ahead && s.outstanding > 0 || s.Near && s.awaited() && s.window.RTT() > queuedTrip {
+			if ahead && s.outstanding > 0 || s.Near && s.awaited() && s.aboveFloor > longQueue {
 				return true
 			}
 		}

@@ -117,7 +117,9 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 		rtt = min(rtt, s.window.RTT())
 	}
 	standing := s.trunk.Standing(now)
-	s.trunk.Arrived(now, s.id, count, rtt, s.floor.Queue(now, rtt, standing))
+	above := s.floor.Queue(now, rtt, standing)
+	s.trunk.Arrived(now, s.id, count, rtt, above)
+	s.aboveFloor += (above - s.aboveFloor) * time.Duration(count) / time.Duration(min(int(s.arrived), gapMemory)+count)
 	if s.fetch.class == traffic.Background { // which yields to any queue
 		standing = 0
 	}
