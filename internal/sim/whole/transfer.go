@@ -250,7 +250,10 @@ func (f flight) arrived(now time.Duration) int64 {
 
 // fly calls arrived at the given time, and has both ends count the bytes meanwhile.
 func (s *stream) fly(size int64, till time.Duration, arrived func()) {
-	w, in, out := s.from.w, &s.p.bodies.in, &s.from.Process.bodies.out
+	w, in, out := s.from.w, &s.p.bodies.in, new(flow)
+	if s.from.Process != nil { // one that dripped may have been stopped since it began
+		out = &s.from.Process.bodies.out
+	}
 	s.flight = flight{size, w.now, till}
 	in.streams, out.streams = append(in.streams, s), append(out.streams, s)
 	w.After(till-w.now, func() {
