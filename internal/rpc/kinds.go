@@ -52,7 +52,6 @@ const (
 	Stop                  // can you be stopped, together with these others?
 	Muster                // which run are you, and do you hold what we share, or these?
 	Sift                  // a few bytes of each key that we share on this arc
-	Gauge                 // how fast are you sending bodies just now?
 
 	kinds
 )
@@ -132,7 +131,6 @@ var rules = [kinds]rule{
 	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief, reassures: true},
 	Have:    {mayAsk: anybody, mayAnswer: anybody, told: true},
 	Hail:    {mayAsk: anybody, mayAnswer: anybody},
-	Gauge:   {mayAsk: anybody, mayAnswer: anybody, work: brief},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
 	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true},
 	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},

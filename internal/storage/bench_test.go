@@ -150,15 +150,12 @@ func (h *host) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, _ int64, done
 func (h *host) Holds(key blob.Key) (env.Holding, bool) {
 	return env.Holding{Size: 1, Proven: 1}, h.store[key]
 }
-func (h *host) Discard(blob.Key)      {}
-func (h *host) UploadRate() int64     { return 100e6 / 8 }
-func (h *host) BytesReceived() int64  { return 0 }
-func (h *host) BytesDelivered() int64 { return 0 }
-func (h *host) Trails(ring.ID) bool   { return false }
-func (h *host) Writable() bool        { return true }
-func (h *host) Received() int64       { return 0 }
-func (h *host) Add(env.Source)        {}
-func (h *host) Cancel()               {}
+func (h *host) Discard(blob.Key)  {}
+func (h *host) UploadRate() int64 { return 100e6 / 8 }
+func (h *host) Writable() bool    { return true }
+func (h *host) Received() int64   { return 0 }
+func (h *host) Add(env.Source)    {}
+func (h *host) Cancel()           {}
 
 func (h *host) Check(key blob.Key, done func(peer.Time, bool)) {
 	if !h.readsHang {

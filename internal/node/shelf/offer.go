@@ -3,7 +3,6 @@ package shelf
 import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/transport/bulk"
 )
@@ -123,15 +122,6 @@ func (s *Shelf) readSmall(key blob.Key) ([]byte, error) {
 
 // UploadRate implements env.Bodies.
 func (s *Shelf) UploadRate() int64 { return s.Transport.UploadRate() }
-
-// BytesReceived implements env.Bodies.
-func (s *Shelf) BytesReceived() int64 { return s.Transport.BytesReceived() }
-
-// BytesDelivered implements env.Bodies.
-func (s *Shelf) BytesDelivered() int64 { return s.Transport.BytesDelivered() }
-
-// Trails implements env.Bodies.
-func (s *Shelf) Trails(source ring.ID) bool { return s.Transport.Trails(source) }
 
 // Upload is bulk.Config.Open.
 func (s *Shelf) Upload(key blob.Key) (bulk.Body, int64, error) {

@@ -34,9 +34,6 @@ type Transport interface {
 	Busy() bool
 	Engaged() bool
 	UploadRate() int64
-	BytesReceived() int64
-	BytesDelivered() int64
-	Trails(source ring.ID) bool
 	Fetch(ctx context.Context, request bulk.Request, w io.Writer) (bulk.Report, error)
 }
 

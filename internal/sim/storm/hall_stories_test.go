@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 )
@@ -222,6 +223,13 @@ func (h *lectureHall) readWithin(m *whole.Machine, most time.Duration) {
 	h.demandCrossings(once)
 }
 
+func TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime(t *testing.T) {
+	known.Issue(t, `after 1\.\d+s: <nil>`)
+	h := hallOf(t, 1, 1, whole.Spec{})
+	h.labs[0].Throttle(10_000_000 / 8)
+	h.readWithin(h.students[0], time.Second)
+}
+
 func TestALenderThatHasLeftCostsNoTime(t *testing.T) {
 	h := hallWithCopies(t)
 	h.students[2].CutPower()
@@ -277,8 +285,9 @@ func TestAHomeWhoseCopyHasRottedFindsALaptopsCopy(t *testing.T) {
 	hallOf(t, 2, 6, whole.Spec{}).readPastARottenHome()
 }
 
-// A body that comes with the home's answer gives its reader no seat, and the reader says no more.
+// A body that comes with the home's answer gives its reader no seat, so the home does not know who has it.
 func TestAHomeWhoseTinyCopyHasRottedFindsALaptopsCopy(t *testing.T) {
+	known.Issue(t, "readers were served in time")
 	hallReading(t, 1024, 2, 6, whole.Spec{}).readPastARottenHome()
 }
 

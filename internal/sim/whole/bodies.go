@@ -7,7 +7,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
 )
 
@@ -21,7 +20,6 @@ type bodies struct {
 	cache    []blob.Key // the same, the oldest first
 	rotten   []blob.Key // those of them that will turn out bad when they are sent
 	banned   []blob.Key
-	in, out  flow
 }
 
 // A handle is an env.Body.
@@ -176,16 +174,6 @@ func (s *bodies) Discard(key blob.Key) {
 }
 
 func (s *bodies) UploadRate() int64 { return s.p.m.uplink.rate + s.p.m.unnoticed }
-
-func (s *bodies) BytesReceived() int64  { return s.in.bytes(s.p.m.w.now) }
-func (s *bodies) BytesDelivered() int64 { return s.out.bytes(s.p.m.w.now) }
-
-func (s *bodies) Trails(source ring.ID) bool {
-	const usualLead = 2
-	return slices.ContainsFunc(s.in.streams, func(t *stream) bool {
-		return t.from.ID == source && !t.over && (t.reads == nil || t.reads.whole() || t.reads.gapless > t.body.proven+usualLead)
-	})
-}
 
 func (s *bodies) Size(key blob.Key) int64 { return s.p.m.w.byKey[key].Size }
 

@@ -37,7 +37,6 @@ type stream struct {
 	patience time.Duration
 	reads    *arrival // what it keeps in the source's hand
 	waitsAt  *arrival
-	flight   flight
 	turn     int // only the latest call of pullAfter counts
 }
 
@@ -235,59 +234,12 @@ func (s *stream) waitFor(a *arrival) {
 	s.pullAfter(noteGap)
 }
 
-// A flight is bytes that are on their way. Those who count them see them arrive evenly, as datagrams would.
-type flight struct {
-	size       int64
-	from, till time.Duration
-}
-
-func (f flight) arrived(now time.Duration) int64 {
-	if now >= f.till {
-		return f.size
-	}
-	return int64(float64(f.size) * float64(now-f.from) / float64(f.till-f.from))
-}
-
-// fly calls arrived at the given time, and has both ends count the bytes meanwhile.
-func (s *stream) fly(size int64, till time.Duration, arrived func()) {
-	w, in, out := s.from.w, &s.p.bodies.in, new(flow)
-	if s.from.Process != nil { // one that dripped may have been stopped since it began
-		out = &s.from.Process.bodies.out
-	}
-	s.flight = flight{size, w.now, till}
-	in.streams, out.streams = append(in.streams, s), append(out.streams, s)
-	w.After(till-w.now, func() {
-		in.land(s)
-		out.land(s)
-		arrived()
-	})
-}
-
-// A flow is the bytes of bodies in one direction of a process.
-type flow struct {
-	landed  int64
-	streams []*stream // that have a flight
-}
-
-func (f *flow) land(s *stream) {
-	f.landed += s.flight.size
-	f.streams = slices.DeleteFunc(f.streams, func(other *stream) bool { return other == s })
-}
-
-func (f *flow) bytes(now time.Duration) int64 {
-	bytes := f.landed
-	for _, s := range f.streams {
-		bytes += s.flight.arrived(now)
-	}
-	return bytes
-}
-
 // carry calls arrived once so many bytes have come. A source that stops dripping sends the rest at its link's speed.
 func (s *stream) carry(size int64, arrived func()) {
 	from, to, w := s.from, s.p.m, s.from.w
 	switch {
 	case from.Conduct != Drips:
-		s.fly(size, max(from.uplink.carry(w.now, size), to.downlink.carry(w.now, size), w.haul(from, to, size, s.cause)), arrived)
+		w.After(max(from.uplink.carry(w.now, size), to.downlink.carry(w.now, size), w.haul(from, to, size, s.cause))-w.now, arrived)
 	case size <= dripRate:
 		w.After(timeFor(size, dripRate), arrived)
 	default:

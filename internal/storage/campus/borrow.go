@@ -48,7 +48,7 @@ func (v *Visit) askAll(now peer.Time, lenders []fetch.Referral, patience time.Du
 			case a.verdict != offered || reply.From.Campus != v.Self.Campus:
 				v.noteBad(l.ID)
 			default:
-				v.take(now, l.Contact, a, reply)
+				v.take(now, l.Contact, a, reply.RTT)
 			}
 			waiting--
 			if waiting == 0 && isCurrent() {
@@ -60,21 +60,17 @@ func (v *Visit) askAll(now peer.Time, lenders []fetch.Referral, patience time.Du
 }
 
 // take uses an offer. The first in answer to a call replaces the sources so far, unless it is too slow to do alone.
-func (v *Visit) take(now peer.Time, from peer.Contact, a answer, reply rpc.Reply) {
-	rtt := min(reply.RTT, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited
+func (v *Visit) take(now peer.Time, from peer.Contact, a answer, took time.Duration) {
+	rtt := min(took, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited
 	source := env.Source{Contact: from, Offer: a.offer, RTT: rtt, Campus: v.Self.Campus, Near: true, Patience: v.patienceWith(now, from.ID)}
 	slow := a.offer.Engaged && !a.offer.Arriving && a.offer.Size > behindBy
 	joins := v.fetch.Transferring() && (slow || v.wellServed)
 	v.served, v.wellServed, v.pace.servedAt = true, v.wellServed || !slow, now
 	if joins {
 		v.fetch.BorrowToo(source, a.afar)
-		return
+	} else {
+		v.fetch.Borrow(now, source, a.afar)
 	}
-	v.suspicion = nil
-	if a.wired && reply.From.MayStore && !isEnclosed(a.offer) {
-		v.watchLab(now, from)
-	}
-	v.fetch.Borrow(now, source, a.afar)
 }
 
 // review follows the last answer to a call. A home knows only of its own readers, so it is told, once,

@@ -3,7 +3,6 @@
 // Each key has a home on each campus, which all its readers ask first (visit.go). The home lists them in a hall
 // (hall.go), and gives each a source (home.go, choice.go): itself, or a node that came earlier. Only one for which
 // there is none crosses to the ring. Whoever has the body, or is getting it, lends it (lend.go).
-// A reader passes over a lab machine whose link is slow (slow.go).
 //
 // All of this is hints. The host proves every block, and no word from here leads to a 404.
 package campus
@@ -49,7 +48,6 @@ type Campus struct {
 	flowedAt peer.Time // when any of them was last seen to go well
 	halls    halls
 	notices  notices
-	slow     slowLabs
 	shunned  map[ring.ID]shunning
 	probes   map[ring.ID][]func(peer.Time) // under way, with who waits for each
 }
@@ -62,7 +60,6 @@ func New(parts Parts) *Campus {
 	}
 	rpc.Handle(c.Calls, rpc.Want, c.serveWant)
 	rpc.Handle(c.Calls, rpc.Have, c.serveHave)
-	rpc.Handle(c.Calls, rpc.Gauge, c.serveGauge)
 	rpc.Handle(c.Calls, rpc.Hail, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	return c
 }
@@ -80,7 +77,7 @@ func (c *Campus) serveWant(now peer.Time, from peer.Identity, w want, respond rp
 		c.receive(now, r)
 	case w.part == asDeputy && c.mayDeputise(w.key):
 		c.relay(now, r)
-	case w.part == asLender && w.pass == c.Fetcher.CampusPass(w.key), w.part == asLastResort && c.wired() && c.hasWhole(w.key):
+	case w.part == asLender && w.pass == c.Fetcher.CampusPass(w.key):
 		c.lend(now, r)
 	default:
 		r.answer(now, answer{verdict: declined})

@@ -68,7 +68,7 @@ func (c *Campus) lend(now peer.Time, r request) {
 	}
 	c.Fetcher.Offer(now, r.key, r.from, func(now peer.Time, offer env.Offer, ok bool) {
 		if ok {
-			r.answer(now, answer{verdict: offered, offer: offer, afar: afar, wired: c.wired()})
+			r.answer(now, answer{verdict: offered, offer: offer, afar: afar})
 		} else {
 			r.answer(now, answer{verdict: declined})
 		}

@@ -1,7 +1,6 @@
 package campus
 
 import (
-	"math"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -16,11 +15,10 @@ import (
 type part uint8
 
 const (
-	asHome       part = iota // give me a source
-	asDeputy                 // get it for me: the home has sent me
-	asLender                 // lend what you have, or are getting: here is your pass
-	asHolder                 // as asHome, and be it if you have a durable copy. No reader of such a hall crosses, so a key may have several
-	asLastResort             // lend it if you have all of it, and fetch nothing: you are slow
+	asHome   part = iota // give me a source
+	asDeputy             // get it for me: the home has sent me
+	asLender             // lend what you have, or are getting: here is your pass
+	asHolder             // as asHome, and be it if you have a durable copy. No reader of such a hall crosses, so a key may have several
 
 	parts
 )
@@ -128,7 +126,6 @@ type answer struct {
 	verdict verdict
 	offer   env.Offer
 	afar    bool            // the offered body comes from another campus, on the asker's account
-	wired   bool            // it is offered by a lab machine
 	next    fetch.Referral  // whom to ask
 	spares  fetch.Referrals // more laptops that have all of it
 	doubted bool            // they may have left, and the home is finding out
@@ -143,7 +140,7 @@ func (m answer) Write(w *wire.Writer) {
 	w.U8(uint8(m.verdict))
 	switch m.verdict {
 	case offered:
-		w.Flags(m.afar, m.wired)
+		w.Flags(m.afar)
 		m.offer.Write(w)
 	case referred, elsewhere:
 		w.U64(uint64(m.next.ID))
@@ -161,7 +158,7 @@ func (m *answer) Read(r *wire.Reader) {
 	}
 	switch m.verdict {
 	case offered:
-		r.Flags(&m.afar, &m.wired)
+		r.Flags(&m.afar)
 		m.offer.Read(r)
 	case referred, elsewhere:
 		m.next.ID, m.next.Addr, m.next.Pass = ring.ID(r.U64()), r.Addr(), fetch.Pass(r.U64())
@@ -173,12 +170,6 @@ func (m *answer) Read(r *wire.Reader) {
 		}
 	}
 }
-
-// gauged is what a lab machine has just delivered to all its readers, in bytes a second. Zero says nothing.
-type gauged struct{ rate int64 }
-
-func (m gauged) Write(w *wire.Writer) { w.Uvarint(uint64(m.rate)) }
-func (m *gauged) Read(r *wire.Reader) { m.rate = int64(min(r.Uvarint(), math.MaxInt64)) }
 
 // have tells a home of bodies that the sender can lend, or has given up on.
 type have struct {

@@ -1,7 +1,6 @@
 package campus
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -41,15 +40,6 @@ type Visit struct {
 	triedHolder bool
 	missed      bool
 
-	firstBegan peer.Time // its first transfer
-	suspicion  *suspicion
-	leftLab    bool           // in mid-transfer, for being slow
-	passedOver []peer.Contact // the slow labs that it does without
-	without    fetch.Reading  // since then
-	askedSlow  int            // how many of them it has turned to after all
-	askingSlow bool
-	ringTurns  int
-
 	errand    ring.ID // the member for whom it was begun, or zero
 	owed      bool    // it goes on for others, even if this node's clients leave
 	lent      bool
@@ -82,10 +72,7 @@ func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, crossed func
 		v = c.newVisit(key)
 	}
 	v.fetch, v.crossed, v.stage, v.miss = f, crossed, onCampus, missed
-	f.Began, f.Failed, f.Avoids = v.began, v.failed, v.avoids
-	for _, lab := range c.slow.current(now) {
-		v.passOver(now, lab.Contact)
-	}
+	f.Began, f.Failed = v.began, v.failed
 	v.watch(now)
 	return v
 }
@@ -93,9 +80,7 @@ func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, crossed func
 // Try is for a get that has no offer. It reports whether the campus has taken the turn.
 func (v *Visit) Try(now peer.Time) bool {
 	if v.stage != onCampus {
-		v.ringTurns++
-		holdersTried := v.ringTurns > 1 || v.missed || v.Denied()
-		return holdersTried && v.trySlowLab(now)
+		return false
 	}
 	if !v.calling {
 		v.askHome(now, false)
@@ -123,7 +108,6 @@ func (v *Visit) IsForOneOther() bool { return v.errand != 0 && len(v.borrowers) 
 // after which another get of the key may begin.
 func (v *Visit) End(now peer.Time, whole bool, done func()) {
 	v.stage = ended
-	v.learnRates(now)
 	if v.received() >= leastStep {
 		v.flowedAt = now
 	}
@@ -155,7 +139,6 @@ func (v *Visit) End(now peer.Time, whole bool, done func()) {
 
 // began lends a body as it arrives. A small one is about to be whole, and then travels in the answer.
 func (v *Visit) began(now peer.Time) {
-	v.firstBegan = cmp.Or(v.firstBegan, now)
 	if v.fetch.Size > env.MaxEnclosed {
 		v.wake(now)
 	}
@@ -202,8 +185,6 @@ func (v *Visit) noteBad(id ring.ID) {
 	v.bad = append(v.bad, id)
 	v.setbacks++
 }
-
-func (v *Visit) avoids(id ring.ID) bool { return slices.Contains(v.bad, id) }
 
 // adopt passes over the homes that a reader has found to be of no use, or this node would only ask them again for it.
 // A node that has become the key's home while it was reading takes a source from its own hall.
@@ -252,7 +233,7 @@ func (v *Visit) holder(now peer.Time) (peer.Contact, bool) {
 		return peer.Contact{}, false
 	}
 	for _, k := range v.holders(v.key, keepers) {
-		if !v.shuns(now, k.ID) && !v.avoids(k.ID) && (v.calls == 0 || v.home == k.Contact) {
+		if !v.shuns(now, k.ID) && (v.calls == 0 || v.home == k.Contact) {
 			return k.Contact, true
 		}
 	}
@@ -364,13 +345,13 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 		v.trusted = reply.From.MayStore
 		v.seated = a.keepsSeat()
 	}
-	v.obey(now, from, a, reply)
+	v.obey(now, from, a, reply.RTT)
 }
 
-func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, reply rpc.Reply) {
+func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Duration) {
 	switch a.verdict {
 	case offered:
-		v.take(now, from, a, reply)
+		v.take(now, from, a, took)
 		v.review(now)
 	case referred:
 		v.follow(now, a)

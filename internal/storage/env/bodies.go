@@ -40,11 +40,6 @@ type Bodies interface {
 	Discard(key blob.Key)
 	// UploadRate is the best guess at what this node can send, in bytes a second.
 	UploadRate() int64
-	// BytesReceived counts the bytes of bodies that have reached this node, and BytesDelivered those that it knows to have reached others.
-	BytesReceived() int64
-	BytesDelivered() int64
-	// Trails reports whether a source has begun to send a body, and has the rest of it, or at least some blocks that have yet to come.
-	Trails(source ring.ID) bool
 	// Check hashes this node's copies of a blob again, and reports whether it found a sound one in the store.
 	// If that one is bad it is dropped, and the node is told so first. One that cannot be read just now stays.
 	Check(key blob.Key, done func(now peer.Time, sound bool))

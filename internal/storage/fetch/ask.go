@@ -27,7 +27,7 @@ type asking struct {
 	onLaptops bool      // its likeliest holder is no lab machine
 	searching bool
 	exists    bool // somebody has the body
-	late      bool // it has had its usualTime, or its source holds it up
+	late      bool // it has had its usualTime
 	deserted  bool // and has had no answer in as long again
 	passes    map[ring.ID]Pass
 }
@@ -101,7 +101,7 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 	f.ranked = placement.Rank(f.key, keepers, nil, 2*placement.Copies)
 	likely := f.ranked[:min(len(f.ranked), placement.Copies)]
 	distance := func(k peer.Info) time.Duration {
-		if k.Campus == f.n.Self.Campus && f.OffCampus || f.avoids(now, k.ID) {
+		if k.Campus == f.n.Self.Campus && f.OffCampus {
 			return peer.Never
 		}
 		if k.Campus == f.n.Self.Campus {

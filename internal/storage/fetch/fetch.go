@@ -1,5 +1,5 @@
 // Package fetch gets one body from whichever nodes have it, for a client, a put or a repair. It asks for offers (ask.go),
-// has the host transfer the body (transfer.go), and remembers who failed (strikes.go) or was slow (slow.go). It also answers those who ask
+// has the host transfer the body (transfer.go), and remembers who failed (strikes.go). It also answers those who ask
 // this node for one (source.go). The host moves the bytes, and proves each block.
 package fetch
 
@@ -21,8 +21,6 @@ type Fetch struct {
 	Began func(peer.Time)
 	// Failed is told of each source from Borrow that a transfer has given up.
 	Failed func(now peer.Time, id ring.ID, fault env.Fault)
-	// Avoids, which may be nil, tells of the nodes that are to be used only if nobody else will do.
-	Avoids func(ring.ID) bool
 	// Done is called once.
 	Done func(peer.Time, error)
 	// Hopeless has each silent node asked only twice, and nobody on a guess once holders are named.

@@ -32,15 +32,13 @@ type Fetcher struct {
 	// Lent, if set, is told of each node that has been offered a body on its pass.
 	Lent func(now peer.Time, key blob.Key, to ring.ID)
 
-	secret    []byte
-	strikes   map[ring.ID]strike
-	usualAfar Usual // of holders on other campuses
-	slowUntil map[ring.ID]peer.Time
+	secret  []byte
+	strikes map[ring.ID]strike
 }
 
 // New begins to serve.
 func New(parts Parts) *Fetcher {
-	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}, slowUntil: map[ring.ID]peer.Time{}}
+	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}}
 	n.secret = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Rand.Uint64()), n.Rand.Uint64())
 	for _, kind := range []rpc.Kind{rpc.Ask, rpc.Borrow} {
 		rpc.Handle(n.Calls, kind, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {

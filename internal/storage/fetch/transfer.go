@@ -33,7 +33,6 @@ type candidate struct {
 	// Its offer was asked for because the transfer is slow, and has met a queue as well. So the campus's uplink is full,
 	// and a second source would only send some blocks twice.
 	queued bool
-	usedAt peer.Time // when it joined the transfer
 }
 
 const (
@@ -134,7 +133,7 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 	if strikes := f.n.strikesOf(now, c.ID); strikes > 0 {
 		return suspect + strikes
 	}
-	if c.Busy || f.avoids(now, c.ID) {
+	if c.Busy {
 		return busy
 	}
 	if c.Engaged && f.purpose == env.ForClient && c.Size > smallBody {
@@ -153,7 +152,6 @@ func (f *Fetch) choose(now peer.Time) {
 		f.n.Alarms.Set(wait, f.Advance)
 		return
 	}
-	first.usedAt = now
 	f.offers, f.sources = f.offers[1:], []candidate{first}
 	f.begin(now, first.Source)
 }
@@ -170,8 +168,6 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 	f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first, f.transferred)
 	if f.keepsToCampus() {
 		f.watch(now, nearStep)
-	} else if f.purpose == env.ForClient && !first.Near && len(first.Body) == 0 {
-		f.watchHolder(now, first, Reading{})
 	}
 	f.reinforce(now)
 	if f.Began != nil {
@@ -216,7 +212,6 @@ func (f *Fetch) reinforce(now peer.Time) {
 		case c.queued && !f.crawling && f.transfer.Received() > 0:
 			f.watch(now, queuedStep)
 		case asGood(c), f.crawling, f.late && f.rank(now, c) == engaged:
-			c.usedAt = now
 			f.sources = append(f.sources, c)
 			f.transfer.Add(c.Source)
 			continue
@@ -240,9 +235,6 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	f.transfer, f.sources, f.borrowed, f.successors, f.Body = nil, nil, nil, nil, result.Body
 	last := f.attempts >= maxAttempts && len(successors) == 0
 	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || last
-	if result.Err == nil && f.purpose == env.ForClient {
-		f.n.compare(now, sources, result.Shares)
-	}
 	for _, lender := range borrowed {
 		fault := f.account(now, lender, result)
 		if fault == env.Lied || !over && len(successors) == 0 {

@@ -10,7 +10,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/transport/pull"
 )
 
@@ -49,18 +48,6 @@ func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Re
 	})
 	err := c.run(ctx, request.Sources)
 	return c.finish(), err
-}
-
-// BytesReceived counts bodies' bytes, repeats included.
-func (d *downloads) BytesReceived() (bytes int64) {
-	d.do(func(peer.Time) { bytes = d.reader.BytesReceived() })
-	return bytes
-}
-
-// Trails is pull.Reader's.
-func (d *downloads) Trails(source ring.ID) (trails bool) {
-	d.do(func(peer.Time) { trails = d.reader.Trails(source) })
-	return trails
 }
 
 // deliver runs a step that receives datagrams, and writes the pieces that they complete while those are in this processor's cache.

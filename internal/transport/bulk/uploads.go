@@ -90,12 +90,6 @@ func (u *uploads) UploadRate() (rate int64) {
 	return rate
 }
 
-// BytesDelivered counts the bytes that readers have reported to have arrived.
-func (u *uploads) BytesDelivered() (bytes int64) {
-	u.do(func(peer.Time) { bytes = u.server.BytesDelivered() })
-	return bytes
-}
-
 // Withdraw ends the tickets that pass a test, and their uploads.
 func (u *uploads) Withdraw(test func(key blob.Key, reader ring.ID) bool) {
 	u.do(func(peer.Time) { u.server.Withdraw(test) })

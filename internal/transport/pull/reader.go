@@ -9,7 +9,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 )
@@ -94,25 +93,6 @@ func (r *Reader) BytesReceived() int64 { return r.received }
 
 // BytesCrossed counts the IP bytes that have come from other campuses, wanted or not.
 func (r *Reader) BytesCrossed() int64 { return r.crossed }
-
-// Trails reports whether a client's fetch waits for the way between this node and a source, and not for its own caller, nor for
-// that source's source. A relay is always a piece or two ahead. But if a queue stands between two machines of one campus,
-// the relay's own link may be what it waits for.
-func (r *Reader) Trails(source ring.ID) bool {
-	const usualLead, longQueue = 2, 8 * time.Millisecond
-	for _, f := range r.fetches {
-		for _, s := range f.streams {
-			if s.ID != source || f.class != traffic.Client || s.arrived == 0 || f.backedUp() {
-				continue
-			}
-			ahead := s.pieces >= f.pieces || s.pieces > f.pieces-f.missing+usualLead
-			if ahead && s.outstanding > 0 || s.Near && s.awaited() && s.aboveFloor > longQueue {
-				return true
-			}
-		}
-	}
-	return false
-}
 
 // Rate is the downlink's pace, in bytes a second.
 func (r *Reader) Rate(now peer.Time) int64 { return int64(r.downlink.Rate(now) * ChunkSize) }

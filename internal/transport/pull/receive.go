@@ -117,9 +117,7 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 		rtt = min(rtt, s.window.RTT())
 	}
 	standing := s.trunk.Standing(now)
-	above := s.floor.Queue(now, rtt, standing)
-	s.trunk.Arrived(now, s.id, count, rtt, above)
-	s.aboveFloor += (above - s.aboveFloor) * time.Duration(count) / time.Duration(min(int(s.arrived), gapMemory)+count)
+	s.trunk.Arrived(now, s.id, count, rtt, s.floor.Queue(now, rtt, standing))
 	if s.fetch.class == traffic.Background { // which yields to any queue
 		standing = 0
 	}

@@ -96,7 +96,6 @@ type Server struct {
 	queue    traffic.Queue
 	turns    [traffic.Classes]int64 // of the upload that was served last in each class
 	sent     int64
-	arrived  int64 // datagrams, by their readers' word
 	batches  int64
 	scratch  [peer.MaxDatagram]byte
 }
@@ -186,9 +185,6 @@ func (s *Server) Engaged(now peer.Time) bool {
 
 // BytesSent counts bodies' bytes, repeats included.
 func (s *Server) BytesSent() int64 { return s.sent }
-
-// BytesDelivered counts those that readers have reported to have arrived, in whole chunks.
-func (s *Server) BytesDelivered() int64 { return s.arrived * ChunkSize }
 
 // Rate is the uplink's pace, in bytes a second.
 func (s *Server) Rate(now peer.Time) int64 { return int64(s.uplink.Rate(now) * ChunkSize) }
@@ -283,7 +279,6 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 	if p.class.AtRisk() && s.overloaded(now) {
 		s.uplink.AtRisk(now, int(p.lost-g.lost))
 	}
-	s.arrived += int64(p.arrived - g.arrived)
 	g.arrived, g.lost = p.arrived, p.lost
 	if p.class != traffic.Background && s.uplink.Overrun(s.hog.reader) { // a spare copy is meant to be crowded out
 		s.hog.complain(now, g.reader.ID, s.uplink)

@@ -90,7 +90,6 @@ type stream struct {
 	aliveAt                 peer.Time     // when it last sent anything, or was not awaited
 	gap                     time.Duration // the mean time that the source takes for a chunk
 	inHosts                 time.Duration // the mean time that an ask spends in the two machines
-	aboveFloor              time.Duration // and in queues on the way
 	probes                  int           // since it was last heard
 	lateAt, probedAt        peer.Time
 	pause                   time.Duration // between two asks
