@@ -285,9 +285,8 @@ func TestAHomeWhoseCopyHasRottedFindsALaptopsCopy(t *testing.T) {
 	hallOf(t, 2, 6, whole.Spec{}).readPastARottenHome()
 }
 
-// A body that comes with the home's answer gives its reader no seat, so the home does not know who has it.
+// A body that comes with the home's answer gives its reader no seat, and the reader says no more.
 func TestAHomeWhoseTinyCopyHasRottedFindsALaptopsCopy(t *testing.T) {
-	known.Issue(t, "readers were served in time")
 	hallReading(t, 1024, 2, 6, whole.Spec{}).readPastARottenHome()
 }
 

@@ -74,9 +74,34 @@ func (c *Campus) direct(now peer.Time, r request) {
 // admit seats a reader, and sends it to a source.
 func (c *Campus) admit(now peer.Time, r request) {
 	if own, _ := c.Bodies.Holds(r.key); own.Whole() && own.Size > 0 && own.Size <= env.MaxEnclosed && r.from.ID != c.Self.ID {
-		c.lend(now, r)
-		return
+		c.enclose(now, r)
+	} else {
+		c.assign(now, r)
 	}
+}
+
+// enclose sends a body in the answer, which needs no seat. Only now does the home read its copy, and may find it rotten.
+func (c *Campus) enclose(now peer.Time, r request) {
+	lent := r
+	lent.answer = func(now peer.Time, a answer) {
+		if a.verdict == declined && !c.hasWhole(r.key) {
+			c.assign(now, r)
+			return
+		}
+		c.noteIfEnclosed(now, r, a)
+		r.answer(now, a)
+	}
+	c.lend(now, lent)
+}
+
+// noteIfEnclosed takes a reader to have the body that an answer brings it, since it will not say so.
+func (c *Campus) noteIfEnclosed(now peer.Time, r request, a answer) {
+	if a.verdict == offered && isEnclosed(a.offer) && r.pass != 0 && r.from.ID != c.Self.ID {
+		c.noteHaving(now, r.from, r.lender, held{r.key, r.pass})
+	}
+}
+
+func (c *Campus) assign(now peer.Time, r request) {
 	h := c.halls.of(r.key)
 	for _, id := range r.bad {
 		if id != c.Self.ID {
@@ -145,6 +170,7 @@ func (c *Campus) serve(now peer.Time, r request) {
 		if a.verdict != offered || isEnclosed(a.offer) { // it will say no more
 			c.halls.leave(r.key, r.from.ID)
 		}
+		c.noteIfEnclosed(now, r, a)
 		r.answer(now, a)
 	}
 	c.relay(now, relayed)
@@ -183,15 +209,21 @@ func (c *Campus) serveHave(now peer.Time, from peer.Identity, m have, _ rpc.Resp
 		h := c.halls.of(body.key)
 		if place := h.place(from.ID); m.reading && place >= 0 {
 			h.reading[place].heard = now
-			continue
+		} else {
+			c.noteHaving(now, from, m.lender, body)
 		}
-		was := c.halls.unseat(h, from.ID)
-		useful := body.pass != 0 && (was == nil || !was.spurned)
-		if useful && c.Budget.Grant(now, from.ID, budget.Holdings, 1) {
-			at := fetch.Referral{Contact: from.Contact, Pass: body.pass}
-			h.having = append(h.having, &seat{Referral: at, lender: m.believed(from), named: true, whole: true, heard: now})
-			h.keepHaving(maxHaving)
-		}
-		c.halls.tidy(body.key, h)
 	}
+}
+
+// noteHaving ends a node's seat as a reader, and lists it as a lender if it has a pass to give.
+func (c *Campus) noteHaving(now peer.Time, from peer.Identity, link lender, body held) {
+	h := c.halls.of(body.key)
+	was := c.halls.unseat(h, from.ID)
+	useful := body.pass != 0 && (was == nil || !was.spurned)
+	if useful && c.Budget.Grant(now, from.ID, budget.Holdings, 1) {
+		at := fetch.Referral{Contact: from.Contact, Pass: body.pass}
+		h.having = append(h.having, &seat{Referral: at, lender: link.believed(from), named: true, whole: true, heard: now})
+		h.keepHaving(maxHaving)
+	}
+	c.halls.tidy(body.key, h)
 }
