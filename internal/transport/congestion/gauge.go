@@ -157,14 +157,7 @@ func (g *Gauge) learn(now peer.Time) {
 	overflows := g.sample.overflowed() && (g.queue > 2*gaugeQueue || contended) // transfers that begin in a full buffer see no queue
 	bloated := g.queue > bloatedQueue && rate < g.peak/2
 	swamped := overflows || bloated || contended && g.queue > 2*gaugeQueue && rate < g.peak/3
-	paced := g.peak * (1 + g.headroom)
-	if now < g.leastUntil {
-		paced = max(paced, g.least)
-	}
-	shown := min(rate, g.lastRate, paced)
-	if g.sampleTime(now) < sampleTime && g.sample.lost == 0 && g.lastRate > 0.75*g.peak { // the pace doubles, and meets no queue
-		shown = min(rate, paced)
-	}
+	shown := min(rate, g.lastRate, g.peak*(1+g.headroom))
 	if shown > g.peak*(1+leastHeadroom) {
 		g.probedAt = now
 	}
