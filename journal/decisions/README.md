@@ -6,6 +6,7 @@
 - [A get's path through memory and threads](a-gets-path-through-memory.md)
 - [What a get of 2 MiB costs](a-gets-processor-time.md)
 - [A hard account for upkeep](a-hard-account.md)
+- [A large fetch bypasses the page cache](a-large-fetch-bypasses-the-page-cache.md)
 - [Gets on a crowded access point](access-points.md)
 - [Aiming, flooding and false reports](aiming.md)
 - [What multiplied the work after a failure or a flood](amplifiers.md)
@@ -16,6 +17,7 @@
 - [Does 400 TB fit, and survive?](capacity.md)
 - [A catalogue made of blobs and notes](catalogue.md)
 - [A refusal is cheap](cheap-refusals.md)
+- [A large course is checked as fast, file for file, as a small one](checking-a-large-course.md)
 - [Classes of traffic: one rule for links and processors](classes-of-traffic.md)
 - [One credential on many machines](clones.md)
 - [A course's scripts wait for the reader's consent](consent-to-scripts.md)

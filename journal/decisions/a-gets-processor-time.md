@@ -32,3 +32,8 @@ A full cache could turn new bodies away while it turns over quickly. That would 
 Sizes that were not tuned on, one run each: 64 KiB gave 6,000 gets a second with 16 clients, and 64 MiB 12 with four, at x1.01. An independent review had 2,300-2,800 (32 clients) and 5 for cf50dd8.
 
 A new laptop's first get took 120 ms, since its pace doubled only every 40 ms. While it meets no queue at all that is now 10 ms, and the get took 68.
+
+## Profiled again, after v0.3.0
+
+One client's get took 10.6 CPU-ms, in one run on six cores of a busy machine, with the profiler on. The reader spent 1.8 on SHA-256, 1.1 on the cache, 1.0 on TCP to the client and 0.9 on decrypting.
+The holders spent 1.2 on sealing and 1.0 in system calls. No function of ours took 1% by itself, so nothing was tried.

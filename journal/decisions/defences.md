@@ -110,6 +110,7 @@ A node logs the member that uses up a quota marked *.
 | Unknown holders that it is the first to name | 256 | 3 a minute |
 | Sound copies that it has hashed again * | 16 | 6 a minute |
 | Bytes of copies that it asks to have stored again, which are hashed | 256 MiB | 64 MiB a second |
+| Copies that it has checked, whose bytes count in the row above | 1,000,000 | 4,096 a second |
 | Times that its leader stops to wait for it | 16 | 3 a minute |
 | Lookups of a key's keepers in its stead | 100 | 10 a second |
 | Lookups on the ring that it has under way here | 256 | As they end |

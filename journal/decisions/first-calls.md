@@ -22,3 +22,23 @@ The figures are failures of the story in which the founder is destroyed at the f
 
 Giving the others twice as long to hear changed none of the five. So those puts are probably not held at all, since their own node's partitions are relieved already. The hold was always a guess, and on those seeds
 some partitions stay in doubt until a write-off. No answer was wrong. The samples are too small to say whether 5 in 1,200 is worse than 2.
+
+## A first put of 5 MB
+
+It took up to 132 ms more than later ones, where the target is 100. **That is still missed.** All figures are measured, with ten keepers on tmpfs, on six cores of a busy machine.
+
+A trace of the laptop's gauge shows that it waits for its pace. That starts at 100 Mbit/s, stays there for 20 ms while the peak catches up with the guess, and then doubles every two samples, or 11 ms.
+Three copies are 15 MB, so that rule's floor is about 100 ms with the hash (reckoned), and later puts take 40.
+
+| The laptop's rule, with keepers that have had puts | Seven first puts: least, median, worst, ms | The transport's tests |
+|---|---|---|
+| As it is | 105, 109, 116 | |
+| The peak may rise to the guess at once | 93, 96, 117 | Pass |
+| One sample with no queue is enough to double | 86, 88, 96 | TCP gets only 0.30 of a link with a shallow buffer |
+| Both (4a32a663, reverted) | 76, 79, 88 | The same |
+| It guesses a gigabit, as no laptop should | 66, 71, 77 | Not run |
+
+So there it is 68 ms slower, and meets the target. The rest is the keepers' own first pace, from other campuses. In three new networks the first three laptops took 151 to 164 ms, and the next two 100 to 117.
+With keepers that guess 4 Gbit/s the first three took 110 to 130 in two networks, and 134 to 185 in the third. `driftwood-bench` reports the worst of just those three: 162, 166 and 159 ms, and with both changes 128, 144 and 114.
+
+None was kept. The first change is probably harmless, but gains only on links well above 100 Mbit/s, and was not run on a long link or in the simulator's trials.

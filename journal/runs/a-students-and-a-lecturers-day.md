@@ -36,7 +36,7 @@ At 169f779c, with four labs, a reader and the commands all on four cores of thei
 | 10,000 | 0.14 | 5.7 | 1.1 | 1.5 | 0.45 | 0.10 | 1.8 | 0.25 | 0.19 | 0.96 | 0.05 | 0.05 |
 | 100,000 | 0.63 | 63 | 17 | 13 | 4.1 | 0.55 | 18 | 2.7 | 1.5 | 15 | 0.06 | 0.07 |
 
-Ten times the files take at most eleven times as long, but for the two columns that have every copy checked, which take 15 times. That was not traced.
+Ten times the files take at most eleven times as long, but for the two columns that have every copy checked, which take 15 times. [That was a quota,](../decisions/checking-a-large-course.md) and is mended.
 
 ## Found by hand, and mended
 

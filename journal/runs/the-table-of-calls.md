@@ -93,6 +93,6 @@ The holders of 2 MiB spend 42% on sealing, 19% on sending and 18% on reading. No
 
 We had expected the guided build to gain a few percent, but most of the time is in assembly and the kernel. Four threads do help small gets, by 2 to 27%. They are no default, since they would halve what a node can hash on eight cores.
 
-**`fetch` of 2 GiB** is level with libtorrent's, and with `curl` and a sync. The same bytes come by `/files` in 2.1 s, so the rest is probably the file's write and sync. It was not profiled.
+**`fetch` of 2 GiB** is level with libtorrent's, and with `curl` and a sync. The same bytes come by `/files` in 2.1 s, so the rest is probably the file's write and sync. [A later profile](../decisions/a-large-fetch-bypasses-the-page-cache.md) blames the page cache.
 **`publish` of 20,000 files** missed by 0.2 s in one run. [Small files on a used disk](../decisions/small-files-on-a-used-disk.md) has its profile and attempts.
-**A new node's first large put** is up to 132 ms slower than later ones. That is probably its pace, which has to grow. It was not profiled, and nothing was tried.
+**A new node's first large put** is up to 132 ms slower than later ones. That is probably its pace, which has to grow. [A later trace](../decisions/first-calls.md#a-first-put-of-5-mb) confirms it.
