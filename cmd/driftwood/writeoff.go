@@ -158,7 +158,7 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 	date := slices.MaxFunc([]time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond), issuer.LastWriteOff().Add(time.Millisecond)}, time.Time.Compare)
 	ordinal := 1 + max(status.WriteOffs, issuer.CountWriteOffs())
 	if err := signAll(ctx, issuer, node, member.Numbered(member.WriteOffsOf(gone), ordinal), date); err != nil {
-		return "", nil, err
+		return "", nil, fmt.Errorf("the write-off may have been signed, and then takes effect with the next vouch or write-off: %w", err)
 	}
 	if !roll.Lacking && time.Until(date) < time.Second { // nothing is to start afresh, and the date shows that the order is new
 		roll.Running = nil
