@@ -75,6 +75,7 @@
 - [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
 - [A takedown waited behind other orders](a-takedown-waited-behind-other-orders.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
+- [A tiny copy rotted at its home](a-tiny-copy-rotted-at-its-home.md)
 - [A transfer on a very fast link never ended](a-transfer-that-never-ended.md)
 - [A true write-off behind a cut can give a false 404 (open)](a-true-write-off-behind-a-cut.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)

@@ -39,6 +39,25 @@ So each key of that machine comes at its link's rate, and at 10 Mbit/s a blob of
 | A lab machine stops lending while its *measured* upload rate is that low | The same effect, without the operator. The rate is already measured, for its slots. But behind a full uplink all of a campus's labs might measure so, and stop at once. |
 | A reader adds a holder from afar once a source with the whole blob is far slower than its last gets | It helps from the first get, but a crowded access point looks the same. |
 
-The second is what we would build. Neither was tried: the miss was found in the last hour before the release, and both need the halls and `eduroam` run again.
+## A mend that was built, and taken back
+
+It is in c948b22a to d20d1a5c, and 87a65caa undoes it. A reader leaves a lab machine only once each other cause has been ruled out by the node that can see it:
+
+- Its own transport knows that the lab has bytes to spare, so they do not wait for the uplink.
+- The lab measures that all its readers together get as little, so there is no crowd.
+- A third machine of the campus answers at once, so there is no queue before the reader.
+
+It then turns to the key's next home, as all others do who find the same. In the simulator a first get took under 400 ms in place of 1.7 s, and later ones under 300.
+In one trace on real processes the reader left after 91 ms. We have no timings in turn with cf50dd8.
+
+| Why it was taken back | |
+|---|---|
+| It failed a get that works without it | Together with [the smaller messages](../decisions/less-to-say.md), `TestAThrottledReaderOnASlowLinkGetsALargeBlob` failed on 44 seeds of 60, and on none without the mend. It had passed on its one seed before those. Not traced. |
+| It could miss the only live copy | An independent check cut a campus off after a reader had found its one lab slow. That lab knew of a laptop's copy, but as a last resort it lends only its own. The reader got 503 for 40 s or more, where it had been served in 1.7 s. |
+| A first get crosses twice | 1.88 times, since the slow home has fetched the blob before anybody can know. Its version of the test below allows two crossings, in place of 1.15. That price may be worth paying. |
+| Crowded Wi-Fi was not shown to be unharmed | One minute of `eduroam`, on an early version and cores that were 71% busy, had 99.6% in time, and first reads at 235 / 1,555 ms. Whole runs without it have 99.93% and 185 / 1,238. |
+
+Of 2,000 storms with it, two left partitions in doubt, untraced, and one met a fault in the simulator's new count of bytes. None gave a wrong answer.
+Whoever takes it up should let the last resort name lenders, and trace the slow reader first.
 
 **Test.** `TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime` takes 1.70 s in the simulator.

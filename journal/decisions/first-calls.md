@@ -35,7 +35,7 @@ Three copies are 15 MB, so that rule's floor is about 100 ms with the hash (reck
 | As it is | 105, 109, 116 | |
 | The peak may rise to the guess at once | 93, 96, 117 | Pass |
 | One sample with no queue is enough to double | 86, 88, 96 | TCP gets only 0.30 of a link with a shallow buffer |
-| Both (4a32a663, reverted) | 76, 79, 88 | The same |
+| Both (b22d4585, reverted) | 76, 79, 88 | The same |
 | It guesses a gigabit, as no laptop should | 66, 71, 77 | Not run |
 
 So there it is 68 ms slower, and meets the target. The rest is the keepers' own first pace, from other campuses. In three new networks the first three laptops took 151 to 164 ms, and the next two 100 to 117.

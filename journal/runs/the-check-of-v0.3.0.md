@@ -10,7 +10,7 @@ The two [known false 404s](../../docs/known-issues.md) remain.
 | The 126 cases and modes, seed 5401 | 125 pass. `page-features-blocked` passes in [the copy that gives consent](../decisions/an-origin-for-each-course.md). |
 | The promises, seed 5401, with [the mended judge of bare titles](bare-titles-in-a-gap.diff): 695,759 calls and 1,961 faults | 64 hold, 11 are not checked, and **four are broken.** P13: 59 blobs got a fifth copy in overloads. P16: on busy hosts 96.2% of gets were in time in a split, and 94.0% as every lab restarted. P22 and P23: upkeep reached 10,961 and 5,643 B/s. Each is a known issue. |
 | [An independent check](the-last-independent-check.md), seeds 5401 to 5403, and 5404 after the last fix | Eight parts of nine hold, and the ninth fails by [a known 503](../../docs/known-issues.md) for a rotten 1 KiB blob. On 5404 the part on secrecy also failed its own control, which wants one of seven keys to have its home at one given laptop. It found no leak, but proves less. |
-| 5,000 storms from 53,000,000 (simulated) | **Five fail,** by lateness or a needless 503: 238, 2663, 2976, 4038 and 4272. Each has an entry among [the bugs](../bugs/README.md). They counted apart 36 false 404s after untrue write-offs, and 2,191 after untrue vouches. |
+| 5,000 storms from 53,000,000 (simulated) | **Five fail,** by lateness or a needless 503: 238, 2663, 2976, 4038 and 4272. Each has an entry among [the bugs](../bugs/README.md), where 2976 and 4272 share one. They counted apart 36 false 404s after untrue write-offs, and 2,191 after untrue vouches. |
 | `make soak`, with those storms in place of its own | Its sweeps, planted bugs and 36 crash loops pass. |
 
 ## The rungs below 60,000 nodes
