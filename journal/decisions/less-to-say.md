@@ -84,6 +84,7 @@ A wrong guess: in `consortium` the 404s after the lost site fell from 79 to 48%,
 
 At a7032817, `make test-simulated lint` passed, and so did 600 storms from 54,100,000. An earlier deal had failed [a story of lag](../bugs/a-lagging-view-asked-the-living-first.md), which is mended.
 It had also passed a bound of `busy-uplinks`, with 9,797 for 9,000 as a crowd joins. Five other seeds took 3,487 to 5,191 there, and six took 2,634 to 6,190 before. That was not traced, and the mend dealt it anew.
+A patch night in `outages` keeps its allowance of 6,500: twelve seeds took 4,309 to 6,476, and ten were over 5,000.
 Two storms that showed open bugs were dealt anew too, and pass with no fix. The sweeps of `make soak` were not run.
 
 ## What is left
