@@ -22,3 +22,6 @@ The judge gives no vouch while a doubt is unexplained, and so it stopped there.
 The leader could call the proposal's own members, and believe it once enough of them have answered to retire it. That changes what a rogue can make a leader do, and needs the attacks run again.
 
 **Test.** `TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut` replays the seed. [Cheaper messages](../decisions/less-to-say.md) have since dealt it anew, and it passes with no fix, so only that commit shows the bug.
+
+Storm 55000352 has the same symptom at ac540078: 724 partitions are in doubt, five more minutes change nothing, and a vouch ends it in 3 s. That its cause is the same was not confirmed. `TestOnlyAGapWaitsForAVouchOnceEveryMachineIsBack` replays it.
+Storm 54000878 left 1,268 partitions in doubt at aa0f7947, and was not traced either.

@@ -48,16 +48,29 @@ It is in c948b22a to d20d1a5c, and 87a65caa undoes it. A reader leaves a lab mac
 - A third machine of the campus answers at once, so there is no queue before the reader.
 
 It then turns to the key's next home, as all others do who find the same. In the simulator a first get took under 400 ms in place of 1.7 s, and later ones under 300.
-In one trace on real processes the reader left after 91 ms. We have no timings in turn with cf50dd8.
+In 60 s of `eduroam` there were 1,161 suspicions. The lab's word alone would have upheld 258, and the third machine's alone 7. All three upheld one.
+
+Its first commit was timed on real processes, three times in turn with cf50dd8. The host was busy during cf50dd8's first two runs, so only its third is given. These are means for 2 MB, in ms.
+
+| The slow keeper | cf50dd8 | With the mend | The worst get, cf50dd8; the mend |
+|---|---|---|---|
+| The campus's only one | 174 | 212, 201, 178 | 238; 253 |
+| One of two | 167 | 179, 186, 178 | 181; 246 |
+| One of four | 172 | 178, 178, 178 | 178; 238 |
+| 100 Mbit/s, and a laptop of 1 Gbit/s | 30 | 30, 31, 28 | 65; 114 |
+
+**Two more harms showed,** and are open with the first.
+The first fleets always had a copy on the reader's campus. Without one, a slow holder on another campus costs a mean of up to 515 ms, against 165 to 200 at cf50dd8. The mend's second commit brought that to 177 to 192, in one run.
+And in the simulator, 30 readers at a home of 10 Mbit/s are all refused after 9.7 s. With the mend all were served in 0.83 s.
 
 | Why it was taken back | |
 |---|---|
-| It failed a get that works without it | Together with [the smaller messages](../decisions/less-to-say.md), `TestAThrottledReaderOnASlowLinkGetsALargeBlob` failed on 44 seeds of 60, and on none without the mend. It had passed on its one seed before those. Not traced. |
+| It failed a get that works without it | Together with [the smaller messages](../decisions/less-to-say.md), `TestAThrottledReaderOnASlowLinkGetsALargeBlob` failed on 44 seeds of 60, and on none without the mend. It had passed on its one seed before those. A get that has turned to a relay was given only a fast link's time. |
 | It could miss the only live copy | An independent check cut a campus off after a reader had found its one lab slow. That lab knew of a laptop's copy, but as a last resort it lends only its own. The reader got 503 for 40 s or more, where it had been served in 1.7 s. |
 | A first get crosses twice | 1.88 times, since the slow home has fetched the blob before anybody can know. Its version of the test below allows two crossings, in place of 1.15. That price may be worth paying. |
-| Crowded Wi-Fi was not shown to be unharmed | One minute of `eduroam`, on an early version and cores that were 71% busy, had 99.6% in time, and first reads at 235 / 1,555 ms. Whole runs without it have 99.93% and 185 / 1,238. |
+| It cost crossings where no lab was slow | With eleven labs the first bell had up to 1.25, in two runs of nine, against 1.07 to 1.13 in nine without it. The likely cause is its rule that also blames a relay behind a queue. `lecture-hall` and 120 s of `eduroam` did pass, three times. |
 
 Of 2,000 storms with it, two left partitions in doubt, untraced, and one met a fault in the simulator's new count of bytes. None gave a wrong answer.
-Whoever takes it up should let the last resort name lenders, and trace the slow reader first.
+Whoever takes it up should let the last resort name lenders, give a slow reader its own link's time, and drop the rule about relays.
 
-**Test.** `TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime` takes 1.70 s in the simulator.
+**Test.** `TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime` takes 1.70 s in the simulator. `TestAClassAtAHomeWhoseLinkHasBecomeSlowIsServed` and `TestASlowHolderOnAnotherCampusCostsLittleTime` show the other two.

@@ -230,6 +230,21 @@ func TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime(t *testing.T) {
 	h.readWithin(h.students[0], time.Second)
 }
 
+func TestAClassAtAHomeWhoseLinkHasBecomeSlowIsServed(t *testing.T) {
+	known.Issue(t, "readers were served in time")
+	h := hallOf(t, 1, 30, whole.Spec{})
+	h.labs[0].Throttle(10_000_000 / 8)
+	h.read(h.students...)
+}
+
+// A home asks one holder at first, and this one is its choice.
+func TestASlowHolderOnAnotherCampusCostsLittleTime(t *testing.T) {
+	known.Issue(t, `after \S+s: <nil>`)
+	h := hallOf(t, 1, 1, whole.Spec{})
+	h.blob.Holders()[2].Throttle(10_000_000 / 8)
+	h.readWithin(h.students[0], 400*time.Millisecond)
+}
+
 func TestALenderThatHasLeftCostsNoTime(t *testing.T) {
 	h := hallWithCopies(t)
 	h.students[2].CutPower()

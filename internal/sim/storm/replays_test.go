@@ -1,9 +1,13 @@
 package storm
 
-import "testing"
+import (
+	"testing"
 
-// These tests replay storms that showed an open bug at 80059352. Changes of protocol have since dealt their seeds anew,
-// so that they pass proves no fix: look for the cause that the journal entry gives.
+	"driftwood/internal/known"
+)
+
+// These tests replay storms that have shown an open bug. A change of protocol deals a seed anew,
+// so that one passes proves no fix: look for the cause that the journal entry gives.
 
 func replay(t *testing.T, seed uint64) {
 	t.Helper()
@@ -23,4 +27,11 @@ func TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut(t *test
 func TestALaptopThatRebootsJustAfterAWriteOffHasItsVotesInTime(t *testing.T) {
 	t.Parallel()
 	replay(t, 53004038)
+}
+
+// See journal/bugs/a-doubt-kept-a-proposal-from-being-outbid.md.
+func TestOnlyAGapWaitsForAVouchOnceEveryMachineIsBack(t *testing.T) {
+	known.Issue(t, `leads \d+ partitions in doubt, and 0 that refuse puts`)
+	t.Parallel()
+	replay(t, 55000352)
 }
