@@ -1,6 +1,10 @@
 # The check of v0.3.0
 
-The program is that of 80059352. The audit and the cases ran on 22553269, which lacks only [a change to when laptops are drafted beside full labs](../bugs/laptops-waited-beside-full-labs.md).
+The program is that of ac540078. The whole check was made at 80059352, and [part of it again](#after-the-last-changes) at ac540078.
+
+## At 80059352
+
+The audit and the cases ran on 22553269, which lacks only [a change to when laptops are drafted beside full labs](../bugs/laptops-waited-beside-full-labs.md).
 Each check ran once, side by side with the others on 32 cores, on seeds that had been set aside. **None found a loss or a wrong answer that the contract does not count apart.**
 The two [known false 404s](../../docs/known-issues.md) remain.
 
@@ -23,3 +27,22 @@ No machines could be borrowed any more, so [the run at full size](sixty-thousand
 | `driftwood-lab run evening --nodes 600`, on four cores | c5b17c83 | As half of the labs close, 99.998% of gets are in time, and every put and 404 works. It fails on upkeep in the boot, 7,154 B/s, and on puts in the fill, 97.7%, with the cores 75% busy. |
 | `driftwood-lab run churn`, 2,000 processes on 18 cores | 80059352 | The machine ran out of threads after 190 s, at about 15 a node, since we had not limited `GOMAXPROCS` as the manual says. Upkeep had already reached 6,622 B/s. |
 | The same, with `--node-env GOMAXPROCS=2` | 80059352 | All 147,156 gets are in time, with first reads at 3 / 41 ms, and all 5,500 blobs are read back. **It fails on upkeep under churn, with a worst minute of 5,203 B/s.** The boot, which it does not judge, took 12,946. |
+
+## After the last changes
+
+ac540078 has [smaller messages](../decisions/less-to-say.md), mends for [a lost write-off](../bugs/a-vouch-brought-back-a-lost-write-off.md) and [a tiny rotten copy](../bugs/a-tiny-copy-rotted-at-its-home.md), and [a faster check](../decisions/checking-a-large-course.md).
+These ran side by side on 32 busy cores, on seed 5406. **None found a loss or a wrong answer that the contract does not count apart.**
+
+| Check | Result |
+|---|---|
+| The independent check | All nine parts hold. Four could not start at first, for want of `nft`, and ran once it was installed. |
+| The promises, with the mended judge: 621,019 calls and 1,675 faults | 65 hold, 11 are not checked, and **three are broken.** P13: 86 blobs got a fifth copy in overloads. P22 and P23: upkeep reached 9,970 and 5,045 B/s. P16 held this time, and nothing was done for it. |
+| 124 cases and modes | 122 pass, and `page-features-blocked` does in its copy. **`busy-processors-starve-repair` with `OP=put` failed:** one blob of 15,431 still had two copies after 70 s, and none was lost. Its one core was shared with 13 other cases. Run again with six cores to itself, it passed with all repaired in 34 s. |
+| The audit's `lecture-hall` | Passes, with every get in time, and 0.97 crossings at the first bell. |
+| `eduroam` | Passes, with 99.89% in time, and first reads at 189 / 1,275 ms. |
+| `faults` | Passes. The harness was overloaded in `setup` and `cuts`. |
+| 2,000 storms from 55,000,000 (simulated) | **One fails,** 352, by [a doubt that only a vouch ends](../bugs/a-doubt-kept-a-proposal-from-being-outbid.md). |
+| `driftwood-lab run churn`, 2,000 processes with 32 cores to themselves | All 147,157 gets are in time, with first reads at 4 / 48 ms, and all 5,500 blobs are read back. **It fails on upkeep, at 8,371 B/s, and on the ring in the boot.** Only 1,785 nodes had started when the boot's 80 s ended, so the last starts ran into the minutes that are judged. Why they started so slowly was not traced, and 80059352 was not run beside it. |
+| A reading of the changes and the changed tests, by somebody who wrote none | No test that stayed is looser, but two replays no longer show their bugs. It found one of the faults for which [the mend for slow labs](../bugs/a-slow-lab-holds-up-its-campus.md) was taken back, and that a write-off which fails can take effect later, as its error now says. |
+
+The audit's other workloads, the sweeps of `make soak` and the table of calls were not repeated.
