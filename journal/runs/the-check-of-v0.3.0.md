@@ -36,7 +36,7 @@ These ran side by side on 32 busy cores, on seed 5406. **None found a loss or a 
 | Check | Result |
 |---|---|
 | The independent check | All nine parts hold. Four could not start at first, for want of `nft`, and ran once it was installed. |
-| The promises, with the mended judge: 621,019 calls and 1,675 faults | 65 hold, 11 are not checked, and **three are broken.** P13: 86 blobs got a fifth copy in overloads. P22 and P23: upkeep reached 9,970 and 5,045 B/s. P16 held this time, and nothing was done for it. |
+| The promises, with the mended judge: 621,019 calls and 1,675 faults | 65 hold, 11 are not checked, and **three are broken.** P13: 86 blobs got a fifth copy in overloads. P22 and P23: upkeep reached 11,104 and 5,045 B/s. P16 held this time, and nothing was done for it. |
 | 124 cases and modes | 122 pass, and `page-features-blocked` does in its copy. **`busy-processors-starve-repair` with `OP=put` failed:** one blob of 15,431 still had two copies after 70 s, and none was lost. Its one core was shared with 13 other cases. Run again with six cores to itself, it passed with all repaired in 34 s. |
 | The audit's `lecture-hall` | Passes, with every get in time, and 0.97 crossings at the first bell. |
 | `eduroam` | Passes, with 99.89% in time, and first reads at 189 / 1,275 ms. |
@@ -46,3 +46,8 @@ These ran side by side on 32 busy cores, on seed 5406. **None found a loss or a 
 | A reading of the changes and the changed tests, by somebody who wrote none | No test that stayed is looser, but two replays no longer show their bugs. It found one of the faults for which [the mend for slow labs](../bugs/a-slow-lab-holds-up-its-campus.md) was taken back, and that a write-off which fails can take effect later, as its error now says. |
 
 The audit's other workloads, the sweeps of `make soak` and the table of calls were not repeated.
+
+**`make test` then failed once,** from a fresh clone with empty caches, in two tests on real processes that had passed twice that hour.
+
+- In `TestARestoreIsNeverTakenForARestart` one of three restored keepers counted as restarted, and refused its own write-off. We infer that it was killed before it had recorded the one put, so that its log had lost nothing. The test now waits until all three have the record.
+- In `TestThePlanDoesNotCountMachinesThatAreJustBackAsGone` the plan had five waves in place of four, which errs on the safe side. That was not traced, and may recur.
