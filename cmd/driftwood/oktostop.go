@@ -120,7 +120,14 @@ func (c okToStopCommand) planWaves(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	waves, ruling, err := verdict.Waves(keepers, func(outage client.Outage) (client.Ruling, error) { return c.ask(ctx, outage) })
+	ask := func(outage client.Outage) (client.Ruling, error) { return c.ask(ctx, outage) }
+	waves, ruling, err := verdict.Waves(keepers, ask)
+	// Machines that are just back count as gone until the others have their addresses, so a campus is split only on a second look.
+	if slices.ContainsFunc(waves, func(w verdict.Wave) bool { return !w.Whole }) && pause(ctx, lookAgainAfter) == nil {
+		if later, _, _ := verdict.Waves(keepers, ask); len(later) > 0 && len(later) < len(waves) {
+			waves = later
+		}
+	}
 	switch {
 	case err != nil:
 		return err
