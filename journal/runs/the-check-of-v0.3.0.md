@@ -1,6 +1,6 @@
 # The check of v0.3.0
 
-The program is that of ac540078. The whole check was made at 80059352, and [part of it again](#after-the-last-changes) at ac540078.
+The program is that of c44e0741, which differs from ac540078 only in how `ok-to-stop --waves` plans. The whole check was made at 80059352, and [part of it again](#after-the-last-changes) at ac540078.
 
 ## At 80059352
 
@@ -49,5 +49,6 @@ The audit's other workloads, the sweeps of `make soak` and the table of calls we
 
 **`make test` then failed once,** from a fresh clone with empty caches, in two tests on real processes that had passed twice that hour.
 
-- In `TestARestoreIsNeverTakenForARestart` one of three restored keepers counted as restarted, and refused its own write-off. We infer that it was killed before it had recorded the one put, so that its log had lost nothing. The test now waits until all three have the record.
-- In `TestThePlanDoesNotCountMachinesThatAreJustBackAsGone` the plan had five waves in place of four, which errs on the safe side. That was not traced, and may recur.
+- In `TestARestoreIsNeverTakenForARestart` one of three restored keepers counted as restarted, and refused its own write-off. We infer that it was killed before it had recorded the one put, so that its log had lost nothing. The test now waits until all three have written the record. An independent reading found it as strict, and the race narrowed but not closed.
+- In `TestThePlanDoesNotCountMachinesThatAreJustBackAsGone` the plan had five waves in place of four, which errs on the safe side. It did so in four runs of eight. By reading, machines that are just back count as gone until the others have their addresses.
+  Since c44e0741 a plan that splits a campus is made again five seconds later, and the shorter one is given. The unchanged test then passed twelve runs of twelve.
