@@ -305,3 +305,27 @@ func TestARefusedClaimDeniesNoCourseWhenOneListingFails(t *testing.T) {
 		})
 	}
 }
+
+func TestALookupTellsAnOutageFromAGap(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, student := w.member(true), w.member(false)
+		expect := func(when string, confirmed, inDoubt bool) {
+			time.Sleep(time.Minute)
+			for range 2 { // the second may be answered from the first
+				if got := w.ok(student.Recent(w.Context(), algebra)); got.Confirmed != confirmed || got.InDoubt != inDoubt {
+					w.Errorf("%s: confirmed %v, in doubt %v", when, got.Confirmed, got.InDoubt)
+				}
+			}
+		}
+		w.publish(alice, algebra, 1)
+		expect("with no fault", true, false)
+		w.Outage()
+		expect("in an outage", false, true)
+		w.LeaveGap()
+		expect("in a gap", false, false)
+		for _, note := range w.notesOf(func() { w.publish(alice, algebra, 2) }) {
+			w.SetCopies(note, 0)
+		}
+		expect("with a newer record unread", false, true)
+	})
+}

@@ -45,7 +45,7 @@ func (g *Registry) Peek(ctx context.Context, asked Name) (Resolved, []byte, erro
 	if err == nil && found.newest.IsWithdrawal() {
 		err = found.withdrawn()
 	}
-	return found.newest.resolved(found.confirmed), found.newest.proof(), err
+	return found.resolved(found.newest), found.newest.proof(), err
 }
 
 // kept returns the record of a course's whole edition, unless it has been taken down.

@@ -30,6 +30,9 @@ type Resolved struct {
 	Terms
 	Record    blob.Key // the key of the edition's signed note
 	Confirmed bool     // no newer edition had been acknowledged when the lookup began
+	// InDoubt says that the name's quorum, or a newer record that it lists, is out of reach. The edition then proves
+	// what it contains, but not what the course lacks. In a gap whose quorum answers it is neither Confirmed nor InDoubt.
+	InDoubt bool
 	// FullNameOnly says that Publish could not claim the title.
 	FullNameOnly bool
 }
@@ -48,8 +51,7 @@ func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Durati
 	}
 	g.Follower.Heard(found.newest.Edition)
 	answer := found.newest
-	inDoubt := !found.confirmed && !found.final
-	if inDoubt && found.kept.exists() && !answer.disowns(found.kept) { // a newer record is in reach, perhaps, but its files need not be
+	if !found.final && found.kept.exists() && !answer.disowns(found.kept) { // a newer record is in reach, perhaps, but its files need not be
 		answer = found.kept
 	}
 	answer, err = g.serve(ctx, asked, answer)
@@ -58,10 +60,10 @@ func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Durati
 		return Resolved{}, err
 	case answer.IsWithdrawal():
 		return Resolved{}, found.withdrawn()
-	case inDoubt:
+	case !found.final:
 		g.recent.Put(asked, answer.Name, 1)
 	}
-	return answer.resolved(found.confirmed), nil
+	return found.resolved(answer), nil
 }
 
 // lookupLimits returns the context of a whole lookup, and that of its calls to other nodes.
@@ -80,8 +82,22 @@ type sighting struct {
 	served    record // the newest that this node had before
 	kept      record // the edition that is whole on this machine, unless a newer one has been served
 	confirmed bool
-	final     bool // no more answers could add to the listings
+	inDoubt   bool
+	final     bool // no more answers could add to the listings of editions
 	gap       error
+}
+
+// weigh takes account of one series' listing, and of whether its newer records could all be read.
+func (s *sighting) weigh(listing course.Listing, allRead bool) {
+	s.confirmed = s.confirmed && listing.Complete && allRead
+	s.inDoubt = s.inDoubt || !listing.Final() || !allRead
+	s.final = s.final && listing.Final()
+}
+
+func (s sighting) resolved(r record) Resolved {
+	answer := r.resolved(s.confirmed)
+	answer.InDoubt = s.inDoubt
+	return answer
 }
 
 // withdrawn is the answer for a course whose newest record in reach withdraws it.
@@ -96,13 +112,14 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 	// The editions are listed while the owner is looked for. They are usually all the owner's.
 	listed := make(chan course.Listing, 1)
 	go func() { listed <- g.list(online, editionsLabel(asked.Title), asked.Publisher) }()
-	name, ownerIsSure := asked, true
+	name, claims := asked, course.Listing{Complete: true}
 	if !asked.Qualified {
-		owner, sure, err := g.owner(ctx, online, asked.Title)
+		claims = course.ListAuthors(online, g.Store, claimsLabel(asked.Title))
+		owner, err := g.owner(ctx, online, asked.Title, claims)
 		if err != nil {
 			return sighting{}, err
 		}
-		name, ownerIsSure = asked.by(owner), sure
+		name = asked.by(owner)
 	}
 	listing := <-listed
 	if !asked.Qualified && len(listing.Keys) == blob.NotesPerPage && listing.Keys[0].Author() != name.Publisher {
@@ -119,7 +136,11 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 		kept = record{}
 	}
 	newest, allRead := g.newest(online, series{name: name}, listing, served.owners())
-	found := sighting{join(newest, served), served, kept, ownerIsSure && listing.Complete && allRead, listing.Final(), listing.Gap}
+	found := sighting{
+		newest: join(newest, served), served: served, kept: kept,
+		confirmed: claims.Complete, inDoubt: !claims.Final(), final: true, gap: listing.Gap,
+	}
+	found.weigh(listing, allRead)
 	if !newest.exists() {
 		if len(listing.By(name.Publisher)) > 0 { // it is known, and may come into reach
 			found.gap = nil
@@ -129,8 +150,7 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 	if seconds := (series{name, newest.Grant.To}); seconds.second != 0 && !newest.IsWithdrawal() {
 		listing = g.listOf(online, seconds, seconds.editions())
 		found.newest, allRead = g.newest(online, seconds, listing, found.newest)
-		found.confirmed = found.confirmed && listing.Complete && allRead
-		found.final = found.final && listing.Final()
+		found.weigh(listing, allRead)
 	}
 	return found, nil
 }
@@ -143,7 +163,7 @@ func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
 		defer cancel()
 		served, err := g.recall(ctx, servedSlot(name))
 		if err != nil || served.exists() && !served.IsWithdrawal() {
-			return served.resolved(false), err
+			return sighting{inDoubt: true}.resolved(served), err
 		}
 	}
 	for waited := false; ; waited = true {

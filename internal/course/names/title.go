@@ -13,22 +13,21 @@ import (
 )
 
 // owner returns the member whose title it is.
-func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.ID, sure bool, err error) {
-	claims := course.ListAuthors(online, g.Store, claimsLabel(title))
+func (g *Registry) owner(ctx, online context.Context, title string, claims course.Listing) (ring.ID, error) {
 	claimants, err := g.claimants(ctx, online, title, claims)
 	switch {
 	case err != nil:
-		return 0, false, err
+		return 0, err
 	case len(claimants) == 0:
-		return 0, false, absent(Name{Title: title}, claims.Complete, claims.Gap)
+		return 0, absent(Name{Title: title}, claims.Complete, claims.Gap)
 	case len(claimants) == 1:
-		return claimants[0], claims.Complete, nil
+		return claimants[0], nil
 	}
 	var full []string
 	for _, id := range claimants {
 		full = append(full, Name{Title: title}.by(id).String())
 	}
-	return 0, false, fmt.Errorf("%w twice over: ask your lecturer which is meant, %s", client.ErrConflict, strings.Join(full, " or "))
+	return 0, fmt.Errorf("%w twice over: ask your lecturer which is meant, %s", client.ErrConflict, strings.Join(full, " or "))
 }
 
 // claimants returns those whose claim to a title stands, be it listed or remembered.
