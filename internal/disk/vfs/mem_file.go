@@ -2,16 +2,20 @@ package vfs
 
 import (
 	"bytes"
+	cryptorand "crypto/rand"
 	"io"
 	"math/rand/v2"
 	"syscall"
+
+	"driftwood/internal/host/fileid"
 )
 
 type inode struct {
 	isDir   bool
-	data    content  // as running programs see it
-	durable content  // as of the last sync
-	dirty   []change // what the next sync will make durable
+	id      fileid.ID // given when first asked for
+	data    content   // as running programs see it
+	durable content   // as of the last sync
+	dirty   []change  // what the next sync will make durable
 }
 
 // change writes data at offset, or if there is none sets the file's length to offset.
@@ -152,6 +156,15 @@ func (f *memFile) Size() (size int64, err error) {
 		return nil
 	})
 	return size, err
+}
+
+func (f *memFile) Identity() (fileid.ID, error) {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	if f.id == "" {
+		f.id = fileid.ID(cryptorand.Text())
+	}
+	return f.id, nil
 }
 
 func (f *memFile) Close() error { return f.disk.do("close", f.name, func() error { return nil }) }

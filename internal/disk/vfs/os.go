@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"driftwood/internal/host/fileid"
 	"driftwood/internal/host/filelock"
 )
 
@@ -151,3 +152,5 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+func (f osFile) Identity() (fileid.ID, error) { return fileid.Of(f.File) }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path"
 
+	"driftwood/internal/host/fileid"
 	"driftwood/internal/host/filelock"
 )
 
@@ -43,6 +44,8 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Size() (int64, error)
+	// Identity tells the file from every copy of it.
+	Identity() (fileid.ID, error)
 	Truncate(size int64) error
 	// Sync makes the bytes durable. If it fails, what was written since the last one may be lost
 	// even though a later Sync succeeds.
@@ -95,6 +98,16 @@ func ReadFile(fsys FS, name string, limit int64) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(io.NewSectionReader(file, 0, limit))
+}
+
+// Identify returns the identity of the file that has a name now.
+func Identify(fsys FS, name string) (fileid.ID, error) {
+	file, err := fsys.Open(name)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	return file.Identity()
 }
 
 // CreateAnyway is Create for a disposable file, whose directory somebody may have deleted.

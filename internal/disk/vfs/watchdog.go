@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"driftwood/internal/host/fileid"
 )
 
 const (
@@ -173,6 +175,11 @@ type watchedFile struct {
 func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 	defer f.w.reads.end(f.w.reads.begin())
 	return f.File.ReadAt(p, offset)
+}
+
+func (f watchedFile) Identity() (fileid.ID, error) {
+	defer f.w.reads.end(f.w.reads.begin())
+	return f.File.Identity()
 }
 
 func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {

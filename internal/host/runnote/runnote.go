@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"driftwood/internal/host"
+	"driftwood/internal/host/fileid"
 	"driftwood/internal/host/filelock"
 	"driftwood/internal/wire"
 )
@@ -39,11 +40,11 @@ func Open(dir, node string) (*File, []byte, error) {
 		return nil, nil, err
 	}
 	boot, bootErr := host.Boot()
-	identity, err := identify(file)
+	identity, err := fileid.Of(file)
 	if err != nil || bootErr != nil {
 		return nil, nil, errors.Join(bootErr, err, file.Truncate(0), file.Close())
 	}
-	f := &File{file: file, place: []byte(boot + identity)}
+	f := &File{file: file, place: []byte(boot + string(identity))}
 	return f, f.read(), nil
 }
 
