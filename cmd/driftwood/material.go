@@ -30,7 +30,7 @@ func (c publishCommand) prepare(ctx context.Context) (material, error) {
 	if err != nil {
 		return material{}, err
 	}
-	return material{plan: plan, remarks: remarks{plan.LeftOut, plan.Unportable}}, nil
+	return material{plan: plan, remarks: remarks{plan.LeftOut, plan.Unportable, plan.Unmatched}}, nil
 }
 
 // cameToNothing reports whether it was a folder with no file beneath it, or a file with no bytes. A pipe shows that only once it is read.
@@ -53,10 +53,19 @@ func (m material) send(ctx context.Context, store course.Store, earlier []blob.K
 	return m.plan.Publish(ctx, store, options)
 }
 
+// checkUnchanged fails if what was sent is no longer what is on the disk.
+func (m material) checkUnchanged(ctx context.Context) error {
+	if m.plan == nil {
+		return nil
+	}
+	return m.plan.CheckUnchanged(ctx)
+}
+
 // remarks are what a publisher is told before anything is sent.
 type remarks struct {
 	LeftOut    []publish.Remark `json:"left_out,omitempty"`
 	Unportable []publish.Remark `json:"unportable,omitempty"`
+	Unmatched  []publish.Remark `json:"unmatched,omitempty"`
 }
 
 func (r remarks) print() {
@@ -68,6 +77,9 @@ func (r remarks) print() {
 	}
 	for _, name := range r.Unportable {
 		fmt.Fprintf(os.Stderr, "driftwood: warning: some readers cannot fetch %q unless you rename it: %s\n", name.Path, name.Why)
+	}
+	for _, line := range r.Unmatched {
+		fmt.Fprintf(os.Stderr, "driftwood: warning: %q: %s\n", line.Path, line.Why)
 	}
 }
 

@@ -98,7 +98,12 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if c.Name != "" {
 		revision := c.revision()
 		revision.Key = &done.Key
-		edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) { return node.ReviseCourse(ctx, c.Name, revision) })
+		edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) {
+			if err := what.checkUnchanged(ctx); err != nil {
+				return client.Edition{}, err
+			}
+			return node.ReviseCourse(ctx, c.Name, revision)
+		})
 		if err != nil {
 			return fmt.Errorf("it is stored as %s, but not named: %w", done.Key, err)
 		}

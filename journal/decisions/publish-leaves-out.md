@@ -14,7 +14,8 @@ A pattern that silently matches nothing is a leak, so the file must mean what pe
 |---|---|
 | go-git v5.19's `gitignore` | The first choice, dropped on reading it. A pattern there also matches all beneath a folder that it matches, so `*.log` and then `!a/` lets `a/c.log` in, where Git does not. It also brings several modules. |
 | moby's `patternmatcher` | Not tried. It has Docker's rules, under which `*.key` matches only at the top. |
-| **doublestar,** with some twenty lines for `!`, anchors and a trailing slash | Chosen. It has no dependencies. `TestTheIgnoreFileMeansWhatItDoesToGit` compares 19 ignore files with Git itself. |
+| doublestar, with some twenty lines for `!`, anchors and a trailing slash | Chosen at first. It agreed with Git on 19 ignore files, but [not on random ones](../bugs/an-ignore-line-matched-less-than-in-git.md). |
+| **A matcher of our own** | Chosen. A seeded test compares it with Git itself. |
 
 It differs from Git only where Git would publish what the author meant to keep: `./answers` and an indented line match, accents match however they are encoded, and `week-1\answers`,
 an open `[` and a line that is not UTF-8 are errors. A `!` line lets a hidden file in only if it names it, or starts its name with a dot. Otherwise the common `*`, `!*/`, `!*.pdf` would open `.git`.

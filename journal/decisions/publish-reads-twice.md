@@ -12,7 +12,7 @@ It also lost a file that was moved into a folder which it had already listed.
 | **List and read all again before the root is put** | Chosen. It asks nothing of the system. Every first reading ends before any second one begins, so if they agree the whole tree was so at one moment. |
 
 The readings are compared by `maphash` under a random seed, since a second SHA-256 would cost about 0.7 s a GiB (measured, as a fetch that finds its file in place).
-The second reading begins while the last puts are still under way. With the files in the cache its cost is [within the noise](../runs/publish-and-fetch-before-and-after.md).
+The second reading now [waits for the puts](../bugs/publish-missed-a-change-while-it-waited.md). While it overlapped the last of them, and with the files in the cache, its cost was [within the noise](../runs/publish-and-fetch-before-and-after.md).
 A course larger than memory is read from its disk twice, which was not measured: reckon 10 s a GB on a hard disk, against 80 s a GB for each copy over 100 Mbit/s.
 
 What it cannot see is a change that is made and undone, dates and all, so that both readings meet the same bytes. Nor can anything tell a file whose writer has paused from a finished one.

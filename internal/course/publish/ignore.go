@@ -9,11 +9,11 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
-	"slices"
+	"runtime"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
-	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/text/unicode/norm"
 
 	"driftwood/internal/host/textfile"
@@ -26,62 +26,110 @@ const (
 	maxIgnoreSize = 1 << 20
 )
 
-// rule is a line of an ignore file.
-type rule struct {
-	folder      string // where the file lies: a path from the root that ends in a slash, or is empty
-	toRoot      string // or, if it lies above the root, the path from there to the root, with a slash at its end
-	glob        string // for a path from there
-	foldersOnly bool
-	letsIn      bool // the line starts with "!"
+// An ignoreFile is where some rules come from.
+type ignoreFile struct {
+	path    string // on the disk
+	folder  string // where it lies: a path from the root that ends in a slash, or is empty
+	toRoot  string // or, if it lies above the root, the path from there to the root, with a slash at its end
+	anyCase bool   // its disk may ignore case, and Git then does
+	utf16   bool
 }
 
-// rules are those in force in a folder, the weakest first.
-type rules []rule
+// A rule is a line of an ignore file. It has two readings. Git's goes byte by byte. The writer's goes by letters, however their
+// accents are spelled, and forgives indentation and "./". A line leaves out what either matches, and lets in only what both do.
+type rule struct {
+	file           *ignoreFile
+	number         int
+	text           string
+	asGit, asMeant glob
+	letsIn         bool // the line starts with "!"
+	matched        bool
+}
 
-// decide returns the rule that has the last word on a path from the root.
-func (rs rules) decide(path string, isFolder bool) (decisive rule, found bool) {
-	path = norm.NFC.String(path) // a Mac spells accents in names otherwise than in text
-	for _, r := range slices.Backward(rs) {
-		if (isFolder || !r.foldersOnly) && doublestar.MatchUnvalidated(r.glob, r.toRoot+strings.TrimPrefix(path, r.folder)) {
-			return r, true
+func (r *rule) String() string { return fmt.Sprintf("line %d, %#q", r.number, r.text) }
+
+// rules are those in force in a folder, the weakest first.
+type rules []*rule
+
+// decide returns the rule that has the last word on a path from the root, or nil. It marks all that match.
+func (rs rules) decide(path string, isFolder bool) (decisive *rule) {
+	var file *ignoreFile
+	var asGit, asMeant []rune
+	for _, r := range rs {
+		if r.file != file {
+			file = r.file
+			spelled := file.toRoot + strings.TrimPrefix(path, file.folder)
+			composed := norm.NFC.String(spelled)
+			if runtime.GOOS == "darwin" { // a Mac spells accents in names otherwise than in text, and its Git knows
+				spelled = composed
+			}
+			asGit, asMeant = bytewise(spelled), []rune(composed)
+		}
+		git, meant := r.asGit.matches(asGit, isFolder), r.asMeant.matches(asMeant, isFolder)
+		if git && meant || git != meant && !r.letsIn {
+			decisive, r.matched = r, true
 		}
 	}
-	return rule{}, false
+	return decisive
 }
 
 // asksForHidden tells "!.htaccess" from "!*/", which is not written with .git in mind. A file above the root may be a stranger's, so it cannot ask.
-func (r rule) asksForHidden() bool {
-	if !r.letsIn || r.toRoot != "" {
+func (r *rule) asksForHidden() bool {
+	if r == nil || !r.letsIn || r.file.toRoot != "" {
 		return false
 	}
-	name := path.Base(r.glob)
+	name := path.Base(string(r.asMeant.pattern))
 	return strings.HasPrefix(name, ".") || !strings.ContainsAny(name, "*?[")
 }
 
+// unmatched names the lines that matched nothing, since what they were meant for is about to be published for good.
+func (rs rules) unmatched() (said []Remark, _ error) {
+	// Any two bytes of other text, taken for UTF-16, make a character from here on.
+	misread := func(c rune) bool { return c >= '\n'<<8 }
+	for _, r := range rs {
+		switch {
+		case r.matched:
+		case r.file.utf16 && strings.ContainsFunc(r.text, misread):
+			return nil, at(r.file.path, fmt.Errorf("%v: it matches nothing, and may not be in UTF-16 as the file is: save the file as UTF-8, and type that line again", r))
+		default:
+			said = append(said, Remark{r.file.path, fmt.Sprintf("%v, matches nothing", r)})
+		}
+	}
+	return said, nil
+}
+
 // rulesAbove reads the ignore files of the folders that hold root, so that one week of a course leaves out what the whole would.
-func rulesAbove(root string) (above rules, _ error) {
-	dir, err := filepath.Abs(root)
-	if err == nil {
-		dir, err = filepath.EvalSymlinks(dir)
+// It fails if they leave out root itself.
+func rulesAbove(root string, isFolder bool) (rules, error) {
+	dir, name := filepath.Dir(root), filepath.Base(root)
+	if dir == root {
+		return nil, nil
+	}
+	outer, err := os.OpenRoot(dir)
+	if errors.Is(err, fs.ErrPermission) { // a folder that the user may only pass through is no part of their course
+		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	for toRoot := ""; dir != filepath.Dir(dir); {
-		dir, toRoot = filepath.Dir(dir), norm.NFC.String(filepath.Base(dir))+"/"+toRoot
-		outer, err := os.OpenRoot(dir)
-		if err != nil { // a folder that the user may only pass through is no part of their course
-			break
+	defer outer.Close()
+	above, err := rulesAbove(dir, true)
+	if err != nil {
+		return nil, err
+	}
+	file := ignoreFile{path: filepath.Join(dir, IgnoreFile)}
+	own, err := readRules(outer, file)
+	if err != nil {
+		return nil, at(file.path, err)
+	}
+	above = append(above, own...)
+	if r := above.decide(name, isFolder); r != nil && !r.letsIn {
+		return nil, fmt.Errorf("%q is listed in %q, %v: to publish it, change that line or copy it elsewhere", root, r.file.path, r)
+	}
+	for i, r := range above {
+		if i == 0 || r.file != above[i-1].file {
+			r.file.toRoot += name + "/"
 		}
-		found, err := readRules(outer, "")
-		outer.Close()
-		if err != nil {
-			return nil, at(filepath.Join(dir, IgnoreFile), err)
-		}
-		for i := range found {
-			found[i].toRoot = toRoot
-		}
-		above = append(found, above...)
 	}
 	return above, nil
 }
@@ -89,8 +137,8 @@ func rulesAbove(root string) (above rules, _ error) {
 // misnamedIgnoreFile matches what editors make of IgnoreFile's name, and a slip in its case.
 var misnamedIgnoreFile = regexp.MustCompile(`(?i)^\.?driftwoodignore(\.txt|\.rtf)?$`)
 
-// readRules reads the ignore file of dir, if it has one. folder is its path from the root.
-func readRules(dir *os.Root, folder string) (rules, error) {
+// readRules reads the ignore file of dir, if it has one.
+func readRules(dir *os.Root, file ignoreFile) (rules, error) {
 	if _, err := dir.Lstat(IgnoreFile); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -106,10 +154,12 @@ func readRules(dir *os.Root, folder string) (rules, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeRules(saved, folder)
+	_, err = dir.Lstat(strings.ToUpper(IgnoreFile))
+	file.anyCase = !errors.Is(err, fs.ErrNotExist)
+	return decodeRules(saved, file)
 }
 
-func decodeRules(saved []byte, folder string) (rules, error) {
+func decodeRules(saved []byte, file ignoreFile) (rules, error) {
 	if len(saved) > maxIgnoreSize {
 		return nil, fmt.Errorf("it may have %d bytes at most", maxIgnoreSize)
 	}
@@ -117,54 +167,65 @@ func decodeRules(saved []byte, folder string) (rules, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseRules(norm.NFC.String(string(text)), norm.NFC.String(folder))
+	file.utf16 = len(saved) > 0 && saved[0] >= 0xFE // as its byte order marks begin
+	return parseRules(string(text), &file)
 }
 
 var (
-	lineEnd = regexp.MustCompile(`\r\n?|\n`)
-	// windowsPath matches a backslash that escapes nothing special, and so was meant to divide folders.
-	windowsPath = regexp.MustCompile(`\\[\pL\pN_]`)
-	// plainBraces keeps the glob library from reading {a,b} as a choice, which Git does not.
-	plainBraces = strings.NewReplacer(`\{`, `\{`, `\}`, `\}`, `{`, `\{`, `}`, `\}`)
+	// lineEnd also matches the byte order mark that is left where two files were joined.
+	lineEnd = regexp.MustCompile(`(\r\n?|\n)\x{FEFF}?|\x{FEFF}`)
+	// windowsPath matches a backslash that was probably meant to divide folders.
+	windowsPath = regexp.MustCompile(`\\[\pL\pN_*?]`)
 )
 
-func parseRules(text, folder string) (parsed rules, _ error) {
+func parseRules(text string, file *ignoreFile) (parsed rules, _ error) {
 	for i, line := range lineEnd.Split(text, -1) {
-		pattern := strings.TrimSpace(line)
-		if strings.HasSuffix(line, `\ `) {
-			pattern += " "
-		}
-		if pattern == "" || strings.HasPrefix(pattern, "#") {
+		if strings.TrimSpace(line) == "" || strings.HasPrefix(line, "#") && !strings.ContainsRune(line, 0) {
 			continue
 		}
-		r, err := parseRule(pattern, folder)
-		if err != nil {
-			return nil, fmt.Errorf("line %d, %q: %w", i+1, line, err)
+		r := &rule{file: file, number: i + 1, text: line}
+		if err := r.parse(); err != nil {
+			return nil, fmt.Errorf("%v: %w", r, err)
 		}
 		parsed = append(parsed, r)
 	}
 	return parsed, nil
 }
 
-// parseRule refuses what Git would let match nothing, since the file that was meant would then be published for good.
-func parseRule(pattern, folder string) (rule, error) {
-	r := rule{folder: folder}
-	pattern, r.letsIn = strings.CutPrefix(plainBraces.Replace(pattern), "!")
-	pattern, r.foldersOnly = strings.CutSuffix(pattern, "/")
-	r.glob = "**/" + pattern
-	if strings.Contains(pattern, "/") {
-		r.glob = strings.TrimPrefix(path.Clean(pattern), "/")
+// parse refuses what Git would let match nothing, since the file that was meant would then be published for good.
+func (r *rule) parse() error {
+	line, letsIn := strings.CutPrefix(r.text, "!")
+	r.letsIn = letsIn
+	r.asGit, _ = newGlob(bytewise(trimEnd(line, func(c rune) bool { return c == ' ' })), r.file.anyCase)
+
+	meant := norm.NFC.String(trimEnd(strings.TrimLeftFunc(line, unicode.IsSpace), unicode.IsSpace))
+	if inner := strings.TrimSuffix(meant, "/"); strings.Contains(inner, "/") {
+		meant = "/" + strings.TrimPrefix(path.Clean(inner), "/") + meant[len(inner):]
 	}
-	if strings.HasSuffix(pattern, "/**") { // what is inside, and not the folder itself
-		r.glob += "/*"
+	if r.file.anyCase {
+		meant = strings.ToLower(meant)
 	}
+	asMeant, ok := newGlob([]rune(meant), r.file.anyCase)
 	switch {
-	case !utf8.ValidString(pattern) || strings.ContainsRune(pattern, 0):
-		return r, errors.New("save the file as UTF-8")
-	case windowsPath.MatchString(pattern):
-		return r, errors.New(`divide folders by / and not by \`)
-	case !doublestar.ValidatePattern(r.glob):
-		return r, errors.New(`it has a [ with no ], or ends in \`)
+	case strings.HasPrefix(strings.TrimSpace(r.text), "#") && !strings.ContainsRune(line, 0):
+		r.matched = true // an indented comment, which only Git takes for a name
+		return nil
+	case !utf8.ValidString(line) || strings.ContainsRune(line, 0):
+		return errors.New("save the file as UTF-8")
+	case windowsPath.MatchString(line):
+		return errors.New(`divide folders by / and not by \, and write [*] or [?] for such a character in a name`)
+	case !ok:
+		return errors.New(`it has a [ with no ], or an unknown [:class:], or ends in \`)
 	}
-	return r, nil
+	r.asMeant = asMeant
+	return nil
+}
+
+// trimEnd takes the blanks off a line's end, but for one that is escaped.
+func trimEnd(line string, isBlank func(rune) bool) string {
+	kept := strings.TrimRightFunc(line, isBlank)
+	if backslashes := len(kept) - len(strings.TrimRight(kept, `\`)); backslashes%2 == 1 && strings.HasPrefix(line[len(kept):], " ") {
+		return kept + " "
+	}
+	return kept
 }

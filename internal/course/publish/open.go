@@ -54,8 +54,8 @@ func changedIfGone(err error) error {
 
 // at names the path of an error, if there is one.
 func at(path string, err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.As(err, &putError{}) {
+		return err
 	}
 	return fmt.Errorf("%q: %w", path, err)
 }

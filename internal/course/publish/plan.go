@@ -25,9 +25,12 @@ type Plan struct {
 	LeftOut []Remark
 	// Unportable is what will be published under a name that some readers' disks cannot hold.
 	Unportable []Remark
+	// Unmatched is the lines of ignore files that matched nothing.
+	Unmatched []Remark
 
 	root      item
 	selection Selection
+	read      []version // of its regular files, in order, as Publish found them
 }
 
 // Remark is something to tell the publisher about a path on its disk.
@@ -76,6 +79,19 @@ func NewPlan(ctx context.Context, path string, selection Selection) (*Plan, erro
 		return nil, err
 	}
 	plan := &Plan{root: item{path: path, isFolder: info.IsDir()}, selection: selection}
+	var above rules
+	located, err := filepath.Abs(path)
+	if err == nil {
+		located, err = filepath.EvalSymlinks(located)
+	}
+	if err == nil {
+		above, err = rulesAbove(located, info.IsDir())
+	} else if !info.IsDir() { // such as a shell's pipe, which lies in no folder
+		err = nil
+	}
+	if err != nil {
+		return nil, err
+	}
 	if !info.IsDir() {
 		plan.Files, plan.Size = 1, info.Size()
 		return plan, nil
@@ -85,15 +101,11 @@ func NewPlan(ctx context.Context, path string, selection Selection) (*Plan, erro
 		return nil, err
 	}
 	defer dir.Close()
-	above, err := rulesAbove(path)
-	if err != nil {
-		return nil, err
-	}
 	return fill(ctx, plan, diskFolder{dir}, above)
 }
 
 func fill(ctx context.Context, plan *Plan, root listable, above rules) (_ *Plan, err error) {
-	p := planner{Plan: plan, ctx: ctx}
+	p := planner{Plan: plan, ctx: ctx, rules: slices.Clone(above)}
 	plan.root.items, err = p.list(root, place{path: plan.root.path, rules: above})
 	if err != nil {
 		return nil, err
@@ -102,19 +114,21 @@ func fill(ctx context.Context, plan *Plan, root listable, above rules) (_ *Plan,
 		const named = 20
 		return nil, fmt.Errorf("%w: rename what has such a name (%d in all), or list it in %s", errors.Join(p.badNames[:min(n, named)]...), n, IgnoreFile)
 	}
-	return plan, nil
+	plan.Unmatched, err = p.rules.unmatched()
+	return plan, err
 }
 
 type planner struct {
 	*Plan
 	ctx      context.Context
 	badNames []error
+	rules    rules // of every ignore file so far
 }
 
 // listable is a folder to plan from.
 type listable interface {
 	entries() ([]fs.DirEntry, error) // in the order of their names
-	rules(fromRoot string) (rules, error)
+	rules(ignoreFile) (rules, error)
 	enter(name string) (listable, error)
 	Close() error
 }
@@ -122,7 +136,7 @@ type listable interface {
 type diskFolder struct{ *os.Root }
 
 func (d diskFolder) entries() ([]fs.DirEntry, error)      { return fs.ReadDir(d.FS(), ".") }
-func (d diskFolder) rules(fromRoot string) (rules, error) { return readRules(d.Root, fromRoot) }
+func (d diskFolder) rules(file ignoreFile) (rules, error) { return readRules(d.Root, file) }
 func (d diskFolder) enter(name string) (listable, error) {
 	inner, err := openFolder(d.Root, name)
 	return diskFolder{inner}, err
@@ -143,11 +157,12 @@ func (p *planner) list(dir listable, here place) (items []item, _ error) {
 	if err := cmp.Or(context.Cause(p.ctx), err); err != nil {
 		return nil, at(here.path, err)
 	}
-	own, err := dir.rules(here.fromRoot)
+	file := ignoreFile{path: filepath.Join(here.path, IgnoreFile), folder: here.fromRoot}
+	own, err := dir.rules(file)
 	if err != nil {
-		return nil, at(filepath.Join(here.path, IgnoreFile), err)
+		return nil, at(file.path, err)
 	}
-	here.rules = slices.Concat(here.rules, own)
+	here.rules, p.rules = slices.Concat(here.rules, own), append(p.rules, own...)
 	folded := make(map[string]string, len(entries))
 	for _, entry := range entries {
 		it := item{path: filepath.Join(here.path, entry.Name()), isFolder: entry.IsDir()}
@@ -194,9 +209,9 @@ var hiddenName = regexp.MustCompile(`(?i)^(\.|~\$|(thumbs\.db|desktop\.ini|\$rec
 // whyLeftOut returns "" for what is published.
 func (p *planner) whyLeftOut(here place, info fs.FileInfo) string {
 	name := info.Name()
-	rule, ruled := here.rules.decide(here.fromRoot+name, info.IsDir())
+	rule := here.rules.decide(here.fromRoot+name, info.IsDir())
 	switch {
-	case ruled && !rule.letsIn:
+	case rule != nil && !rule.letsIn:
 		return "it is listed in " + IgnoreFile
 	case !info.IsDir() && !info.Mode().IsRegular():
 		return "a link, or something else that is neither file nor folder"

@@ -98,9 +98,9 @@ func TestTheIgnoreFileIsReadAsPeopleSaveIt(t *testing.T) {
 func FuzzIgnoreFile(f *testing.F) {
 	f.Add("*.log\n!/a/**/[b-c]\\ ", "a/b")
 	f.Fuzz(func(t *testing.T, text, path string) {
-		parsed, err := parseRules(text+"\nsecret", "")
+		parsed, err := parseRules(text+"\nsecret", &ignoreFile{})
 		parsed.decide(path, true)
-		if last, found := parsed.decide("a/secret", false); err == nil && (!found || last.letsIn) {
+		if last := parsed.decide("a/secret", false); err == nil && (last == nil || last.letsIn) {
 			t.Error("an earlier line has spoiled the last")
 		}
 	})

@@ -48,6 +48,7 @@ type publication struct {
 	hints []manifest.Entry // the files that were cut
 	last  *upload          // held back, because the last blob is the root
 	batch batch            // that is being gathered
+	path  string           // of the file or folder that is being added, if it is on a disk
 	sent  atomic.Int64
 
 	repairsDue func() time.Time // repairPatience after its first call
@@ -66,6 +67,7 @@ type upload struct {
 	key     blob.Key
 	body    []byte
 	content int64 // the bytes of files in it: none for a manifest
+	path    string
 }
 
 // Stream publishes the bytes of r as a file. If name is not empty, the root is a folder that holds the file.
@@ -114,7 +116,7 @@ func (p *publication) learn(key blob.Key, s standing) {
 // add hands over a blob, and sends the one before it.
 func (p *publication) add(body []byte, content int64) (blob.Key, error) {
 	previous := p.last
-	p.last = &upload{blob.KeyOf(body), body, content}
+	p.last = &upload{blob.KeyOf(body), body, content, p.path}
 	if previous == nil {
 		return p.last.key, nil
 	}
@@ -130,11 +132,26 @@ func (p *publication) add(body []byte, content int64) (blob.Key, error) {
 	return p.last.key, p.window.Go(int64(len(previous.body)), func() error { return p.put(previous) })
 }
 
+// A putError names its own path, since it comes to light while a later file is being read.
+type putError struct {
+	path string
+	err  error
+}
+
+func (e putError) Unwrap() error { return e.err }
+
+func (e putError) Error() string {
+	if e.path == "" {
+		return e.err.Error()
+	}
+	return at(e.path, e.err).Error()
+}
+
 func (p *publication) put(u *upload) error { return p.acknowledge(u, false) }
 
 func (p *publication) acknowledge(u *upload, reused bool) error {
 	if err := p.store.Put(p.ctx, u.key, u.body); err != nil {
-		return fmt.Errorf("put %s: %w", u.key, err)
+		return putError{u.path, fmt.Errorf("put %s: %w", u.key, err)}
 	}
 	if !reused {
 		p.sent.Add(int64(len(u.body)))
@@ -143,13 +160,18 @@ func (p *publication) acknowledge(u *upload, reused bool) error {
 	return nil
 }
 
-// finish puts the root once all else is acknowledged, and then the hints. So neither a root nor a
-// hint ever leads a reader to a part that is missing.
-func (p *publication) finish() error {
+// flush waits until every blob but the last is acknowledged.
+func (p *publication) flush() error {
 	if err := p.sendBatch(); err != nil {
 		return err
 	}
-	if err := p.window.Wait(); err != nil {
+	return p.window.Wait()
+}
+
+// finish puts the root once all else is acknowledged, and then the hints. So neither a root nor a
+// hint ever leads a reader to a part that is missing.
+func (p *publication) finish() error {
+	if err := p.flush(); err != nil {
 		return err
 	}
 	if err := p.put(p.last); err != nil {

@@ -8,9 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 )
 
-// No date shows every change: a write through a memory map may leave them all alone. So once the whole tree has been read,
+// No date shows every change: a write through a memory map may leave them all alone. So once the whole tree has been sent,
 // and before its root is put, it is listed and read a second time. If both readings agree, they show the tree as it was
 // between them. journal/decisions/publish-reads-twice.md has the cost, and the cheaper checks that fall short.
 
@@ -24,12 +25,12 @@ type version struct {
 	digest         uint64
 }
 
-func versionOf(info fs.FileInfo, digest *maphash.Hash) version {
-	return version{info.Size(), info.ModTime().UnixNano(), digest.Sum64()}
+func versionOf(info fs.FileInfo, digest uint64) version {
+	return version{info.Size(), info.ModTime().UnixNano(), digest}
 }
 
-// check returns errChanged unless v is the version of f, which has just been read into digest.
-func (v version) check(f *os.File, digest *maphash.Hash) error {
+// check returns errChanged unless v is the version of f, whose bytes have that digest.
+func (v version) check(f *os.File, digest uint64) error {
 	info, err := f.Stat()
 	if err == nil && versionOf(info, digest) != v {
 		return errChanged
@@ -37,21 +38,54 @@ func (v version) check(f *os.File, digest *maphash.Hash) error {
 	return err
 }
 
-func (t *treeReader) newDigest() *maphash.Hash {
+var digestSeed = maphash.MakeSeed()
+
+func newDigest() *maphash.Hash {
 	var digest maphash.Hash
-	digest.SetSeed(t.seed)
+	digest.SetSeed(digestSeed)
 	return &digest
 }
 
-func (t *treeReader) recheck(root *os.Root) error {
-	now, err := NewPlan(t.ctx, t.plan.root.path, t.plan.selection)
+// CheckUnchanged fails if a name, a size or a date differs from what Publish found. It is for the end of each wait after that.
+func (p *Plan) CheckUnchanged(ctx context.Context) error { return p.recheck(ctx, nil) }
+
+// A rereading compares the disk with the versions that were published.
+type rereading struct {
+	ctx    context.Context
+	read   []version // that are still to be compared
+	buffer []byte    // nil if the bytes are not to be read
+}
+
+func (p *Plan) recheck(ctx context.Context, buffer []byte) error {
+	t := &rereading{ctx, p.read, buffer}
+	if !p.root.isFolder {
+		return at(p.root.path, t.recheckRootFile(p.root.path))
+	}
+	now, err := NewPlan(ctx, p.root.path, p.selection)
 	if err != nil {
 		return err
 	}
-	return t.recheckFolder(root, t.plan.root.items, now.root.items)
+	root, err := os.OpenRoot(p.root.path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return t.recheckFolder(root, p.root.items, now.root.items)
 }
 
-func (t *treeReader) recheckFolder(dir *os.Root, before, now []item) error {
+func (t *rereading) recheckRootFile(path string) error {
+	if len(t.read) == 0 { // a pipe can be read only once
+		return nil
+	}
+	f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return changedIfGone(err)
+	}
+	defer f.Close()
+	return t.recheckBytes(f)
+}
+
+func (t *rereading) recheckFolder(dir *os.Root, before, now []item) error {
 	for i := range max(len(before), len(now)) {
 		switch {
 		case i == len(before):
@@ -68,7 +102,7 @@ func (t *treeReader) recheckFolder(dir *os.Root, before, now []item) error {
 	return nil
 }
 
-func (t *treeReader) recheckItem(dir *os.Root, before, now item) error {
+func (t *rereading) recheckItem(dir *os.Root, before, now item) error {
 	if now.isFolder {
 		inner, err := openFolder(dir, now.name())
 		if err != nil {
@@ -86,9 +120,12 @@ func (t *treeReader) recheckItem(dir *os.Root, before, now item) error {
 }
 
 // recheckBytes reads again the first of the files that await it.
-func (t *treeReader) recheckBytes(f *os.File) error {
-	first, digest := t.read[0], t.newDigest()
+func (t *rereading) recheckBytes(f *os.File) error {
+	first, digest := t.read[0], newDigest()
 	t.read = t.read[1:]
+	if t.buffer == nil {
+		return first.check(f, first.digest)
+	}
 	for offset := int64(0); offset < first.size; offset += rereadSize {
 		n, err := f.ReadAt(t.buffer[:min(rereadSize, first.size-offset)], offset)
 		if errors.Is(err, io.EOF) {
@@ -99,5 +136,5 @@ func (t *treeReader) recheckBytes(f *os.File) error {
 		}
 		digest.Write(t.buffer[:n])
 	}
-	return first.check(f, digest)
+	return first.check(f, digest.Sum64())
 }

@@ -3,7 +3,6 @@ package publish
 import (
 	"context"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -21,25 +20,35 @@ func Path(ctx context.Context, store course.Store, path string, options Options)
 	return plan.Publish(ctx, store, options)
 }
 
-// Publish carries the plan out. It succeeds only with a tree that was on the disk, all of it at one moment.
+// Publish carries the plan out. It succeeds only with a tree that was on the disk, all of it at one moment, after all but its root had been sent.
 func (p *Plan) Publish(ctx context.Context, store course.Store, options Options) (Result, error) {
-	return run(ctx, store, options, func(to *publication) (manifest.Entry, error) {
-		t := &treeReader{publication: to, plan: p, seed: maphash.MakeSeed(), buffer: make([]byte, rereadSize)}
+	p.read = nil
+	result, err := run(ctx, store, options, func(to *publication) (root manifest.Entry, err error) {
+		t := &treeReader{publication: to, plan: p}
 		if p.root.isFolder {
-			return t.rootFolder()
+			root, err = t.rootFolder()
+		} else {
+			root, err = t.rootFile()
+			err = at(p.root.path, err)
 		}
-		root, err := t.rootFile()
-		return root, at(p.root.path, err)
+		if err == nil {
+			err = to.flush()
+		}
+		if err != nil {
+			return root, err
+		}
+		return root, p.recheck(to.ctx, make([]byte, rereadSize))
 	})
+	if err != nil {
+		return Result{}, err
+	}
+	return result, p.CheckUnchanged(ctx)
 }
 
 // treeReader adds the items of a plan to a publication.
 type treeReader struct {
 	*publication
-	plan   *Plan
-	read   []version // of the files that await their second reading, in the plan's order
-	seed   maphash.Seed
-	buffer []byte
+	plan *Plan
 }
 
 func (t *treeReader) rootFile() (manifest.Entry, error) {
@@ -55,11 +64,7 @@ func (t *treeReader) rootFile() (manifest.Entry, error) {
 	if !info.Mode().IsRegular() { // a pipe can be read only once
 		return t.file(f, true)
 	}
-	entry, err := t.readFile(f, info, true)
-	if err != nil {
-		return entry, err
-	}
-	return entry, t.recheckBytes(f)
+	return t.readFile(f, info, true)
 }
 
 func (t *treeReader) rootFolder() (manifest.Entry, error) {
@@ -69,10 +74,7 @@ func (t *treeReader) rootFolder() (manifest.Entry, error) {
 	}
 	defer dir.Close()
 	entry, _, err := t.readFolder(dir, t.plan.root)
-	if err != nil {
-		return entry, err
-	}
-	return entry, t.recheck(dir)
+	return entry, err
 }
 
 // readFolder adds a folder, and returns with it the most manifest bytes that a walk of it holds at once.
@@ -86,6 +88,7 @@ func (t *treeReader) readFolder(dir *os.Root, planned item) (entry manifest.Entr
 		child.Name = it.name()
 		folder, held = append(folder, child), max(held, heldBelow)
 	}
+	t.path = planned.path
 	entry, held, err = t.folder(folder, held)
 	return entry, held, at(planned.path, err)
 }
@@ -104,6 +107,7 @@ func (t *treeReader) readItem(dir *os.Root, it item) (entry manifest.Entry, held
 		return entry, 0, at(it.path, err)
 	}
 	defer f.Close()
+	t.path = it.path
 	entry, err = t.readFile(f, info, false)
 	if info.Mode()&0o100 != 0 {
 		entry.Kind = manifest.KindProgram
@@ -113,17 +117,17 @@ func (t *treeReader) readItem(dir *os.Root, it item) (entry manifest.Entry, held
 
 // readFile adds a file, and notes its version. A change that shows in the size or the date fails it at once.
 func (t *treeReader) readFile(f *os.File, opened fs.FileInfo, isRoot bool) (manifest.Entry, error) {
-	digest := t.newDigest()
+	digest := newDigest()
 	entry, err := t.file(io.TeeReader(f, digest), isRoot)
 	if err != nil {
 		return entry, err
 	}
-	read := versionOf(opened, digest)
-	t.read = append(t.read, read)
+	read := versionOf(opened, digest.Sum64())
+	t.plan.read = append(t.plan.read, read)
 	if entry.Size != read.size {
 		return entry, errChanged
 	}
-	return entry, read.check(f, digest)
+	return entry, read.check(f, read.digest)
 }
 
 // folder adds a folder's manifest, unless readers would refuse it.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"driftwood/internal/blob"
@@ -110,6 +111,34 @@ func TestWhatIsLeftOutMayChange(t *testing.T) {
 	plan := mustPlan(t, path, VisibleOnly)
 	os.WriteFile(filepath.Join(path, ".notes.swp"), nil, 0o666)
 	if _, err := plan.Publish(t.Context(), coursetest.NewStore(), Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
+// The change comes once the publication can do nothing more until the network answers.
+func TestAChangeWhileThePutsWaitFailsThePublication(t *testing.T) {
+	for _, published := range []string{".", "answers"} {
+		t.Chdir(treeOf("answers notes").Write(t))
+		synctest.Test(t, func(t *testing.T) {
+			store, network := coursetest.NewStore(), make(chan struct{})
+			store.Before(func(coursetest.Call) error { <-network; return nil })
+			go func() {
+				synctest.Wait()
+				os.Remove("answers")
+				close(network)
+			}()
+			if _, err := Path(t.Context(), store, published, Options{}); !errors.Is(err, errChanged) {
+				t.Errorf("publishing %q: %v", published, err)
+			}
+		})
+	}
+}
+
+func TestAFileThatWasTakenDownIsNamed(t *testing.T) {
+	t.Chdir(treeOf("a banned c d").Write(t))
+	store := coursetest.NewStore()
+	store.TakeDown(blob.KeyOf([]byte("banned")))
+	if _, err := Path(t.Context(), store, ".", Options{}); err == nil || !strings.HasPrefix(err.Error(), `"banned": `) {
 		t.Error(err)
 	}
 }

@@ -177,9 +177,10 @@ func (o *offered) entries() (entries []fs.DirEntry, _ error) {
 	return entries, nil
 }
 
-func (o *offered) rules(fromRoot string) (rules, error) {
-	if file := o.inner[IgnoreFile]; file != nil {
-		return decodeRules(file.text, fromRoot)
+func (o *offered) rules(file ignoreFile) (rules, error) {
+	if saved := o.inner[IgnoreFile]; saved != nil {
+		file.anyCase = true // nothing says what disk it lies on
+		return decodeRules(saved.text, file)
 	}
 	return nil, nil
 }

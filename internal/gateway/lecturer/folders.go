@@ -38,7 +38,8 @@ func (g gateway) plan(w http.ResponseWriter, r *http.Request) error {
 		Size       int64            `json:"size"`
 		LeftOut    []publish.Remark `json:"left_out,omitempty"`
 		Unportable []publish.Remark `json:"unportable,omitempty"`
-	}{paths, plan.Size, plan.LeftOut, plan.Unportable})
+		Unmatched  []publish.Remark `json:"unmatched,omitempty"`
+	}{paths, plan.Size, plan.LeftOut, plan.Unportable, plan.Unmatched})
 }
 
 // upload publishes a form's files as a folder. Each field is named by its file's path, escaped as in a URL.

@@ -101,6 +101,7 @@ function preview(label, plan) {
     plan.files.length === 0 && html('p', { class: 'problem' }, `${label} has nothing to publish.`),
     fold(html('strong', {}, `${plural(plan.files.length, 'file')} will be published`, plan.size > 0 && `, ${bytes(plan.size)} in all`), plan.files),
     fold(`${plural(plan.left_out?.length ?? 0, 'item')} left out`, remarks(plan.left_out)),
+    fold('Check these lines, which have no effect', remarks(plan.unmatched), true),
     fold('Some students cannot save these unless you rename them', remarks(plan.unportable), true),
   ];
 }
