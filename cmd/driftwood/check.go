@@ -17,8 +17,7 @@ type checkCommand struct {
 }
 
 func (checkCommand) Help() string {
-	return `It names each file that lacks three copies of some part, and then exits with 1. It fetches no file.
-Through a node that may publish, the holders hash their copies. Otherwise their word is taken.
+	return `It names each file that lacks three copies of some part, and then exits with 1. It fetches no file: the holders hash their copies.
 
 Examples:
 
@@ -38,11 +37,7 @@ func (c checkCommand) Run(ctx context.Context) error {
 	case c.JSON:
 		err = printJSON(report)
 	case len(report.Damaged) == 0:
-		basis := "by their holders' word"
-		if report.Hashed == report.Blobs {
-			basis = "which were read and checked just now"
-		}
-		fmt.Printf("It is sound: every blob of it (%d in all) has three copies or more, %s.\n", report.Blobs, basis)
+		_, err = fmt.Printf("It is sound: every blob of it (%d in all) has three copies or more, which were read and checked just now.\n", report.Hashed)
 	default:
 		for _, path := range slices.Sorted(maps.Keys(report.Damaged)) {
 			fmt.Printf("%-18s  %s\n", report.Damaged[path], path)

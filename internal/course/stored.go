@@ -1,10 +1,14 @@
 package course
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -12,21 +16,25 @@ import (
 	"driftwood/internal/ring"
 )
 
-// safeCopies is how many a put is acknowledged with.
-const safeCopies = 3
+const (
+	// safeCopies is how many a put is acknowledged with.
+	safeCopies = 3
+	// partsAtOnce are asked after together. One that lacks a copy gives repair repairPatience to make it.
+	partsAtOnce, repairPatience = 16, 20 * time.Second
+)
 
 var errFewCopies = fmt.Errorf("%w: under three copies of it are in reach: wait for repair or push it again, and meanwhile read it with `driftwood fetch SHA256`",
 	client.ErrRetryLater)
 
 // CheckStored returns nil if the network has a file with this sha256sum, and has it as safely as an acknowledged one.
-// Fewer copies may be all that a refused upload has left. It reads no large file, so of one that was cut it may have only a
-// publisher's word. It is then not sure, and the caller should go on to OpenBytes and CheckSafe. size says only where to look first.
+// Fewer copies may be all that a refused upload has left. It reads no large file, nor asks after its parts.
+// Of one that was cut it is therefore not sure, and the caller should go on to OpenBytes and CheckSafe. size says only where to look first.
 func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (sure bool, _ error) {
 	if err := CheckKey(ctx, l.store, sum); err != nil {
 		return false, err
 	}
-	if file, ok := l.remembered(ctx, sum); ok && l.CheckSafe(ctx, file.Entry) == nil {
-		return true, nil
+	if file, ok := l.remembered(ctx, sum); ok && l.checkLeads(ctx, file.Entry) == nil {
+		return !file.IsCut(), nil
 	}
 	first, second, isLarge := l.checkCopies, l.checkHinted, size > manifest.MaxPartSize
 	if isLarge {
@@ -42,16 +50,35 @@ func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (su
 	return false, verdict
 }
 
-// CheckSafe returns nil if what leads to a file has as many copies as an acknowledged put. That is its one blob,
-// or else its manifest and a hint that names it, which is posted only once all the parts are acknowledged.
+// CheckSafe returns nil if every blob of a file has as many copies as an acknowledged put, which their holders have just read.
+// That this node can read the file shows nothing, since its cache may have the last copy of a part.
 func (l *Library) CheckSafe(ctx context.Context, file manifest.Entry) error {
+	if err := l.checkLeads(ctx, file); err != nil || !file.IsCut() {
+		return err
+	}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(partsAtOnce)
+	err := l.EachBlob(ctx, file, func(_ string, key blob.Key, unread error) {
+		checks.Go(func() error {
+			if unread != nil || key == file.Key {
+				return unread
+			}
+			_, err := client.Retry(ctx, repairPatience, func() (any, error) { return nil, l.checkCopies(ctx, key) })
+			return err
+		})
+	})
+	return cmp.Or(checks.Wait(), err)
+}
+
+// checkLeads is CheckSafe for what leads to a file: its one blob, or else its manifest and a hint that names it.
+func (l *Library) checkLeads(ctx context.Context, file manifest.Entry) error {
 	if err := l.checkCopies(ctx, file.Key); err != nil || !file.IsCut() {
 		return err
 	}
 	return l.findSafeHint(ctx, file.Sum, func(named manifest.Entry) bool { return named.Key == file.Key })
 }
 
-// checkCopies asks the keepers, which moves no bytes.
+// checkCopies has the holders read their copies, which moves no bytes.
 func (l *Library) checkCopies(ctx context.Context, key blob.Key) error {
 	copies, err := l.store.Copies(ctx, key)
 	if err == nil && copies < safeCopies {

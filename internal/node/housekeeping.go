@@ -128,8 +128,8 @@ func (h *housekeeper) isGone(j *journal.Journal) bool {
 }
 
 func (h *housekeeper) mindManners() {
-	why, changed := "", false
-	if h.folder.fs.Dead() { // a node that rests is no keeper, so its partners replace its copies
+	why, changed, dead := "", false, h.folder.fs.Dead()
+	if dead {
 		why = "its disk cannot be read"
 	} else if h.config.MustRest != nil {
 		why = h.config.MustRest()
@@ -137,7 +137,7 @@ func (h *housekeeper) mindManners() {
 	h.shelf.Rest(why != "")
 	h.loop.enter(func(peer.Time) {
 		changed, h.resting = h.resting != why, why
-		h.core.Storage.Role.Resting = why != ""
+		h.core.Storage.Role.Resting, h.core.Storage.Role.Unreadable = why != "", dead
 	})
 	if changed && why != "" {
 		h.log.Info("resting: not storing or serving for others", "why", why)
@@ -163,7 +163,8 @@ func (h *housekeeper) watchNetwork() {
 func (h *housekeeper) countUptime(now peer.Time) {
 	gap := now - h.last
 	h.last = now
-	h.memory.Uptime.Pass(time.Now(), gap, gap < sleepGap && h.resting == "") // a machine that often rests is no steady keeper
+	sparesItself := h.resting != "" && !h.core.Storage.Role.Unreadable // a machine that often does is no steady keeper
+	h.memory.Uptime.Pass(time.Now(), gap, gap < sleepGap && !sparesItself)
 	h.tellHours(&h.memory.Uptime, time.Now())
 }
 

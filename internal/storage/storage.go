@@ -192,8 +192,10 @@ func (n *Node) beat(now peer.Time) {
 		return
 	}
 	n.relay.Flush(now)
-	n.partners.Beat(now)
-	n.repair.Beat(now)
+	if n.Role.CopiesCount() {
+		n.partners.Beat(now)
+		n.repair.Beat(now)
+	}
 	const slowest = 32 // under lag, changes of keepers go on at one beat in so many
 	class := traffic.Background
 	if n.reconfig.Founding() {

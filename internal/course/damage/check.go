@@ -41,7 +41,7 @@ var leastFirst = []State{"", FewCopies, OutOfReach, Malformed, Lost}
 // Report is what a check has found.
 type Report struct {
 	Blobs int `json:"blobs"`
-	// Hashed are those of which three holders have just hashed their copies. For the rest, their word is taken.
+	// Hashed are those of which three holders have just hashed their copies.
 	Hashed int `json:"hashed"`
 	// Damaged has the worst state of each path. What is in a folder that cannot be read is not checked.
 	Damaged map[string]State `json:"damaged"`
@@ -71,7 +71,7 @@ func Check(ctx context.Context, node *client.Client, root blob.Key, path string)
 	report.Blobs = len(paths)
 	for batch := range slices.Chunk(slices.SortedFunc(maps.Keys(paths), blob.Key.Compare), client.MaxVerified) {
 		safe, err := store.Verify(ctx, batch)
-		if err != nil && !errors.Is(err, client.ErrRetryLater) { // only a publisher may have copies hashed
+		if err != nil && !errors.Is(err, client.ErrRetryLater) { // only a publisher may ask about many at once
 			break
 		}
 		for _, key := range safe {
@@ -79,10 +79,11 @@ func Check(ctx context.Context, node *client.Client, root blob.Key, path string)
 		}
 	}
 	report.Hashed = report.Blobs - len(paths)
-	return report, report.countCopies(ctx, store, paths)
+	err = report.countCopies(ctx, store, paths)
+	return report, err
 }
 
-func (r Report) countCopies(ctx context.Context, store course.Store, paths map[blob.Key][]string) error {
+func (r *Report) countCopies(ctx context.Context, store course.Store, paths map[blob.Key][]string) error {
 	var mu sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(atOnce)
@@ -94,6 +95,9 @@ func (r Report) countCopies(ctx context.Context, store course.Store, paths map[b
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			if copies >= safeCopies {
+				r.Hashed++
+			}
 			for _, path := range users {
 				r.note(path, stateOf(copies, err))
 			}

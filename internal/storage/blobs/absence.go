@@ -29,6 +29,7 @@ type search struct {
 	question  fetch.Question
 	keepers   []peer.Info // if they have just been found
 	mayRecall bool        // a remembered list will do to begin with
+	counts    bool        // the holders are to read their copies
 	heard     func(peer.Time, ballot, rpc.Reply)
 	done      func(now peer.Time, verdict error)
 
@@ -49,7 +50,7 @@ func (s *search) start(now peer.Time) {
 
 // read calls absent if the partition of one of the key's names proves not to have it, and else finishes the search.
 func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent func(peer.Time)) {
-	p := s.newPoll(name, rpc.Read, read{s.question, name != s.question.Key})
+	p := s.newPoll(name, rpc.Read, read{s.question, name != s.question.Key, s.counts})
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		s.recorded = s.recorded || len(b.records) > 0
 		s.heard(now, b, reply)
@@ -97,19 +98,19 @@ func (s *search) close() {
 	}
 }
 
-// Holder is a node that says it has a durable copy.
+// Holder is a node that has just read its durable copy, and found it sound.
 type Holder struct {
 	peer.Identity
 	Size int64
 }
 
-// Where finds the nodes that have a durable copy of a blob: among its keepers, and those that its record names.
+// Where finds the nodes that have a sound copy of a blob: among its keepers, and those that its record names.
 // It calls done once.
 func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Holder, error)) {
 	var holders []Holder
 	var named, lacking []ring.ID
 	over := false
-	look := &search{Service: s, question: fetch.Question{Key: key}}
+	look := &search{Service: s, question: fetch.Question{Key: key}, counts: true}
 	look.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		if b.answer.Durable && !slices.ContainsFunc(holders, func(h Holder) bool { return h.ID == reply.From.ID }) {
 			holders, look.recorded = append(holders, Holder{reply.From, b.answer.Offer.Size}), true

@@ -142,17 +142,29 @@ func (s *Service) leads(key blob.Key) rpc.Contacts {
 type read struct {
 	fetch.Question
 	fallback bool
+	counts   bool // the caller counts copies, so one is durable only if it is read and found sound now
 }
 
-func (m read) Write(w *wire.Writer) { m.Question.Write(w); w.Flags(m.fallback) }
-func (m *read) Read(r *wire.Reader) { m.Question.Read(r); r.Flags(&m.fallback) }
+func (m read) Write(w *wire.Writer) { m.Question.Write(w); w.Flags(m.fallback, m.counts) }
+func (m *read) Read(r *wire.Reader) { m.Question.Read(r); r.Flags(&m.fallback, &m.counts) }
 
 func (s *Service) serveRead(now peer.Time, from peer.Identity, m read, respond rpc.Respond) {
+	if m.counts {
+		s.readCopy(now, from.ID, m.Key, func(now peer.Time, sound bool) { s.answerRead(now, from, m, sound, respond) })
+	} else {
+		s.answerRead(now, from, m, true, respond)
+	}
+}
+
+func (s *Service) answerRead(now peer.Time, from peer.Identity, m read, mayOffer bool, respond rpc.Respond) {
 	name := m.Key
 	if m.fallback {
 		name = partition.Fallback(m.Key)
 	}
 	s.Fetcher.Answer(now, from, m.Question, func(now peer.Time, answer fetch.Answer) {
+		if answer.Durable && !mayOffer {
+			answer = fetch.Answer{Withheld: true}
+		}
 		b := ballot{answer: answer, leads: s.leads(name)}
 		if location, known := s.Index.Locate(m.Key); known {
 			b.records = keyindex.Records{{Key: m.Key, Location: location}}

@@ -3,6 +3,7 @@ package blobs
 import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
@@ -117,7 +118,21 @@ func (s *Service) serveRehash(now peer.Time, from peer.Identity, keys keyset.Key
 
 // keeps reports whether this node has a copy that a put could count on.
 func (s *Service) keeps(key blob.Key) bool {
-	role := s.Intake.Role
-	isKeeper := role.Current().Keeper && !role.Resting && !role.Draining
-	return isKeeper && s.Inventory.Has(key) && !s.Inventory.Leaving(key) && !s.Inventory.Banned(key)
+	return s.Intake.Role.TakesCopies() && s.Inventory.Has(key) && !s.Inventory.Leaving(key) && !s.Inventory.Banned(key)
+}
+
+// readCopy hashes this node's copy for a member that counts copies. It reports false if it cannot do so soon.
+func (s *Service) readCopy(now peer.Time, asker ring.ID, key blob.Key, done func(now peer.Time, sound bool)) {
+	if !s.Inventory.Has(key) || !s.Intake.Role.CopiesCount() {
+		done(now, false)
+		return
+	}
+	size := int(s.Bodies.Size(key))
+	wait := s.Budget.Reserve(now, asker, budget.Readings, size)
+	if wait > budget.Call {
+		s.Budget.Charge(now, asker, budget.Readings, -size)
+		done(now, false)
+		return
+	}
+	s.Alarms.Set(now+wait, func(now peer.Time) { s.Inventory.CheckForPeer(now, key, done) })
 }

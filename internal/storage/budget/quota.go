@@ -29,6 +29,8 @@ const (
 	// Checks is the copies that are opened for a publisher that verifies a course. It may have as many checked at once
 	// as it may put, which costs far more. Their bytes count as Rehashes.
 	Checks
+	// Readings is the bytes that are hashed for a member that counts copies, as where, check, Git LFS and ok-to-stop do.
+	Readings
 	// Lookups is those made in a member's stead.
 	Lookups
 	// Referrals is the times that a home names a laptop to a member, as another reader of a blob.
@@ -64,6 +66,7 @@ var quotaRules = [quotas]struct {
 	Suspicions:    {peer.Allowance{Rate: 0.1, Burst: 16}, "it says that sound copies are bad"},
 	Rehashes:      {peer.Allowance{Rate: 64 << 20, Burst: 256 << 20}, ""},
 	Checks:        {peer.Allowance{Rate: 4096, Burst: 1_000_000}, ""},
+	Readings:      {peer.Allowance{Rate: 256 << 20, Burst: 1 << 30}, ""},
 	Lookups:       {peer.Allowance{Rate: 10, Burst: 100}, ""},
 	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},
 	Errands:       {peer.Allowance{Rate: 32 << 20, Burst: 1 << 30}, ""},

@@ -267,7 +267,7 @@ func (n *Intake) refusal(r Request) Receipt {
 	switch used, limit := n.Bodies.Space(); {
 	case n.Inventory.Banned(r.Key):
 		return Banned
-	case !n.Role.Current().Keeper || n.Role.Resting:
+	case !n.Role.TakesCopies():
 		return NotKeeper
 	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit)):
 		return NoRoom

@@ -94,7 +94,7 @@ func (s *Service) witnesses() (witnesses []peer.Contact) {
 func (s *Service) serveMuster(now peer.Time, from peer.Identity, asked muster, respond rpc.Respond) {
 	role := s.Role.Current()
 	respond(now, presence{
-		disk: s.Index.Member.Disk, incarnation: s.Index.Member.Incarnation, keeps: (role.Keeper || role.Stable) && !s.Role.Draining, recovers: s.recovers(now),
+		disk: s.Index.Member.Disk, incarnation: s.Index.Member.Incarnation, keeps: (role.Keeper || role.Stable) && s.Role.CopiesStay(), recovers: s.recovers(now),
 		shared: s.Inventory.Shared(from.ID), has: asked.keys.Where(s.Inventory.Has), retired: keyset.BitsOf(asked.configs, s.hasRetired),
 	})
 }

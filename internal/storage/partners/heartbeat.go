@@ -370,6 +370,10 @@ func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.
 
 // serve counts a heartbeat as this side's too, if all is well. Otherwise this side has its own look.
 func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond rpc.Respond) {
+	if !w.Role.CopiesCount() {
+		respond(now, rpc.Raw{}) // which is no heartbeat, so the caller takes it for silence at once
+		return
+	}
 	mine := w.heartbeatFor(from.ID)
 	p := w.find(from.ID)
 	if p != nil && m.shared != mine.shared {

@@ -175,7 +175,7 @@ func (r *Repairer) Vouched(now peer.Time, key blob.Key, holders []peer.Contact, 
 // pledge has a copy stay for the sake of another holder's deletion, if it can. Stores fill together, so two may mark theirs
 // at the same instant, sweep after sweep. One of them, by lot, then takes its mark back, which ends its own deletion.
 func (r *Repairer) pledge(key blob.Key, to ring.ID) (stays bool) {
-	if !r.Inventory.Has(key) || r.Role.Draining {
+	if !r.Inventory.Has(key) || !r.Role.CopiesStay() {
 		return false
 	}
 	if placement.Hash(key, to) < placement.Hash(key, r.Self.ID) {
@@ -189,7 +189,7 @@ func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest,
 		r.Calls.Wasted(now, trimCallBytes+len(m.keys)*trimKeyBytes)
 	}
 	if m.again {
-		respond(now, m.keys.Where(func(key blob.Key) bool { return !r.Role.Resting && r.pledge(key, from.ID) }))
+		respond(now, m.keys.Where(func(key blob.Key) bool { return r.pledge(key, from.ID) }))
 		return
 	}
 	checked, waiting := map[blob.Key]bool{}, len(m.keys)

@@ -20,6 +20,8 @@ type Role struct {
 	Closing  bool            // it is about to be switched off, or usually is by now
 	Resting  bool            // it resigns for a while, as if it slept
 	Draining bool            // it resigns for good
+	// Unreadable is set while its disk does not answer. It then rests, and its copies count for nothing.
+	Unreadable bool
 	// IndexFill is the share of its room for key records that is in use.
 	IndexFill float64
 
@@ -67,6 +69,16 @@ func (r *Role) Arrive() { r.draft.firstRun, r.draft.isNew = true, true }
 // Current is what the node gossips.
 func (r *Role) Current() peer.Role { return r.current }
 
+// CopiesCount reports whether this node may tell anybody that it has a copy. Repair, drains and all the operator's tools
+// go by the holder's own answer, so they agree. A node whose copies do not count is to them as one that is switched off.
+func (r *Role) CopiesCount() bool { return !r.Unreadable }
+
+// CopiesStay reports whether another copy may be deleted on the strength of this node's, once that has been read.
+func (r *Role) CopiesStay() bool { return r.CopiesCount() && !r.Draining }
+
+// TakesCopies reports whether a put may count on this node.
+func (r *Role) TakesCopies() bool { return r.current.Keeper && !r.Resting && r.CopiesStay() }
+
 // Ranges are the partitions whose preference lists have this node. The caller must not change them.
 func (r *Role) Ranges() placement.Ranges { return r.ranges }
 
@@ -98,10 +110,11 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	r.judgeSparing(now)
 	r.judgeClosing(now)
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest() && !r.Spared()
-	wanted := (!r.Resting || r.lastResort()) && (r.Stable || d.needed) && !r.HandedOver()
+	rests := r.Resting || r.Unreadable
+	wanted := (!rests || r.lastResort()) && (r.Stable || d.needed) && !r.HandedOver()
 	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && wanted, Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {
-		r.keptAt, healthy = now, healthy && !r.Resting
+		r.keptAt, healthy = now, healthy && !rests
 		if next.Nightly, next.Failing = r.Stable && (r.Off != 0 || r.Closing), !healthy; healthy && r.env.Bodies.Writable() {
 			next.Weight = r.weigh(now)
 		}
