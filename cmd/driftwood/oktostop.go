@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -34,6 +35,7 @@ type okToStopCommand struct {
 
 func (okToStopCommand) Help() string {
 	return `Safe means that every blob keeps a copy on another running machine, and that no vouch will be needed. The machines are asked, so they must still run.
+With --for-good, those other copies are read first, and the command waits for that.
 The exit code is 0 if it is safe, 5 if not, and 4 if that cannot be told. The answer is for this moment, and reserves nothing.
 
 Examples:
@@ -82,6 +84,12 @@ func (c okToStopCommand) ask(ctx context.Context, outage client.Outage) (client.
 	var doubt error = &client.Error{Status: http.StatusServiceUnavailable, Message: errCannotTell.Error(), RetryAfter: askingGap}
 	ruling, err := client.Retry(ctx, c.Retry, func() (client.Ruling, error) {
 		ruling, err := c.client().OkToStop(ctx, outage)
+		if verdict.IsReading(ruling) {
+			fmt.Fprintln(os.Stderr, "The machines that stay are reading their copies. That takes about a minute for every 10 GiB on one of these.")
+		}
+		for verdict.IsReading(ruling) {
+			ruling, err = c.client().OkToStop(ctx, outage)
+		}
 		willDo := c.Waves && verdict.SoonSafe(ruling)
 		if ruling.Safety == client.Unknown && !willDo {
 			err = doubt
@@ -98,11 +106,12 @@ func (c okToStopCommand) report(ruling client.Ruling) error {
 	if c.JSON {
 		return cmp.Or(printJSON(ruling), errorOf(ruling))
 	}
+	out := bufio.NewWriter(os.Stdout)
 	if ruling.Safety == client.Safe {
-		fmt.Println("It is safe now: every blob keeps a copy in reach, and no vouch will be needed.")
+		fmt.Fprintln(out, "It is safe now: every blob keeps a copy in reach, and no vouch will be needed.")
 	}
-	printFindings(os.Stdout, ruling.Findings)
-	return errorOf(ruling)
+	printFindings(out, ruling.Findings)
+	return cmp.Or(out.Flush(), errorOf(ruling))
 }
 
 func errorOf(ruling client.Ruling) error {
@@ -137,12 +146,13 @@ func (c okToStopCommand) planWaves(ctx context.Context) error {
 	case c.JSON:
 		return printJSON(waves)
 	}
+	out := bufio.NewWriter(os.Stdout)
 	for _, wave := range waves {
 		if wave.Whole {
-			fmt.Println("--campus=" + wave.Campus)
+			fmt.Fprintln(out, "--campus=" + wave.Campus)
 		} else {
-			fmt.Println(strings.Join(wave.Outage().Machines, ","))
+			fmt.Fprintln(out, strings.Join(wave.Outage().Machines, ","))
 		}
 	}
-	return nil
+	return out.Flush()
 }

@@ -16,7 +16,6 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"driftwood/internal/blob"
@@ -125,6 +124,7 @@ func New(c Config) *Node {
 	n.Health = health.New(health.Parts{Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig})
 	n.Outage = outage.New(outage.Parts{
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Role: n.Role, Health: n.Health, Reconfig: n.reconfig,
+		Blobs: n.Blobs, Repair: n.repair,
 	})
 	rpc.Handle(e.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	process := max(1, c.Rand.Uint32())
@@ -327,7 +327,7 @@ func (n *Node) Released() bool { return !n.Role.KeptLately() && n.reconfig.Relea
 // or it was taken down, or never acknowledged.
 func (n *Node) Secured(now peer.Time, key blob.Key, done func(peer.Time, bool)) {
 	n.Blobs.Where(now, key, func(now peer.Time, holders []blobs.Holder, err error) {
-		if errors.Is(err, env.ErrGone) || errors.Is(err, env.ErrNotFound) {
+		if env.NeedsNoCopy(err) {
 			done(now, true)
 			return
 		}

@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"slices"
+
 	"driftwood/client"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/outage"
@@ -9,7 +11,12 @@ import (
 const fewer = "stop fewer at once, or wait until those that were stopped last are back"
 
 // These findings pass by themselves.
-const early, unsettled = "early", "unsettled"
+const early, unsettled, reading = "early", "unsettled", "reading"
+
+// IsReading reports whether a ruling waits for copies to be read, and gets further each time that it is asked for.
+func IsReading(ruling client.Ruling) bool {
+	return ruling.Safety == client.Unknown && slices.ContainsFunc(ruling.Findings, func(f client.Finding) bool { return f.Code == reading })
+}
 
 // obstacles has the gravest first.
 var obstacles = []struct {
@@ -20,14 +27,17 @@ var obstacles = []struct {
 	{outage.StopsPuts, "puts", "Too few keepers of some keys would be left to take puts", fewer},
 	{outage.NeedsVouch, "vouch", "So many keepers of some keys would be away that 404s would wait for a vouch or a write-off", fewer},
 	{outage.Early, early, "Machines that were rebooted or emptied have yet to get their votes back", "ask again in a minute; if that lasts, see `driftwood health`"},
+	{outage.Vanished, "vanished", "Files have gone from the stores of some of the machines, or cannot be read, and may be last copies", "mount or mend those volumes, or have the courses that `driftwood authority lost DIR` names published again"},
+	{outage.Unread, "unread", "No other running machine could read its copy of some blobs", "wipe nothing yet, and ask again in a minute, when repair has replaced damaged copies"},
 	{outage.Silent, "silent", "Some of the machines do not answer, so nobody can tell what they hold", "check their ids, and that their nodes run"},
 	{outage.Unlisted, "unlisted", "Not all the machines can be found", "check the campus's name, and see `driftwood health` for machines that are down"},
 	{outage.Unsettled, unsettled, "Copies or votes are still changing hands", "ask again in a minute"},
+	{outage.Reading, reading, "The machines that stay are still reading their copies", "ask again within 20 seconds, so that they go on"},
 	{outage.Busy, "busy", "Some of the machines have been asked too often", "ask again in a minute"},
 }
 
 // namesMachines has the obstacles whose cause is at the machines that raise them.
-var namesMachines = map[outage.Obstacle]bool{outage.Strands: true, outage.Silent: true, outage.Unsettled: true, outage.Busy: true}
+var namesMachines = map[outage.Obstacle]bool{outage.Strands: true, outage.Vanished: true, outage.Unread: true, outage.Silent: true, outage.Unsettled: true, outage.Busy: true}
 
 // OnOutage puts a ruling into words.
 func OnOutage(ruling outage.Ruling) client.Ruling {

@@ -17,7 +17,7 @@ A blob that a set can strand is held by that set, and a quorum that it can take 
 
 The heartbeats' digest proves all of a partner's shared copies in 20 bytes. Under puts some digests always differ, so the blobs that only such partners have are asked after by key.
 
-A partner vouches from its index, and reads no file. So a copy whose file was deleted under a running node still counts until that node next lists its store, within 20 s in a small one. By hand, with three of four files just removed, we got a yes for the last holder. Listing the store for each question would cost a full keeper seconds, and would still miss rot, so the guide sends those who wipe disks to `drain`.
+A partner vouches from its index, and reads no file. So a copy whose file was deleted under a running node still counts until that node next lists its store, within 20 s in a small one. By hand, with three of four files just removed, we got a yes for the last holder. Listing the store for each question would cost a full keeper seconds, and would still miss rot, so `--for-good` now [has the copies hashed](../bugs/wipes-approved-on-unread-copies.md).
 
 One copy that stays is enough for a yes, as the contract has it, and the answer warns of that. A rule of two would refuse most sets of three in a small fleet.
 

@@ -99,6 +99,9 @@ var (
 	ErrGone     = errors.New("the blob was taken down by the network's authority")
 )
 
+// NeedsNoCopy reports whether err says that a blob was taken down, or never acknowledged.
+func NeedsNoCopy(err error) bool { return errors.Is(err, ErrGone) || errors.Is(err, ErrNotFound) }
+
 // ErrLost is the "retry later" for a blob whose recorded holders have all answered, and without it. It proves nothing: a cache may yet have one.
 var ErrLost = errors.New("every machine that was known to hold this blob has lost it: ask its publisher to publish or put it again, which mends it")
 

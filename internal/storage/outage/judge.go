@@ -27,12 +27,18 @@ type hearing struct {
 	plan    Plan
 	respond rpc.Respond
 	opinion opinion
+	askedAt peer.Time
+	over    bool
 
 	asked    muster
 	retired  map[superseded]int // by so many stayers
 	running  []quorum.Member
 	stayers  map[ring.ID]stayer
 	doubtful keyset.Keys // have no copy that a digest has shown
+
+	reading *reading // if the plan is for good
+	unread  keyset.Keys
+	refused map[copyAt]bool // were not found sound
 }
 
 // A stayer is a partner that has answered, and that neither stops nor is giving its copies away.
@@ -50,7 +56,10 @@ func (s *Service) serveStop(now peer.Time, from peer.Identity, plan Plan, respon
 		respond(now, opinion{obstacle: Busy})
 		return
 	}
-	h := &hearing{Service: s, plan: plan, respond: respond, stayers: map[ring.ID]stayer{}, asked: muster{configs: s.allSuperseded()}, retired: map[superseded]int{}}
+	h := &hearing{Service: s, plan: plan, respond: respond, askedAt: now, stayers: map[ring.ID]stayer{}, asked: muster{configs: s.allSuperseded()}, retired: map[superseded]int{}}
+	if plan.ForGood {
+		h.reading = s.resume(now, question{from.ID, plan.number})
+	}
 	one := rpc.Countdown(now, len(witnesses), h.judge)
 	for _, witness := range witnesses {
 		if !witness.Addr.IsValid() && s.Budget.Grant(now, from.ID, budget.Scans, rpc.LookupCalls*budget.ScansPerCall) {
@@ -126,18 +135,25 @@ func (h *hearing) note(from peer.Identity, m presence) {
 
 func (h *hearing) object(obstacle Obstacle) { h.opinion.obstacle = max(h.opinion.obstacle, obstacle) }
 
+// answer ends the hearing, unless it is over.
+func (h *hearing) answer(now peer.Time, obstacle Obstacle) {
+	if !h.over {
+		h.over = true
+		h.object(obstacle)
+		h.respond(now, h.opinion)
+	}
+}
+
 func (h *hearing) judge(now peer.Time) {
 	h.judgeVotes()
 	h.opinion.leavesFew = h.Role.Current().Keeper && len(h.stayers) < placement.SafeCopies
 	for _, lab := range h.Partners.Missed(now) {
-		if h.plan.ForGood && h.plan.stops(lab.ID, lab.Campus) && !h.isAccountedFor(lab.ID) {
+		if h.plan.ForGood && h.plan.stops(lab.ID, lab.Campus) && !h.runs(lab.ID) {
 			h.object(Unlisted)
 		}
 	}
 	env.Scan(h.Env, now, h.Inventory.From, ring.Whole, h.judgeCopy, func(now peer.Time) { h.askAfterDoubtful(now, maxLooks) })
 }
-
-func (h *hearing) isAccountedFor(id ring.ID) bool { return h.Index.Orders.Gone[id] != 0 || h.runs(id) }
 
 func (h *hearing) runs(id ring.ID) bool {
 	return slices.ContainsFunc(h.running, func(m quorum.Member) bool { return m.ID == id })
@@ -179,6 +195,9 @@ func (h *hearing) obstacleIn(history quorum.History, voters []quorum.Member) Obs
 }
 
 func (h *hearing) judgeCopy(key blob.Key, others []ring.ID) {
+	if h.plan.ForGood {
+		h.noteUnread(key)
+	}
 	believed, shown := 0, false
 	for _, id := range others {
 		if holder, stays := h.stayers[id]; stays {
@@ -197,13 +216,17 @@ func (h *hearing) judgeCopy(key blob.Key, others []ring.ID) {
 	}
 }
 
-// askAfterDoubtful asks the stayers about those blobs by their keys, and then answers.
+// askAfterDoubtful asks the stayers about those blobs by their keys.
 func (h *hearing) askAfterDoubtful(now peer.Time, looks int) {
 	if len(h.doubtful) > 0 && looks == 0 {
 		h.object(Unsettled)
 	}
+	if len(h.doubtful) == 0 && h.opinion.obstacle == NoObstacle && h.plan.ForGood {
+		h.read(now)
+		return
+	}
 	if len(h.doubtful) == 0 || h.opinion.obstacle != NoObstacle {
-		h.respond(now, h.opinion)
+		h.answer(now, NoObstacle)
 		return
 	}
 	questions, found := map[ring.ID]keyset.Keys{}, map[blob.Key]bool{}

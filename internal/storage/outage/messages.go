@@ -17,6 +17,7 @@ func (p Plan) Write(w *wire.Writer) {
 	for _, id := range p.Machines {
 		w.U64(uint64(id))
 	}
+	w.U64(p.number)
 }
 
 func (p *Plan) Read(r *wire.Reader) {
@@ -24,6 +25,9 @@ func (p *Plan) Read(r *wire.Reader) {
 	p.Campus = peer.Campus(r.U16())
 	for range r.Count(MaxMachines) {
 		p.Machines = append(p.Machines, ring.ID(r.U64()))
+	}
+	if r.More() {
+		p.number = r.U64()
 	}
 }
 
@@ -42,7 +46,7 @@ func (m opinion) Write(w *wire.Writer) {
 }
 
 func (m *opinion) Read(r *wire.Reader) {
-	m.obstacle = min(Obstacle(r.U8()), Strands)
+	m.obstacle = min(Obstacle(r.U8()), Vanished)
 	r.Flags(&m.leavesOne, &m.leavesFew)
 	m.mates.Read(r)
 }

@@ -1,5 +1,5 @@
 // Package outage tells whether some machines can be stopped. Each of them judges for its own copies and votes (judge.go),
-// on what those who would stay have said just now. Nothing is remembered between two questions, and whoever is silent counts as gone.
+// on what those who would stay have said just now. Whoever is silent counts as gone. Before disks are wiped, the copies that stay are read too (reading.go).
 package outage
 
 import (
@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
+	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/health"
@@ -16,6 +17,7 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/reconfig"
+	"driftwood/internal/storage/repair"
 	"driftwood/internal/storage/role"
 )
 
@@ -29,14 +31,20 @@ type Parts struct {
 	Role      *role.Role
 	Health    *health.Service
 	Reconfig  *reconfig.Reconfigurer
+	Blobs     *blobs.Service
+	Repair    *repair.Repairer
 }
 
 // Service is one node's part.
-type Service struct{ Parts }
+type Service struct {
+	Parts
+	readings   []*reading // for others' questions
+	unfinished []Plan     // its own questions that wait to be repeated
+}
 
 // New begins to serve.
 func New(parts Parts) *Service {
-	s := &Service{parts}
+	s := &Service{Parts: parts}
 	rpc.Handle(s.Calls, rpc.Stop, s.serveStop)
 	rpc.Handle(s.Calls, rpc.Muster, s.serveMuster)
 	return s
@@ -49,16 +57,21 @@ const MaxMachines = 128
 type Plan struct {
 	Machines []ring.ID
 	Campus   peer.Campus
-	ForGood  bool // their disks go too
+	ForGood  bool   // their disks go too
+	number   uint64 // of the question, if they do
 }
 
 func (p Plan) isCampus() bool { return len(p.Machines) == 0 }
+
+func (p Plan) repeats(other Plan) bool {
+	return p.ForGood == other.ForGood && p.Campus == other.Campus && slices.Equal(p.Machines, other.Machines)
+}
 
 func (p Plan) stops(id ring.ID, campus peer.Campus) bool {
 	return p.isCampus() && campus == p.Campus || slices.Contains(p.Machines, id)
 }
 
-// An Obstacle is a reason not to go ahead. The later are the graver, and those before Early are only doubts.
+// An Obstacle is a reason not to go ahead. Up to Strands the later are the graver. The rest are looked for only if there is none of those.
 type Obstacle uint8
 
 const (
@@ -71,10 +84,13 @@ const (
 	NeedsVouch          // it would take a quorum with it
 	StopsPuts           // it would leave none
 	Strands             // some of its blobs would have no copy in reach
+	Reading             // the copies that stay have not all been read yet
+	Unread              // none of some blob's copies that stay was found sound
+	Vanished            // files have gone from its store, and no copy that stays was found of one
 )
 
 // IsDoubt reports whether the plan may be safe all the same.
-func (o Obstacle) IsDoubt() bool { return o < Early }
+func (o Obstacle) IsDoubt() bool { return o < Early || o > Strands }
 
 // An Objection is an obstacle at one machine, unless that is zero.
 type Objection struct {
@@ -93,16 +109,24 @@ type Ruling struct {
 // inquiry puts a plan to its machines.
 type inquiry struct {
 	*Service
-	plan   Plan
-	asked  map[ring.ID]bool
-	open   int
-	ruling Ruling
-	done   func(peer.Time, Ruling)
+	plan    Plan
+	resumed bool
+	asked   map[ring.ID]bool
+	open    int
+	ruling  Ruling
+	done    func(peer.Time, Ruling)
 }
 
 // Ask rules on a plan. It calls done once.
 func (s *Service) Ask(now peer.Time, plan Plan, done func(peer.Time, Ruling)) {
-	q := &inquiry{Service: s, plan: plan, asked: map[ring.ID]bool{}, open: 1, done: done}
+	i := slices.IndexFunc(s.unfinished, plan.repeats)
+	if i >= 0 {
+		plan = s.unfinished[i]
+		s.unfinished = slices.Delete(s.unfinished, i, i+1)
+	} else if plan.ForGood {
+		plan.number = s.Rand.Uint64()
+	}
+	q := &inquiry{Service: s, plan: plan, resumed: i >= 0, asked: map[ring.ID]bool{}, open: 1, done: done}
 	for _, id := range plan.Machines {
 		q.ask(now, peer.Contact{ID: id})
 	}
@@ -180,6 +204,16 @@ func (q *inquiry) hear(now peer.Time, objection Objection) {
 	q.open--
 	if q.open == 0 {
 		q.ruling.Machines = len(q.asked)
+		q.keepIfUnfinished()
 		q.done(now, q.ruling)
+	}
+}
+
+// keepIfUnfinished lets the next asking go on with this question. It needs no time limit, since the machines have one.
+func (q *inquiry) keepIfUnfinished() {
+	const maxUnfinished = 16
+	goesOn := func(o Objection) bool { return o.Obstacle == Reading || q.resumed && o.IsDoubt() }
+	if slices.ContainsFunc(q.ruling.Objections, goesOn) {
+		q.unfinished = append(q.unfinished[max(0, len(q.unfinished)+1-maxUnfinished):], q.plan)
 	}
 }

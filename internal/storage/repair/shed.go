@@ -153,6 +153,11 @@ func (b *batch) conclude(now peer.Time, d *deletion) {
 	}
 }
 
+// AskHolder has a holder hash some copies, and tells which are sound and staying. None is, if it does not answer.
+func (r *Repairer) AskHolder(now peer.Time, holder peer.Contact, keys keyset.Keys, done func(peer.Time, keyset.Bits)) {
+	rpc.Call(r.Calls, now, holder, rpc.Vouch, vouchRequest{keys: keys}, func(now peer.Time, staying keyset.Bits, _ rpc.Reply) { done(now, staying) })
+}
+
 // Vouched reports whether three of some holders have a sound copy of a blob that is staying.
 func (r *Repairer) Vouched(now peer.Time, key blob.Key, holders []peer.Contact, done func(peer.Time, bool)) {
 	waiting, sound := len(holders), 0
@@ -161,7 +166,7 @@ func (r *Repairer) Vouched(now peer.Time, key blob.Key, holders []peer.Contact, 
 		return
 	}
 	for _, holder := range holders {
-		rpc.Call(r.Calls, now, holder, rpc.Vouch, vouchRequest{keys: keyset.Keys{key}}, func(now peer.Time, staying keyset.Bits, _ rpc.Reply) {
+		r.AskHolder(now, holder, keyset.Keys{key}, func(now peer.Time, staying keyset.Bits) {
 			if staying.Has(0) {
 				sound++
 			}
