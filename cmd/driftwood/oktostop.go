@@ -149,7 +149,7 @@ func (c okToStopCommand) planWaves(ctx context.Context) error {
 	out := bufio.NewWriter(os.Stdout)
 	for _, wave := range waves {
 		if wave.Whole {
-			fmt.Fprintln(out, "--campus=" + wave.Campus)
+			fmt.Fprintln(out, "--campus="+wave.Campus)
 		} else {
 			fmt.Fprintln(out, strings.Join(wave.Outage().Machines, ","))
 		}
