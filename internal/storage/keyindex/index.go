@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -59,6 +60,7 @@ type Index struct {
 func New(e *env.Env, log *wal.Log) *Index {
 	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}}
 	x.Orders = quorum.Orders{Gone: quorum.WriteOffs{}, Revoked: map[ring.ID]bool{}, Vouched: map[uint32]bool{}}
+	x.Orders.Replaced = math.MaxInt64 // no roll is called yet, so every write-off has that power
 	x.Latest.records = &x.records
 	log.Attach(x)
 	return x

@@ -65,15 +65,15 @@ func (w *world) excuseOf(b backing, read []Vote) excuse {
 	knowsOfWrite := func(v Vote) bool {
 		return slices.ContainsFunc(v.History.Active, func(c Config) bool { return c.Open && writeOf(c.ConfigID) == b.write })
 	}
-	hasASide := func(m Member) bool { // it lives on, or has handed off to a rival that may
+	hasASide := func(m Member) bool { // it lives on, or ran on for long enough to hand off to a rival
 		return slices.ContainsFunc(w.runs, func(r run) bool {
-			return r.ActsFor(m) && (!r.stopped || r.left.has(writeOf(b.in.ConfigID)) && !r.took.has(b.write))
+			return r.ActsFor(m) && (!r.stopped || r.defiant && r.left.has(writeOf(b.in.ConfigID)) && !r.took.has(b.write))
 		})
 	}
 	switch {
 	case slices.ContainsFunc(read, knowsOfWrite):
 		return inexcusable
-	case slices.ContainsFunc(b.byOrder, hasASide):
+	case slices.ContainsFunc(b.byOrder, hasASide), len(b.byOrder) > 0 && w.overlooked:
 		return sideByOrder
 	}
 	return inexcusable

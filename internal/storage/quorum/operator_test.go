@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"maps"
+	"slices"
 
 	"driftwood/internal/ring"
 )
@@ -24,6 +25,82 @@ func (w *world) name(id ring.ID) {
 	w.date++
 	gone[id] = w.date
 	w.orders.Gone, w.restored = gone, w.restored&^(1<<id)
+	for i, r := range w.runs {
+		w.runs[i].defiant = r.defiant || r.ID == id && !r.stopped
+	}
+}
+
+// A command is a write-off that has abandoned the partition, and has yet to replace its quorum. The zero value is none.
+type command struct {
+	roll   Roll
+	date   int64
+	afresh bool
+}
+
+// callRoll is the first half of a write-off that names some machines, and that some runs answer. It reports whether it abandons the partition.
+func (w *world) callRoll(named func(ring.ID) bool, founderIsKnown bool, runs ...int) bool {
+	roll := Roll{}
+	for id := range ring.ID(len(w.campuses)) {
+		earlier := w.mistake == countEarlierWriteOffs && w.orders.Gone[id] != 0
+		if w.mistake != trustARestoredAuthority || id < MinMembers {
+			roll[id] = Attendance{Named: named(id) || earlier, Founder: founderIsKnown && id == 0}
+		}
+	}
+	var answers []Vote
+	for _, i := range runs {
+		a := roll[w.runs[i].ID]
+		a.Answered = true
+		roll[w.runs[i].ID], answers = a, append(answers, w.runs[i].Vote)
+	}
+	merged := tally(answers).History
+	if w.mistake == askOneHistory {
+		merged = answers[0].History
+	}
+	if w.command = (command{}); merged.Lost(w.orders.Gone, answers) && w.mayLeaveOut(roll, roll.Absent(), merged.Empty()) {
+		w.command = command{roll, w.date, merged.Empty()}
+	}
+	return w.command.roll != nil
+}
+
+// confirm is the second half: some runs take the gap, and show it. It reports whether the quorum may now be replaced.
+func (w *world) confirm(runs ...int) bool {
+	c := w.command
+	if c.roll == nil {
+		return false
+	}
+	c.roll = maps.Clone(c.roll)
+	for _, i := range runs {
+		r := &w.runs[i]
+		r.hasGap = w.mistake != replaceWithoutGap
+		w.learn(r, History{})
+		a := c.roll[r.ID]
+		a.Answered, a.HasGap = true, true
+		c.roll[r.ID] = a
+	}
+	awaited := slices.DeleteFunc(c.roll.WithoutGap(), func(id ring.ID) bool { return w.mistake == excuseTheNamed && c.roll[id].Named })
+	if w.command = c; !w.mayLeaveOut(c.roll, awaited, c.afresh) {
+		return false
+	}
+	w.orders.Replaced, w.command = c.date, command{}
+	w.overlooked = w.overlooked || slices.ContainsFunc(w.runs, func(r run) bool { return !r.stopped && !r.hasGap && !slices.Contains(awaited, r.ID) })
+	return true
+}
+
+func (w *world) mayLeaveOut(roll Roll, ids []ring.ID, afresh bool) bool {
+	switch w.mistake {
+	case leaveOutTwo:
+		return len(ids) <= 2 && !slices.Contains(ids, 0)
+	case leaveOutTheFounder:
+		return len(ids) <= 1
+	}
+	return roll.MayLeaveOut(ids, afresh)
+}
+
+func (w *world) isWrittenOff(id ring.ID) bool { return w.orders.Gone[id] != 0 }
+
+// replaceLost is both halves, for a write-off that names every machine that has been written off so far.
+func (w *world) replaceLost(runs ...int) bool {
+	return w.callRoll(w.isWrittenOff, false, runs...) && w.confirm(runs...)
 }
 
 // resign has a run hear that it is written off, and go on as a newcomer. It reports whether that was news.

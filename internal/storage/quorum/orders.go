@@ -12,6 +12,18 @@ type Orders struct {
 	Vouched map[uint32]bool
 	// Standing says that no disk is ever restored, so that every run counts as vouched for.
 	Standing bool
+	// Replaced is the date of the latest write-off that may replace a lost quorum of this partition: see roll.go.
+	Replaced int64
+}
+
+// standIns returns those of some silent members of c that count as agreeing to a successor, because they are written off.
+// If they are a quorum, they may have agreed to another of which nobody here knows.
+func (o Orders) standIns(c Config, silent Set) Set {
+	gone := o.Gone.Among(c) & silent
+	if gone != 0 && o.Replaced <= c.AsOf && c.rule().quorum(gone) {
+		return 0
+	}
+	return gone
 }
 
 // vouchesFor reports whether a run may stand for the member of c in some place. None may for one that is written off.

@@ -107,6 +107,7 @@ func TestWriteOffsOpenNothingBelowARival(t *testing.T) {
 	w.writeOff(0)
 	w.writeOff(1)
 	w.writeOff(2)
+	w.orders.Replaced = w.date // and no gap, which would hide the fault
 	proposing(5, 6, 7)(w)
 	proposing(8, 9, 10)(w)
 	if !w.elect(8, 3, 4) {
@@ -163,8 +164,7 @@ func TestAMemberThatForgetsNeverServesAgain(t *testing.T) {
 	w.mustNotDeny(t)
 }
 
-// The order's side must go on, or no write-off would ever end a doubt. The other side must go on, or one dead machine
-// would stop every 404. And nobody is alive who could tell either of the other.
+// Nobody is alive who could tell either side of the other, so the order's side must wait.
 func TestAWriteOffCannotKnowWhatTheDeadHadAgreedTo(t *testing.T) {
 	w := newWorld("YYYYYYYYY", 4, "")
 	proposing(4, 5, 6)(w)
@@ -174,10 +174,9 @@ func TestAWriteOffCannotKnowWhatTheDeadHadAgreedTo(t *testing.T) {
 		w.writeOff(dead)
 	}
 	proposing(3, 7, 8)(w)
-	w.elect(3)
-	w.talk(3, 7)
-	w.mustPut(t, 3, 7)
-	w.mustDenyWith(t, sideByOrder)
+	if w.replaceLost(3, 7, 8) || w.elect(3) {
+		t.Fatal("4, 5 and 6 would deny what it records")
+	}
 }
 
 // Four keepers could have waited for the silent one. These have a margin of 3, so the first side is bound to go on
@@ -193,10 +192,9 @@ func TestAWriteOffCannotKnowItEvenWithAFullMargin(t *testing.T) {
 		w.writeOff(dead)
 	}
 	proposing(cutOff...)(w)
-	w.elect(cutOff...)
-	w.talk(cutOff...)
-	w.mustPut(t, cutOff...)
-	w.mustDenyWith(t, sideByOrder)
+	if w.replaceLost(cutOff...) || w.elect(cutOff...) {
+		t.Fatal("the first side would deny what it records")
+	}
 }
 
 // The write-off of the dead stands for no more than their word. It is no blanket excuse for what comes after.
@@ -205,6 +203,7 @@ func TestAChangeThatAWriteOffConfirmedExcusesNothingByItself(t *testing.T) {
 	for dead := range ring.ID(3) {
 		w.writeOff(dead)
 	}
+	w.replaceLost(3, 4, 5)
 	proposing(3, 4, 5)(w)
 	w.elect(3, 4)
 	w.talk(3, 4)
@@ -220,6 +219,7 @@ func TestTwoLiveSidesExcuseNothingOnTheSideOfThePut(t *testing.T) {
 	for cutOff := range ring.ID(3) {
 		w.name(cutOff)
 	}
+	w.replaceLost(3, 4, 5)
 	proposing(3, 4, 5)(w)
 	w.elect(3, 4)
 	w.talk(3, 4, 5)
@@ -238,6 +238,7 @@ func TestAWriteOffCannotTellARollbackFromAPowerCut(t *testing.T) {
 	w.mustPut(t, 0, 1)
 	w.writeOff(2)
 	w.writeOff(3)
+	w.replaceLost(4, 5, 6)
 	proposing(4, 5, 6)(w)
 	w.elect(4, 5, 6)
 	w.talk(4, 5, 6)

@@ -163,7 +163,7 @@ func (t *Tally) MayOpen(proposal ConfigID) bool {
 			return true
 		}
 		waited := c.pending()
-		backers = (backers | t.Orders.Gone.Among(c)) & waited
+		backers = backers&waited | t.Orders.standIns(c, waited&^backers)
 		enough = enough || opens && backers.len() >= c.Quorum()
 		unanimous = unanimous && c.Members != nil && backers == waited
 	}

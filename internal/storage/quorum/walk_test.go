@@ -27,6 +27,7 @@ type troubles struct{ rollbacks, emptying, writeOffs, rashWriteOffs, forgetting 
 
 type walkTotals struct {
 	acknowledged, opened, retiredEpochs int
+	replaced                            int                       // lost quorums
 	reads                               [GapAfterWriteOff + 1]int // that were covered
 	margins                             [MaxMargin + 1]int        // of the configurations that took a write
 	excused                             map[excuse]int
@@ -152,6 +153,9 @@ func (w *walk) gossip(group []int) {
 		}
 	}
 	w.obey(group[0], w.orders)
+	if w.confirm(group...) {
+		w.replaced++
+	}
 	if w.IntN(3) == 0 {
 		w.fold(group[0])
 	}
@@ -241,7 +245,15 @@ func (w *walk) trouble(group []int) {
 				w.writeOff(w.runs[i].ID)
 			}
 		}
+		if inReach := w.inReachOf(group[0]); w.writeOffs && len(inReach) > 0 {
+			w.callRoll(w.isWrittenOff, false, inReach...)
+		}
 	}
+}
+
+// inReachOf lists the runs on one's side of the cut.
+func (w *walk) inReachOf(run int) []int {
+	return slices.DeleteFunc(w.everybody(), func(i int) bool { return w.runs[i].stopped || w.side[i] != w.side[run] })
 }
 
 // writeOffRestored names the machines that were restored. Most of their runs hear of it.

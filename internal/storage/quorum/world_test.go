@@ -19,6 +19,9 @@ type world struct {
 	date     int64  // of the last write-off
 	restored uint64 // a bit for each node that was restored or cloned, and not written off since
 	folds    uint32
+	command  command
+	// overlooked says that a quorum was replaced while a machine that was named, or a clone of one that answered, ran on unheard.
+	overlooked bool
 
 	keys, proposals int
 	put, read       []Vote // the votes so far
@@ -55,6 +58,8 @@ type run struct {
 	stopped bool
 	former  []uint32 // the runs that it descends from
 	obeyed  int64    // the date of the last write-off of itself
+	hasGap  bool     // it holds the order that abandons the partition
+	defiant bool     // for the judge: it was written off while it ran
 	// For the judge alone: the writes that it voted on itself, and the configurations that it handed off.
 	took, left writes
 
@@ -137,7 +142,9 @@ func (r *run) disown() {
 }
 
 func (w *world) learn(r *run, h History) {
-	r.History = r.History.Merge(h)
+	if r.History = r.History.Merge(h); r.hasGap && !r.History.Empty() {
+		r.History = r.History.Merge(History{WrittenOff: true})
+	}
 	isStranger := func(run uint32) bool { return !slices.Contains(r.former, run) }
 	if w.mistake != heirToItsClone && slices.ContainsFunc(r.History.RunsOf(r.Member), isStranger) {
 		r.disown()
@@ -309,6 +316,7 @@ func (w *world) recovers() error {
 		}
 	}
 	talk()
+	w.replaceLost(live...)
 	w.vouch(live...)
 	talk()
 	w.propose(leader, members[:min(len(members), peer.WindowSize)], 0)
