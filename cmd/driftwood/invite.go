@@ -96,8 +96,8 @@ type serveCommand struct {
 	authorityDir
 	Listen string     `default:":7472" placeholder:"IP:PORT" help:"The TCP port for joining and renewing (default ${default})."`
 	Join   []addrPort `required:"" placeholder:"IP:PORT" help:"The members that every credential names. Name always-on machines on several campuses."`
-	API    string     `placeholder:"IP:PORT" help:"A node that finds each newcomer a few random members to try first, and that is given any revocation or takedown that it has lost."`
-	Token  string     `env:"DRIFTWOOD_TOKEN" placeholder:"TOKEN" help:"That node's token, if it is on another machine."`
+	API    string     `type:"pasted" placeholder:"IP:PORT" help:"A node that finds each newcomer a few random members to try first, and that is given any revocation or takedown that it has lost."`
+	Token  string     `env:"DRIFTWOOD_TOKEN" type:"pasted" placeholder:"TOKEN" help:"That node's token, if it is on another machine."`
 }
 
 func (serveCommand) Help() string {

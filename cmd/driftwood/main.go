@@ -99,7 +99,7 @@ func run(ctx context.Context, args []string) error {
 	}
 	command, err := newParser().Parse(args)
 	if err == nil {
-		err = checkRepeats(command)
+		err = checkFlags(command)
 	}
 	if err != nil {
 		return usageError{err}
@@ -108,14 +108,20 @@ func run(ctx context.Context, args []string) error {
 	return command.Run()
 }
 
-// checkRepeats refuses a flag with the tag "once" that is given twice. The parser keeps the last value, and the user would believe that the command had covered both.
-func checkRepeats(command *kong.Context) error {
+// checkFlags refuses what the parser would take for something else than was meant. It keeps only the last value of a flag, so one with
+// the tag "once" may not be repeated. And it takes --confirmation=false for a required flag that was given, so such a flag must be true.
+func checkFlags(command *kong.Context) error {
 	seen := map[*kong.Flag]bool{}
 	for _, step := range command.Path {
-		if seen[step.Flag] {
-			return fmt.Errorf("--%s can be given only once", step.Flag.Name)
+		flag := step.Flag
+		switch {
+		case flag == nil:
+		case seen[flag] && flag.Tag.Has("once"):
+			return fmt.Errorf("--%s can be given only once", flag.Name)
+		case flag.Tag.Required && flag.IsBool() && !flag.Target.Bool():
+			return fmt.Errorf("nothing was done, since --%s is false", flag.Name)
 		}
-		seen[step.Flag] = step.Flag != nil && step.Flag.Tag.Has("once")
+		seen[flag] = true
 	}
 	return nil
 }

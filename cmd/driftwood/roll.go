@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -31,11 +33,13 @@ func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err e
 
 // listOutOfReach says who did not answer a roll call: keepers, and each campus's machines that may store.
 // The authority's own list counts too, since restored machines know nothing of those that joined after their backup.
-func listOutOfReach(out io.Writer, issuer *authority.Authority, roll client.Roll) {
+func listOutOfReach(out io.Writer, issuer *authority.Authority, roll client.Roll) error {
 	const mostNamed = 24
 	storers, err := issuer.MayStore()
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // as in a backup from before the first member
 		fmt.Fprintln(out, "Cannot tell which campuses are out of reach:", err)
+	} else if err != nil {
+		return err
 	}
 	var lines []string
 	for _, campus := range slices.Sorted(maps.Keys(storers)) {
@@ -59,6 +63,7 @@ func listOutOfReach(out io.Writer, issuer *authority.Authority, roll client.Roll
 	} else if err == nil {
 		fmt.Fprintln(out, "Every machine that may store is in reach.")
 	}
+	return nil
 }
 
 // union is sorted, and has each once.

@@ -95,8 +95,9 @@ func (c writeOffCommand) preview(ctx context.Context) error {
 		roll, err = callRoll(ctx, c.client())
 	}
 	if err == nil {
-		listOutOfReach(os.Stderr, issuer, roll)
-	} else {
+		err = listOutOfReach(os.Stderr, issuer, roll)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "Cannot tell who is out of reach:", err)
 	}
 	return usageError{errors.New("nothing was written off: if no machine that is out of reach still runs, add --they-are-gone")}
@@ -131,7 +132,9 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 	}
 	roll, rollErr := callRoll(ctx, node)
 	if already == nil {
-		listOutOfReach(os.Stderr, issuer, roll)
+		if err := listOutOfReach(os.Stderr, issuer, roll); err != nil {
+			return "", nil, fmt.Errorf("nothing was written off: %w", err)
+		}
 	}
 	if c.takesMissing() { // a machine that is no keeper just now is missed too
 		gone = slices.DeleteFunc(gone, func(id ring.ID) bool {
@@ -154,9 +157,10 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 			return "", nil, fmt.Errorf(unrestored, err)
 		}
 	}
-	// One date for all. An order does nothing unless it is dated after every earlier write-off, and any clock may be wrong.
-	date := slices.MaxFunc([]time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond), issuer.LastWriteOff().Add(time.Millisecond)}, time.Time.Compare)
-	ordinal := 1 + max(status.WriteOffs, issuer.CountWriteOffs())
+	date, ordinal, err := nextWriteOff(issuer, status)
+	if err != nil {
+		return "", nil, err
+	}
 	if err := signAll(ctx, issuer, node, member.Numbered(member.WriteOffsOf(gone), ordinal), date); err != nil {
 		return "", nil, fmt.Errorf("the write-off may have been signed, and then takes effect with the next vouch or write-off: %w", err)
 	}
@@ -169,15 +173,31 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 	return status.ID, gone, nil
 }
 
+// nextWriteOff returns a date and an ordinal after those of every earlier write-off. An order does nothing otherwise, and any clock may be wrong.
+func nextWriteOff(issuer *authority.Authority, status client.Status) (time.Time, int, error) {
+	earlier, err := issuer.WriteOffs()
+	dates := []time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond)}
+	var count member.WriteOffCount
+	for _, order := range earlier {
+		dates = append(dates, order.Time().Add(time.Millisecond))
+		count.Add(order)
+	}
+	return slices.MaxFunc(dates, time.Time.Compare), 1 + max(status.WriteOffs, count.Total()), err
+}
+
 // giveWriteOffs gives the earlier ones again, since restored disks may have lost them. It comes before every vouch, which would
 // otherwise cover the restored machines that they name, and before every write-off, whose lists no earlier order can reach.
 func giveWriteOffs(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
-	for _, order := range issuer.NumberedWriteOffs() {
+	earlier, err := issuer.WriteOffs()
+	for _, order := range earlier {
+		if order.Ordinal() == 0 { // it never spoke of a restore, and may have been refused
+			continue
+		}
 		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
 			return err
 		}
 	}
-	return nil
+	return err
 }
 
 // machines returns those that the command names, in ring order.

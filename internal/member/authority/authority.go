@@ -2,7 +2,7 @@
 //
 //	authority.key    the key: whoever has it owns the network
 //	campuses/XXXX    the name that each abbreviation stands for
-//	members.log      a line for each certificate, for the operator to search
+//	members.log      a line for each certificate
 //	invitations/X/   the terms of an invitation, and a file for each time that it was used
 //	seals/X          what shows that the invitation's folder is no older copy
 //	members/ID       the invitation that a member came by
@@ -20,23 +20,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
-	"time"
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 )
 
 const (
 	keyFile = "authority.key"
 	keyType = "DRIFTWOOD AUTHORITY KEY 1"
-
-	logFile   = "members.log"
-	logFormat = "%s node=%s campus=%q publish=%t store=%t" // the start of each line
 )
 
 // Authority admits members to one network.
@@ -103,47 +96,6 @@ func (a *Authority) registerCampus(name string) error {
 	}
 	if string(first) != name {
 		return fmt.Errorf("nodes could not tell campus %q from campus %q, as the names hash alike: spell it differently", name, first)
-	}
-	return nil
-}
-
-// MayStoreOn lists the members of a campus that were ever given the right to store.
-func (a *Authority) MayStoreOn(campus string) ([]ring.ID, error) {
-	byCampus, err := a.MayStore()
-	return byCampus[campus], err
-}
-
-// MayStore is MayStoreOn for every campus.
-func (a *Authority) MayStore() (map[string][]ring.ID, error) {
-	byCampus := map[string][]ring.ID{}
-	text, err := os.ReadFile(filepath.Join(a.dir, logFile))
-	if err != nil {
-		return nil, fmt.Errorf("cannot read the list of members: %w", err)
-	}
-	for line := range strings.Lines(string(text)) {
-		var date, node string
-		var terms member.Terms
-		_, lineErr := fmt.Sscanf(line, logFormat, &date, &node, &terms.Campus, &terms.MayPublish, &terms.MayStore)
-		if id, err := ring.ParseID(node); lineErr == nil && err == nil && terms.MayStore {
-			byCampus[terms.Campus] = append(byCampus[terms.Campus], id)
-		}
-	}
-	for campus, ids := range byCampus {
-		slices.Sort(ids)
-		byCampus[campus] = slices.Compact(ids) // each renewal has a line
-	}
-	return byCampus, nil
-}
-
-func (a *Authority) log(c member.Certificate, how string) error {
-	file, err := os.OpenFile(filepath.Join(a.dir, logFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err == nil {
-		_, err = fmt.Fprintf(file, logFormat+" expires=%s %s\n",
-			time.Now().UTC().Format(time.RFC3339), c.ID, c.Campus, c.MayPublish, c.MayStore, c.Expires, how)
-		err = errors.Join(err, file.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("cannot record the member: %w", err)
 	}
 	return nil
 }

@@ -39,11 +39,11 @@ func (a *Authority) Kept(name string) (member.Writ, error) {
 	path := filepath.Join(a.dir, "orders", name)
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return member.Writ{}, err
+		return member.Writ{}, unreadable(err)
 	}
 	writ, ok := a.Network().ParseWrit(text)
 	if !ok {
-		return member.Writ{}, fmt.Errorf("%s is damaged: remove it, and give that order again", path)
+		return member.Writ{}, fmt.Errorf("%s is damaged: put that one file back from a backup, or else remove it and give that order again before any other", path)
 	}
 	return writ, nil
 }
@@ -73,59 +73,53 @@ func (a *Authority) Found(now time.Time, deliver func(member.Order) error) error
 	return nil
 }
 
-// LastWriteOff is the latest date on a write-off that it has kept, or the zero time.
-func (a *Authority) LastWriteOff() (last time.Time) {
-	for _, order := range a.writeOffs() {
-		if order.Time().After(last) {
-			last = order.Time()
-		}
-	}
-	return last
-}
+// WriteOffs returns all that it has signed.
+func (a *Authority) WriteOffs() ([]member.Order, error) { return a.signed("write") }
 
-// CountWriteOffs is how many it has given.
-func (a *Authority) CountWriteOffs() int {
-	var count member.WriteOffCount
-	for _, order := range a.writeOffs() {
-		count.Add(order)
+// StandingVouches names all that it has signed, withdrawn or not.
+func (a *Authority) StandingVouches() (names []int64, _ error) {
+	orders, err := a.signed("standing")
+	for _, order := range orders {
+		names = append(names, order.Issued)
 	}
-	return count.Total()
-}
-
-// NumberedWriteOffs are those that no vouch or later write-off may overtake. One with no ordinal never spoke of a restore, and may have been refused.
-func (a *Authority) NumberedWriteOffs() []member.Order {
-	return slices.DeleteFunc(a.writeOffs(), func(order member.Order) bool { return order.Ordinal() == 0 })
-}
-
-func (a *Authority) writeOffs() (orders []member.Order) {
-	dir := filepath.Join(a.dir, "orders")
-	entries, _ := os.ReadDir(dir) // there may be none
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), "write-off-") {
-			continue
-		}
-		text, _ := os.ReadFile(filepath.Join(dir, entry.Name())) // one that cannot be read is as one that was lost
-		if order, ok := a.Network().ParseOrder(text); ok {
-			orders = append(orders, order)
-		}
-	}
-	return orders
+	return names, err
 }
 
 // Final returns the names of its revocations, takedowns and withdrawals, sorted. Those mean the same whenever they are given, so every node
 // must have them. A vouch or a write-off is the operator's word about one moment, and is not among them.
-func (a *Authority) Final() (names []string, _ error) {
+func (a *Authority) Final() ([]string, error) {
+	return a.names("revoke", "takedown", "takedowns", "withdrawal")
+}
+
+// signed returns every order whose name begins with a word, or an error: an order that cannot be read still binds.
+func (a *Authority) signed(word string) (orders []member.Order, _ error) {
+	names, err := a.names(word)
+	for _, name := range names {
+		writ, err := a.Kept(name)
+		if err != nil {
+			return nil, err
+		}
+		orders = append(orders, writ.Order)
+	}
+	return orders, err
+}
+
+// names lists the orders whose names begin with one of some words, sorted.
+func (a *Authority) names(words ...string) (names []string, _ error) {
 	entries, err := os.ReadDir(filepath.Join(a.dir, "orders"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, unreadable(err)
 	}
 	for _, entry := range entries {
-		switch verb, _, _ := strings.Cut(entry.Name(), "-"); verb {
-		case "revoke", "takedown", "takedowns", "withdrawal":
+		if first, _, _ := strings.Cut(entry.Name(), "-"); slices.Contains(words, first) {
 			names = append(names, entry.Name())
 		}
 	}
 	return names, nil
+}
+
+func unreadable(err error) error {
+	return fmt.Errorf("cannot read the authority's earlier orders: %w: all of its folder must be readable by this account, also what was made under sudo", err)
 }
 
 func (a *Authority) orderPath(order member.Order) string {

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"syscall"
 
 	"driftwood/internal/host/textfile"
 	"driftwood/internal/member"
@@ -105,11 +107,15 @@ func write(path string, content []byte, publish func(from, to string) error) err
 	return SyncFolder(folder)
 }
 
-// SyncFolder makes the names of the new files in a folder outlast a crash.
+// SyncFolder makes the names of the new files in a folder outlast a crash, wherever folders can be synced.
 func SyncFolder(folder string) error {
-	if dir, err := os.Open(folder); err == nil {
-		_ = dir.Sync() // Windows cannot sync a folder.
-		return dir.Close()
+	dir, err := os.Open(folder)
+	if err == nil {
+		err = errors.Join(dir.Sync(), dir.Close())
 	}
-	return nil
+	// Windows and write-only folders deny it, and some network file systems lack the call.
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || runtime.GOOS == "windows" {
+		return nil
+	}
+	return err
 }
