@@ -104,9 +104,12 @@ func (f *faculty) destroyHolders(keys ...string) {
 			return nil
 		})
 		if !slices.Contains(holders, f.lecturer) {
+			writeOff := []string{"authority", "write-off", f.AuthorityDir(), "--they-are-gone", "--api", f.lecturer.API}
 			for _, holder := range holders {
 				f.Kill(holder)
+				writeOff = append(writeOff, holder.ID)
 			}
+			f.expect(0, "", writeOff...) // four of twelve could be hiding a newer edition
 			return
 		}
 	}
@@ -134,10 +137,11 @@ func TestPublishingAgainMendsACourseThatLostAFileOrItsRecord(t *testing.T) {
 	}
 }
 
-func TestACourseIsReadAndCorrectedWhileMostMachinesAreOff(t *testing.T) {
+func TestACourseIsReadButNotChangedWhileMostMachinesAreOff(t *testing.T) {
 	t.Parallel()
 	f := newFaculty(t, 9)
-	first := f.publish(coursetest.Tree{"exam": []byte("wrong")})
+	wrong := coursetest.Tree{"exam": []byte("wrong")}
+	first := f.publish(wrong)
 	f.awaitEdition(first)
 	f.everywhere(f.labs, func(n *localnet.Node) error { // or the four that stay may be all of a young network's list
 		status, err := n.Client.Status(t.Context())
@@ -146,6 +150,7 @@ func TestACourseIsReadAndCorrectedWhileMostMachinesAreOff(t *testing.T) {
 		}
 		return err
 	})
+	f.fetch(f.lecturer, wrong, "") // its holders may all go off
 	stay := slices.Clone(f.labs[:4])
 	for _, lab := range f.labs[4:] {
 		f.Kill(lab)
@@ -156,13 +161,14 @@ func TestACourseIsReadAndCorrectedWhileMostMachinesAreOff(t *testing.T) {
 		t.Fatalf("without a quorum: %+v, %v", got, err)
 	}
 
-	tree := coursetest.Tree{"exam": []byte("right")}
-	second := f.publish(tree)
-	f.fetch(stay[1], tree, "unconfirmed")
+	f.fetch(f.lecturer, wrong, "unconfirmed")
+	if got, err := f.lecturer.Client.SetCourse(t.Context(), "algebra", first.Key); !errors.Is(err, client.ErrRetryLater) {
+		t.Errorf("an edition was signed without a quorum: %+v, %v", got, err)
+	}
 	for _, lab := range f.labs[4:] {
 		f.restart(lab)
 	}
-	f.awaitEdition(second)
+	f.awaitEdition(f.publish(coursetest.Tree{"exam": []byte("right")}))
 }
 
 func TestACorrectionFromAnEmptyDiskOutlivesTheReturnOfWrittenOffMachines(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/names"
 	"driftwood/internal/ring"
@@ -19,8 +21,6 @@ import (
 const (
 	// After a failure an announcement is tried again, at first soon and then seldom.
 	shortestPause, longestPause = 5 * time.Second, 10 * time.Minute
-	// lostAfter is how many tries in a row must fail before this member's last drawer is taken for lost.
-	lostAfter = 4
 )
 
 func drawerLabel(author ring.ID) string { return "catalogue/drawer/" + author.String() }
@@ -81,7 +81,7 @@ func (a *announcer) run(ctx context.Context) {
 		this := a.next
 		a.next = &attempt{ended: make(chan struct{})}
 		a.mu.Unlock()
-		this.err = a.announce(ctx, failures)
+		this.err = a.announce(ctx)
 		close(this.ended)
 
 		var again <-chan time.Time
@@ -126,7 +126,7 @@ func (a *announcer) runFolds(ctx context.Context) {
 	}
 }
 
-func (a *announcer) announce(ctx context.Context, failures int) error {
+func (a *announcer) announce(ctx context.Context) error {
 	remembered, err := a.remembered(ctx)
 	if err != nil {
 		return err
@@ -135,10 +135,13 @@ func (a *announcer) announce(ctx context.Context, failures int) error {
 	var last checkpoint
 	var beside sync.WaitGroup
 	beside.Go(func() { last = a.newDescent().newest(ctx) })
-	version, text, err := a.file(ctx, remembered, failures >= lostAfter)
+	next, err := a.file(ctx, remembered)
 	beside.Wait()
 	if err == nil {
-		err = a.append(ctx, last.end, version, text)
+		err = a.append(ctx, last.end, next.version, next.text)
+	}
+	if err == nil {
+		err = a.checkAlone(ctx, next)
 	}
 	if err == nil || errors.Is(err, errUnfolded) {
 		signal(a.mayFold)
@@ -151,43 +154,78 @@ func (a *announcer) announce(ctx context.Context, failures int) error {
 	return nil
 }
 
+// A filing is a version of this member's drawer, and the notes of the versions that it has taken in.
+type filing struct {
+	version uint32
+	text    []byte
+	from    []blob.Key
+}
+
 // file stores the next version of this member's drawer under its own label, where its other machines find it.
-func (a *announcer) file(ctx context.Context, remembered []Card, mayBeLost bool) (version uint32, text []byte, err error) {
-	filed, version, err := a.filed(ctx, mayBeLost)
+func (a *announcer) file(ctx context.Context, remembered []Card) (filing, error) {
+	filed, notes, err := a.filed(ctx)
 	if err != nil {
-		return 0, nil, err
+		return filing{}, err
 	}
 	isNobodysBusiness := func(c Card) bool {
 		_, wasFiled := filed[c.Name]
 		isOthers := c.Name.Publisher != a.self && c.Second != a.self
 		return isOthers || c.Unlisted && !wasFiled
 	}
-	text, err = a.noteOf(ctx, newDrawer(a.self, merge(filed, slices.DeleteFunc(remembered, isNobodysBusiness))))
-	if err != nil {
-		return 0, nil, err
+	next := filing{version: 1, from: notes}
+	if len(notes) > 0 {
+		next.version += notes[0].Serial()
 	}
-	return version + 1, text, a.patient.PostNote(ctx, drawerLabel(a.self), version+1, text)
+	next.text, err = a.noteOf(ctx, newDrawer(a.self, merge(filed, slices.DeleteFunc(remembered, isNobodysBusiness))))
+	if err != nil {
+		return filing{}, err
+	}
+	return next, a.patient.PostNote(ctx, drawerLabel(a.self), next.version, next.text)
 }
 
-// filed returns this member's last drawer, and its version. If that may be lost, an earlier one will do.
-func (a *announcer) filed(ctx context.Context, mayBeLost bool) (cards map[names.Name]Card, version uint32, _ error) {
-	cards = map[names.Name]Card{}
+// checkAlone fails if another of this member's machines has filed a drawer meanwhile. The next try takes that in.
+func (a *announcer) checkAlone(ctx context.Context, own filing) error {
+	known := append(own.from, blob.NoteKey(blob.NewNote(blob.LabelFor(drawerLabel(a.self)), a.self, own.version, own.text)))
+	notes, err := a.versions(ctx)
+	if slices.ContainsFunc(notes, func(key blob.Key) bool { return key.Serial()+1 >= own.version && !slices.Contains(known, key) }) {
+		return fmt.Errorf("%w: another machine is announcing this member's courses too", client.ErrRetryLater)
+	}
+	return err
+}
+
+// versions lists the notes of this member's last drawers, the newest first.
+func (a *announcer) versions(ctx context.Context) ([]blob.Key, error) {
 	listing, _ := a.store.Notes(ctx, drawerLabel(a.self), a.self)
 	if !listing.Final() {
-		return cards, 0, listing.Err()
+		return nil, listing.Err()
 	}
-	for _, key := range listing.By(a.self) {
-		version = max(version, key.Serial())
-		v, err := a.readDrawer(ctx, key)
-		if err != nil && !mayBeLost {
-			return cards, 0, err
-		}
-		if d, found := v[a.self]; found {
-			d.each(a.self, func(c Card, _ drawer) { cards[c.Name] = c.whole() })
+	return listing.By(a.self), nil
+}
+
+// filed returns the cards of this member's last drawer, or drawers if two machines have filed one version.
+// An earlier one will do only if those are proved lost.
+func (a *announcer) filed(ctx context.Context) (cards map[names.Name]Card, notes []blob.Key, err error) {
+	cards = map[names.Name]Card{}
+	notes, err = a.versions(ctx)
+	var read uint32
+	for _, key := range notes {
+		if key.Serial() < read {
 			break
 		}
+		v, err := a.readDrawer(ctx, key)
+		if err != nil && !errors.Is(err, client.ErrLost) {
+			return cards, nil, err
+		}
+		if d, found := v[a.self]; found {
+			read = key.Serial()
+			d.each(a.self, func(c Card, _ drawer) {
+				if c.Number >= cards[c.Name].Number {
+					cards[c.Name] = c.whole()
+				}
+			})
+		}
 	}
-	return cards, version, nil
+	return cards, notes, err
 }
 
 func (a *announcer) remembered(ctx context.Context) (cards []Card, _ error) {
@@ -212,6 +250,6 @@ func merge(filed map[names.Name]Card, remembered []Card) []Card {
 // complete is false if those that it has published from another machine are out of reach.
 func (c *Catalogue) Own(ctx context.Context) (cards []Card, complete bool, err error) {
 	remembered, err := c.announcer.remembered(ctx)
-	filed, _, unread := c.announcer.filed(ctx, false)
+	filed, _, unread := c.announcer.filed(ctx)
 	return merge(filed, remembered), unread == nil, err
 }

@@ -186,7 +186,7 @@ func TestAPublisherHasItsCoursesOnANewMachineAndAnOldDiskUndoesNothing(t *testin
 		fresh := old
 		fresh.Dir = w.TempDir()
 		alice = w.start(w.Context(), fresh)
-		w.change(alice)(alice.names.Withdraw(w.Context(), ended.Name))
+		w.change(alice)(alice.names.Withdraw(w.Context(), ended.Name, nil))
 		cards, complete, _ := alice.Own(w.Context())
 		if got := slices.Sorted(slices.Values(namesOf(Results{Cards: cards}))); !complete || !slices.Equal(got, []string{"ended", "first"}) {
 			w.Errorf("the network knows that she has %v", got)
@@ -195,4 +195,67 @@ func TestAPublisherHasItsCoursesOnANewMachineAndAnOldDiskUndoesNothing(t *testin
 		w.publish(w.start(w.Context(), old), "third", "")
 		w.expect(w.member(), "", "third", "first")
 	})
+}
+
+func TestADrawerIsGivenUpOnlyIfItIsLost(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		inWorld(t, func(w world) {
+			config := w.config()
+			ctx, stop := context.WithCancel(w.Context())
+			old := w.start(ctx, config)
+			w.publish(old, "algebra", "")
+			drawers, _ := old.announcer.versions(ctx)
+			stop()
+			w.Before(func(call coursetest.Call) error {
+				switch {
+				case call.Method != "ReadNote" || call.Key != drawers[0]:
+					return nil
+				case isLost:
+					return client.ErrLost
+				}
+				return client.ErrRetryLater
+			})
+
+			time.Sleep(time.Minute)
+			config.Dir = w.TempDir()
+			fresh := w.start(w.Context(), config)
+			_, err := fresh.names.Publish(w.Context(), names.Name{Title: "topology"}, randomKey())
+			w.must(err)
+			if err := fresh.Announce(w.Context()); isLost {
+				w.must(err)
+				w.expect(w.member(), "topo", "topology")
+				return
+			}
+			time.Sleep(time.Hour)
+			w.Before(nil)
+			time.Sleep(longestPause)
+			w.expect(w.member(), "", "topology", "algebra")
+		})
+	}
+}
+
+func TestTwoMachinesThatAnnounceAtOnceDropNoCourse(t *testing.T) {
+	for range 10 {
+		inWorld(t, func(w world) {
+			config := w.config()
+			var machines []*Catalogue
+			for _, title := range []string{"algebra", "topology"} {
+				config.Dir = w.TempDir()
+				machine := w.start(w.Context(), config)
+				_, err := machine.names.Publish(w.Context(), names.Name{Title: title}, randomKey())
+				w.must(err)
+				machines = append(machines, machine)
+			}
+			w.Before(func(coursetest.Call) error {
+				time.Sleep(rand.N(100 * time.Millisecond))
+				return nil
+			})
+			for _, machine := range machines {
+				go machine.Announce(w.Context())
+			}
+			time.Sleep(time.Hour)
+			w.Before(nil)
+			w.expectCount(w.member(), 2)
+		})
+	}
 }

@@ -54,11 +54,11 @@ func TestWhatIsWithdrawnUnlistedOrTakenDownVanishes(t *testing.T) {
 			editions[name] = w.publish(alice, name, "A course")
 		}
 		w.publish(mallory, "revoked", "A course")
-		w.change(alice)(alice.names.Share(ctx, editions["shared"].Name, bob.names.Self.ID))
+		w.change(alice)(alice.names.Share(ctx, editions["shared"].Name, bob.names.Self.ID, nil))
 		bobs := w.change(bob)(bob.names.Publish(ctx, editions["shared"].Name, randomKey()))
 		w.expectCount(student, 7)
 
-		w.change(alice)(alice.names.Withdraw(ctx, editions["withdrawn"].Name))
+		w.change(alice)(alice.names.Withdraw(ctx, editions["withdrawn"].Name, nil))
 		w.change(alice)(alice.names.Revise(ctx, editions["unlisted"].Name, names.Revision{Unlisted: new(true)}))
 		w.TakeDown(editions["folder"].Key, editions["record"].Record, bobs.Key)
 		w.Revoke(mallory.names.Self.ID)

@@ -123,7 +123,9 @@ func (s *Store) find(key blob.Key) ([]byte, error) {
 		return nil, client.ErrGone
 	case copies > 0:
 		return s.blobs[key], nil
-	case recorded || s.noQuorum || s.gap != nil:
+	case recorded:
+		return nil, client.ErrLost
+	case s.noQuorum || s.gap != nil:
 		return nil, client.ErrRetryLater
 	}
 	return nil, client.ErrNotFound

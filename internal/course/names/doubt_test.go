@@ -33,12 +33,13 @@ func (w world) refuse(g *Registry, key byte) (turnUp func()) {
 }
 
 func TestARefusedEditionThatTurnsUpOverrulesNothingFromAnotherMachine(t *testing.T) {
-	for _, inDoubt := range []bool{true, false} {
+	for _, inGap := range []bool{true, false} {
 		for _, final := range []byte{1, 3} { // the edition in sight again, and a new one
 			inWorld(t, func(w world) {
 				alice := w.member(true)
 				w.publish(alice, algebra, 1)
-				if inDoubt {
+				if inGap {
+					alice.Store = afterReboots{alice.Store}
 					w.Outage()
 				}
 				w.refuse(alice, 66)
@@ -110,7 +111,7 @@ func TestNoEarlierLookupSaysThatACourseIsWithdrawn(t *testing.T) {
 		alice, student := w.member(true), w.member(false)
 		w.publish(alice, algebra, 1)
 		w.expectAt(student, algebra, 1, true)
-		w.ok(alice.Withdraw(w.Context(), algebra))
+		w.ok(alice.Withdraw(w.Context(), algebra, nil))
 		w.Before(func(call coursetest.Call) error {
 			if call.Method == "ReadNote" {
 				time.Sleep(time.Second)

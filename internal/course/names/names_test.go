@@ -1,6 +1,7 @@
 package names
 
 import (
+	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/member"
 	"driftwood/internal/ring"
@@ -252,13 +254,24 @@ func TestARecentLookupIsNeverOlderThanWhatWasServedSince(t *testing.T) {
 	})
 }
 
+// afterReboots turns an outage into a gap whose quorum answers.
+type afterReboots struct{ course.Store }
+
+func (s afterReboots) Notes(ctx context.Context, label string, from ring.ID) (course.Listing, error) {
+	listing, err := s.Store.Notes(ctx, label, from)
+	if err == nil && !listing.Final() {
+		listing.Gap = client.ErrGapAfterReboots
+	}
+	return listing, err
+}
+
 func TestAnEditionPublishedWhileEarlierOnesAreAwayOutranksThem(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	for name, c := range map[string]struct {
 		gapBefore, writeOff, otherMachine, oldDisk bool
 		before, after                              time.Duration // how far ahead the publisher's clock is
 	}{
-		"an outage":                             {},
+		"reboots":                               {},
 		"a write-off":                           {writeOff: true},
 		"a write-off, and another machine":      {writeOff: true, otherMachine: true},
 		"a clock that was fast":                 {before: 20 * year},
@@ -279,8 +292,13 @@ func TestAnEditionPublishedWhileEarlierOnesAreAwayOutranksThem(t *testing.T) {
 				if c.gapBefore {
 					w.LeaveGap()
 				}
+				inGapOfReboots := func(g *Registry) *Registry {
+					config := g.Config
+					config.Store = afterReboots{g.Store}
+					return New(config)
+				}
 				w.Outage() // so that the numbers have jumped before
-				w.publish(alice, algebra, 2)
+				w.publish(inGapOfReboots(alice), algebra, 2)
 				w.Return()
 				last := w.publish(alice, algebra, 3)
 
@@ -292,13 +310,13 @@ func TestAnEditionPublishedWhileEarlierOnesAreAwayOutranksThem(t *testing.T) {
 					alice = restored
 				}
 				alice.Node = wrongClock{w.Store, c.after}
-				if c.otherMachine || c.oldDisk {
-					if _, err := alice.Publish(w.Context(), asked, blob.Key{66}); !errors.Is(err, client.ErrRetryLater) || len(w.Keys()) > 0 {
-						w.Fatalf("without a quorum: %v, and %d notes were posted", err, len(w.Keys()))
-					}
+				if _, err := alice.Publish(w.Context(), asked, blob.Key{66}); !errors.Is(err, client.ErrRetryLater) || len(w.Keys()) > 0 {
+					w.Fatalf("without a quorum: %v, and %d notes were posted", err, len(w.Keys()))
 				}
 				if c.writeOff {
 					w.LeaveGap()
+				} else {
+					alice = inGapOfReboots(alice)
 				}
 				corrected := w.publish(alice, asked, 4)
 				w.expectAt(w.member(false), asked, 4, false)

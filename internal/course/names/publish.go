@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,8 +22,8 @@ const (
 	// Each write-off opens a range of edition numbers, for the courses that lie in a gap. Below the first are the
 	// Unix seconds until 2065.
 	firstRange, rangeSize = 3_000_000_000, 100_000
-	// A title that is forgotten only waits for a quorum.
-	signedTitles, signedLifetime = 1 << 12, 365 * 24 * time.Hour
+	// Two machines that have reserved one number each wait up to rivalPause, so that one goes first, and try so many times.
+	rivalPause, rivalTries = time.Second, 3
 )
 
 var errPublishLate = fmt.Errorf("%w: the edition could not be stored in time, though it may yet be seen: publish it again", client.ErrRetryLater)
@@ -48,11 +49,19 @@ type draft struct {
 	Terms
 }
 
+func (r record) draft() draft { return draft{r.Key, r.Terms} }
+
+// countsSecond reports whether readers would look for a second publisher's editions after this one.
+func (d draft) countsSecond() bool { return d.Grant.To != 0 && (d.key != NoFiles || d.Grant.Ending) }
+
 // A change makes the next edition of a course.
 type change struct {
-	edit    func(*draft) error
-	setsKey bool // so it can begin a course, and does without the newest edition if that is lost
-	holds   Condition
+	edit      func(*draft) error
+	setsKey   bool // so it can begin a course, and does without the newest edition if that is lost
+	withdraws bool // so it does without that too
+	holds     Condition
+	// then is for a change that takes two editions. It is told the first once that is acknowledged, and says whether to edit again.
+	then func(Resolved) bool
 }
 
 // apply signs and stores the edition that a change makes, within the time of one call.
@@ -71,7 +80,7 @@ func (g *Registry) apply(ctx context.Context, asked Name, c change) (Resolved, e
 	go func() { // a put cannot be called off, and the next edition waits for it
 		defer turn.Release(1)
 		var err error
-		edition, err = g.publish(ctx, asked, c)
+		edition, err = g.publishSteps(ctx, asked, c)
 		done <- err
 	}()
 	select {
@@ -82,8 +91,23 @@ func (g *Registry) apply(ctx context.Context, asked Name, c change) (Resolved, e
 	}
 }
 
-// publish has the edition's number stored before the edition. One that is refused may still turn up,
-// and whoever signs the next, on any machine, then knows to count higher.
+// publishSteps makes the editions of a change. It begins one again if another machine got in before its record was posted.
+func (g *Registry) publishSteps(ctx context.Context, asked Name, c change) (Resolved, error) {
+	for tries := 1; ; {
+		edition, err := g.publish(ctx, asked, c)
+		switch {
+		case err == errOutnumbered && tries < rivalTries: // commit wraps it
+			tries++
+			time.Sleep(rand.N(rivalPause))
+		case err == nil && c.then != nil && c.then(edition):
+			c.holds = nil
+		default:
+			return edition, err
+		}
+	}
+}
+
+// publish makes one edition. commit.go says why no other machine's can undo it.
 func (g *Registry) publish(ctx context.Context, asked Name, c change) (Resolved, error) {
 	s, err := g.surveyToSign(ctx, asked)
 	if err != nil {
@@ -106,21 +130,17 @@ func (g *Registry) publish(ctx context.Context, asked Name, c change) (Resolved,
 	if err != nil {
 		return Resolved{}, err
 	}
-	g.signed.Put(s.own.subject(), r.Number, 1)
 	var posts errgroup.Group
-	posts.Go(func() error { return g.post(ctx, s.own.numbers(), r.Number, nil) })
+	if r.Number != s.newest.Number {
+		posts.Go(func() error { return g.reserve(ctx, r, s) })
+	}
 	if claims {
 		posts.Go(func() error { return g.post(ctx, claimsLabel(asked.Title), 0, nil) })
 	}
 	if err := posts.Wait(); err != nil {
 		return Resolved{}, err
 	}
-	if s.newest.Grant.To == 0 {
-		err = g.post(ctx, s.own.editions(), r.Number, r.note)
-	} else {
-		err = g.postShared(ctx, r, s)
-	}
-	if err != nil {
+	if err := g.commit(ctx, r, s); err != nil {
 		return Resolved{}, err
 	}
 	_, err = g.serve(ctx, asked, r)
@@ -133,10 +153,9 @@ func (g *Registry) publish(ctx context.Context, asked Name, c change) (Resolved,
 func (g *Registry) nextRecord(next draft, s survey) (record, error) {
 	now, name := g.Node.NetworkTime(), s.own.name
 	highest := s.highestNumber(now)
-	isNewest := s.allRead && s.newest.exists() && int64(s.newest.Number) == highest
-	isOwn := s.newest.series() == s.own && s.newest.Number > s.othersHighest()
+	isNewest := s.lost() == nil && s.newest.exists() && int64(s.newest.Number) == highest
 	switch {
-	case isNewest && isOwn && next == draft{s.newest.Key, s.newest.Terms}:
+	case isNewest && s.newest.series() == s.own && next == s.newest.draft():
 		return s.newest, nil
 	case s.newest.saysMore:
 		return record{}, fmt.Errorf("%w: a later version of Driftwood signed the newest edition of %s: upgrade this node", client.ErrForbidden, name)
@@ -144,7 +163,7 @@ func (g *Registry) nextRecord(next draft, s survey) (record, error) {
 		return record{}, fmt.Errorf("%w: %s has run out of edition numbers: choose another name", client.ErrConflict, name)
 	}
 	number := uint32(highest + 1)
-	if next.Grant.To != s.newest.Grant.To {
+	if next.Grant.Since == thisEdition {
 		next.Grant.Since = number
 	}
 	if s.newest.IsWithdrawal() { // the course begins afresh

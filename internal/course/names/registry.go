@@ -20,6 +20,9 @@ import (
 	"driftwood/internal/ring"
 )
 
+// checkedRecords is more than the courses that one node's users open.
+const checkedRecords = 1 << 12
+
 // Node is what the registry's own node knows without asking others.
 type Node interface {
 	// RevokedAt is when the authority expelled a member, or the zero time.
@@ -45,8 +48,7 @@ type Registry struct {
 	Config
 	memory    memory
 	lookups   singleflight.Group
-	recent    *memo.Table[Name, Name]     // what lookups that were not confirmed have lately led to
-	signed    *memo.Table[string, uint32] // by title, the last number that this process has signed, even in vain
+	recent    *memo.Table[Name, Name] // what lookups that were not confirmed have lately led to
 	histories *memo.Table[string, []Edition]
 	checked   *memo.Table[string, record] // by proof, so that Own does not check every signature after each edition
 	signing   [256]*semaphore.Weighted    // by title, so that two editions from this node get different numbers
@@ -57,9 +59,8 @@ func New(config Config) *Registry {
 	g := &Registry{
 		Config: config, memory: newMemory(config.Dir),
 		recent:    memo.New[Name, Name](recentNames, recentLifetime),
-		signed:    memo.New[string, uint32](signedTitles, signedLifetime),
 		histories: memo.New[string, []Edition](historyRoom, historyLifetime),
-		checked:   memo.New[string, record](signedTitles, historyLifetime),
+		checked:   memo.New[string, record](checkedRecords, historyLifetime),
 	}
 	if g.Follower == nil {
 		g.Follower = noFollower{}

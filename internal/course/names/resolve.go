@@ -87,10 +87,10 @@ type sighting struct {
 	gap       error
 }
 
-// weigh takes account of one series' listing, and of whether its newer records could all be read.
-func (s *sighting) weigh(listing course.Listing, allRead bool) {
-	s.confirmed = s.confirmed && listing.Complete && allRead
-	s.inDoubt = s.inDoubt || !listing.Final() || !allRead
+// weigh takes account of one series' listing, and of any newer record in it that could not be read.
+func (s *sighting) weigh(listing course.Listing, unread error) {
+	s.confirmed = s.confirmed && listing.Complete && unread == nil
+	s.inDoubt = s.inDoubt || !listing.Final() || unread != nil
 	s.final = s.final && listing.Final()
 }
 
@@ -135,22 +135,27 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 	if served.Edition != kept.Edition {
 		kept = record{}
 	}
-	newest, allRead := g.newest(online, series{name: name}, listing, served.owners())
+	read := func(key blob.Key) (record, error) {
+		patience, cancel := context.WithTimeout(online, readLimit)
+		defer cancel()
+		return readRecord(patience, g.Store, g.Self.Network, name, key)
+	}
+	newest, unread := series{name: name}.newest(listing, served.owners(), read)
 	found := sighting{
 		newest: join(newest, served), served: served, kept: kept,
 		confirmed: claims.Complete, inDoubt: !claims.Final(), final: true, gap: listing.Gap,
 	}
-	found.weigh(listing, allRead)
+	found.weigh(listing, unread)
 	if !newest.exists() {
 		if len(listing.By(name.Publisher)) > 0 { // it is known, and may come into reach
 			found.gap = nil
 		}
 		return sighting{}, absent(name, found.confirmed, found.gap)
 	}
-	if seconds := (series{name, newest.Grant.To}); seconds.second != 0 && !newest.IsWithdrawal() {
+	if seconds := (series{name, newest.Grant.To}); newest.draft().countsSecond() {
 		listing = g.listOf(online, seconds, seconds.editions())
-		found.newest, allRead = g.newest(online, seconds, listing, found.newest)
-		found.weigh(listing, allRead)
+		found.newest, unread = seconds.newest(listing, found.newest, read)
+		found.weigh(listing, unread)
 	}
 	return found, nil
 }
@@ -228,24 +233,35 @@ func (g *Registry) listOf(ctx context.Context, s series, label string) course.Li
 	return listing
 }
 
-// newest returns the newest of known and the listed editions that can be read, and whether every listed record that
-// might be newer was read.
-func (g *Registry) newest(ctx context.Context, s series, listing course.Listing, known record) (newest record, allRead bool) {
-	newest, allRead = known, true
+// newest returns the newest of known and the listed editions that can be read, and why a listed record that might be
+// newer could not. That is client.ErrLost only if all such records are lost.
+func (s series) newest(listing course.Listing, known record, read func(blob.Key) (record, error)) (newest record, unread error) {
+	newest = known
+	var lost error
 	for _, key := range listing.By(s.signer()) { // highest number first
 		if key.Serial() < newest.Number {
-			return newest, allRead
+			return newest, cmp.Or(unread, lost)
 		}
 		if key == newest.noteKey() {
 			continue
 		}
-		patience, cancel := context.WithTimeout(ctx, readLimit)
-		r, err := readRecord(patience, g.Store, g.Self.Network, s.name, key)
-		cancel()
-		if err != nil && !errors.Is(err, client.ErrGone) {
-			allRead = false
+		r, err := read(key)
+		switch {
+		case hidesNothing(err):
+		case errors.Is(err, client.ErrLost):
+			lost = cmp.Or(lost, fmt.Errorf("%w: it is the record of edition %d of %s, whose publisher must publish the course again", client.ErrLost, key.Serial(), s.name))
+		default:
+			unread = cmp.Or(unread, fmt.Errorf("%w: no machine that holds the record of edition %d of %s answers (its key is %s)", client.ErrRetryLater, key.Serial(), s.name, key))
 		}
 		newest = join(newest, r)
 	}
-	return newest, allRead && !listing.EndsAmid(s.signer())
+	if unread = cmp.Or(unread, lost); unread == nil && listing.EndsAmid(s.signer()) {
+		unread = fmt.Errorf("%w: none of the last %d records of %s is left, so its publisher must publish it again", client.ErrLost, blob.NotesPerPage, s.name)
+	}
+	return newest, unread
+}
+
+// hidesNothing reports whether a read hides no record that counts: it has succeeded, or the note was taken down, or never acknowledged.
+func hidesNothing(err error) bool {
+	return err == nil || errors.Is(err, client.ErrGone) || errors.Is(err, client.ErrNotFound)
 }

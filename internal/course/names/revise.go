@@ -23,6 +23,9 @@ type Revision struct {
 func (g *Registry) Revise(ctx context.Context, asked Name, to Revision) (Resolved, error) {
 	return g.apply(ctx, asked, change{setsKey: to.Key != nil, holds: to.If, edit: func(d *draft) (err error) {
 		if to.Key != nil {
+			if d.key == NoFiles { // a withdrawal that was cut short has ended no grant
+				d.Grant.Ending = false
+			}
 			d.key = *to.Key
 			d.restore(d.key)
 		}
@@ -33,8 +36,12 @@ func (g *Registry) Revise(ctx context.Context, asked Name, to Revision) (Resolve
 }
 
 // Withdraw ends a course, and all its editions so far. The name stays its owner's, who can publish under it again.
-func (g *Registry) Withdraw(ctx context.Context, asked Name) (Resolved, error) {
-	return g.apply(ctx, asked, change{edit: func(d *draft) error {
+//
+// A shared course ends in two editions, as a grant does. So a withdrawal that is refused hides no later edition of the second publisher's.
+func (g *Registry) Withdraw(ctx context.Context, asked Name, holds Condition) (Resolved, error) {
+	var ended ending
+	return g.apply(ctx, asked, change{withdraws: true, holds: holds, then: ended.note, edit: func(d *draft) error {
+		d.Grant.Ending = ended.isDue(*d)
 		d.key = NoFiles
 		return nil
 	}})
@@ -42,10 +49,15 @@ func (g *Registry) Withdraw(ctx context.Context, asked Name) (Resolved, error) {
 
 // WithdrawEdition withdraws an edition, and all others that have the same files. If those are the newest, the course
 // goes back to the last that had others.
-func (g *Registry) WithdrawEdition(ctx context.Context, asked Name, number uint32) (Resolved, error) {
+func (g *Registry) WithdrawEdition(ctx context.Context, asked Name, number uint32, holds Condition) (Resolved, error) {
 	newest, err := g.Resolve(ctx, asked)
-	if err != nil {
+	switch {
+	case err != nil:
 		return Resolved{}, err
+	case newest.InDoubt:
+		return Resolved{}, fmt.Errorf("%w: the newest edition of %s may be out of reach; if its record is lost, publish the course again first", client.ErrRetryLater, asked)
+	case holds != nil && !holds(newest.Edition):
+		return Resolved{}, fmt.Errorf("%w: the newest edition of %s is %s", client.ErrPrecondition, asked, newest.ID())
 	}
 	editions, doubts := g.inReach(ctx, newest.Name)
 	at := slices.IndexFunc(editions, func(e Edition) bool { return e.Number == number })

@@ -45,13 +45,13 @@ func TestAWithdrawnEditionIsNeitherListedNorOpened(t *testing.T) {
 	inWorld(t, func(w world) {
 		ctx, alice := w.Context(), w.member(true)
 		w.publish(alice, algebra, 1)
-		w.refused(client.ErrInvalid)(alice.WithdrawEdition(ctx, algebra, 1))
+		w.refused(client.ErrInvalid)(alice.WithdrawEdition(ctx, algebra, 1, nil))
 		answers := w.publish(alice, algebra, 2)
 		sameFiles := w.ok(alice.Revise(ctx, algebra, Revision{Title: new("Algebra")}))
-		w.refused(ErrNoSuchEdition)(alice.WithdrawEdition(ctx, algebra, 9))
+		w.refused(ErrNoSuchEdition)(alice.WithdrawEdition(ctx, algebra, 9, nil))
 
-		newest := w.ok(alice.WithdrawEdition(ctx, algebra, answers.Number))
-		w.ok(alice.WithdrawEdition(ctx, algebra, answers.Number))
+		newest := w.ok(alice.WithdrawEdition(ctx, algebra, answers.Number, nil))
+		w.ok(alice.WithdrawEdition(ctx, algebra, answers.Number, nil))
 		w.expect(algebra, 1)
 		w.expectListed(4, 1)
 		for _, gone := range []Resolved{answers, sameFiles} {
@@ -72,7 +72,7 @@ func TestAWithdrawnCourseStaysItsOwnersAndBeginsAfresh(t *testing.T) {
 		ctx, alice, student := w.Context(), w.member(true), w.member(false)
 		hers := w.publish(alice, algebra, 1).Name
 		w.expectAt(student, algebra, 1, true)
-		w.ok(alice.Withdraw(ctx, algebra))
+		w.ok(alice.Withdraw(ctx, algebra, nil))
 		w.expectError(hers, client.ErrGone)
 		w.refused(ErrWithdrawn)(student.Resolve(ctx, algebra))
 		w.refused(client.ErrConflict)(w.member(true).Publish(ctx, algebra, blob.Key{66}))
@@ -100,7 +100,7 @@ func TestAFollowerThatHasHeardOfAWithdrawalHeedsItWithNoNetwork(t *testing.T) {
 		answers := w.publish(alice, algebra, 2)
 		_, record, _ := student.Peek(w.Context(), algebra)
 		student.Follower = keeps{record: record}
-		w.ok(alice.WithdrawEdition(w.Context(), algebra, answers.Number))
+		w.ok(alice.WithdrawEdition(w.Context(), algebra, answers.Number, nil))
 		student.Peek(w.Context(), algebra)
 		w.Outage(w.Keys()...)
 		w.expectAt(student, algebra, 1, false)

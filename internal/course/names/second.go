@@ -1,9 +1,9 @@
 package names
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"driftwood/client"
 	"driftwood/internal/member"
@@ -15,54 +15,35 @@ import (
 //
 // A grant ends in two editions. After the first, none of that member's is acknowledged any more, though readers
 // still count them. So the second is numbered above all that ever were, and readers can stop looking.
-func (g *Registry) Share(ctx context.Context, asked Name, second ring.ID) (Resolved, error) {
+func (g *Registry) Share(ctx context.Context, asked Name, second ring.ID, holds Condition) (Resolved, error) {
 	if second == g.Self.ID {
 		return Resolved{}, fmt.Errorf("%w: %s is this node itself: give the id that `driftwood status` shows on the other machine", client.ErrInvalid, second)
 	}
-	var ended Grant // only an Ending that this call has had acknowledged is sure to be seen
-	edit := func(d *draft) error {
+	var ended ending
+	return g.apply(ctx, asked, change{holds: holds, then: ended.note, edit: func(d *draft) error {
 		switch {
-		case d.Grant.To == second, d.Grant.To == 0, d.Grant == ended:
-			d.Grant.To, d.Grant.Ending = second, false
-		default:
+		case d.Grant.To == second && !d.Grant.Ending:
+		case ended.isDue(*d):
 			d.Grant.Ending = true
+		default:
+			d.Grant = Grant{To: second, Since: thisEdition}
 		}
 		return nil
-	}
-	for {
-		edition, err := g.apply(ctx, asked, change{edit: edit})
-		if err != nil || !edition.Grant.Ending {
-			return edition, err
-		}
-		ended = edition.Grant
-	}
+	}})
 }
 
-// postShared stores a record of a course that has two publishers. Each stores its number and its record, and after
-// either looks at the other's. So of two that overlap, one at least sees the other, and begins again.
-func (g *Registry) postShared(ctx context.Context, r record, before survey) error {
-	if err := g.checkAlone(ctx, r, before.newest); err != nil {
-		return err
-	}
-	if err := g.post(ctx, before.own.editions(), r.Number, r.note); err != nil {
-		return err
-	}
-	return g.checkAlone(ctx, r, r)
-}
+// thisEdition stands in a draft's Grant for the number that the draft will get.
+const thisEdition = math.MaxUint32
 
-// checkAlone fails unless newest is still the newest record, and the other publisher's numbers are below r's.
-func (g *Registry) checkAlone(ctx context.Context, r, newest record) error {
-	s, err := g.survey(ctx, r.Name)
-	if err := cmp.Or(err, s.doubt()); err != nil {
-		return err
-	}
-	if !s.allRead && s.own.second != 0 {
-		return s.errUnread()
-	}
-	if s.newest.noteKey() != newest.noteKey() || !s.maySign() || s.othersHighest() >= r.Number {
-		return fmt.Errorf("%w: the other publisher of %s is changing it too: try again", client.ErrRetryLater, r.Name)
-	}
-	return nil
+// An ending is the Grant whose Ending one call has had acknowledged. Only that is sure to be seen by the second publisher.
+type ending struct{ Grant }
+
+// isDue reports whether the second publisher must be stopped before readers may stop counting its editions.
+func (e *ending) isDue(d draft) bool { return d.countsSecond() && d.Grant != e.Grant }
+
+func (e *ending) note(acknowledged Resolved) (isEnding bool) {
+	e.Grant = acknowledged.Grant
+	return e.Ending
 }
 
 // owners is the owner's record that r is, or rests on.
@@ -79,7 +60,7 @@ func (r record) owners() record {
 // admits reports whether an owner's record lets a second publisher's count.
 func (r record) admits(second record) bool {
 	isGranted := second.Second != 0 && second.Second == r.Grant.To && second.Grant.Since == r.Grant.Since
-	return isGranted && !r.IsWithdrawal() && !second.IsWithdrawal()
+	return isGranted && r.draft().countsSecond() && !second.IsWithdrawal()
 }
 
 // disowns reports whether r says that the name may no longer lead to an older record.
@@ -98,6 +79,9 @@ func join(a, b record) record {
 		if grantor.admits(r) && r.newerThan(newest) {
 			newest = r
 			newest.grantor, newest.Terms, newest.saysMore = &grantor, grantor.Terms, r.saysMore || grantor.saysMore
+			if grantor.IsWithdrawal() { // which was refused, or the second publisher would have seen it
+				newest.Grant.Ending = false
+			}
 		}
 	}
 	return newest

@@ -38,7 +38,7 @@ func TestASecondMemberPublishesForAsLongAsTheOwnerLets(t *testing.T) {
 		hers := w.publish(alice, algebra, 1).Name
 		his := w.publish(bob, algebra.by(bob.Self.ID), 9).Name
 		w.ok(alice.Revise(ctx, algebra, Revision{Title: new("Algebra")}))
-		w.ok(alice.Share(ctx, algebra, bob.Self.ID))
+		w.ok(alice.Share(ctx, algebra, bob.Self.ID, nil))
 
 		byBob := w.publish(bob, algebra, 2)
 		if byBob.Name != hers || byBob.Second != bob.Self.ID || byBob.Title != "Algebra" || w.publish(bob, hers, 2).Number != byBob.Number {
@@ -52,14 +52,14 @@ func TestASecondMemberPublishesForAsLongAsTheOwnerLets(t *testing.T) {
 		w.refused(client.ErrRetryLater)(bob.Publish(ctx, algebra, blob.Key{7}))
 		w.Return()
 
-		w.refused(client.ErrForbidden)(bob.Withdraw(ctx, algebra))
-		w.refused(client.ErrForbidden)(bob.Share(ctx, algebra, student.Self.ID))
+		w.refused(client.ErrForbidden)(bob.Withdraw(ctx, algebra, nil))
+		w.refused(client.ErrForbidden)(bob.Share(ctx, algebra, student.Self.ID, nil))
 		w.refused(client.ErrForbidden)(bob.Revise(ctx, algebra, Revision{Key: &blob.Key{7}, Title: new("Mine")}))
 		w.publish(alice, algebra, 3)
 		w.expectAt(student, algebra, 3, true)
 		w.publish(bob, hers, 4)
 
-		last := w.ok(alice.Share(ctx, algebra, 0))
+		last := w.ok(alice.Share(ctx, algebra, 0, nil))
 		w.expect(algebra, 4)
 		w.refused(client.ErrForbidden)(bob.Publish(ctx, hers, blob.Key{5}))
 		w.refused(client.ErrConflict)(bob.Publish(ctx, algebra, blob.Key{5}))
@@ -80,13 +80,13 @@ func TestAnOwnerIsRidOfAHostileSecondPublisher(t *testing.T) {
 		}
 		forge(5, Terms{})
 		w.expect(algebra, 1)
-		shared := w.ok(alice.Share(w.Context(), algebra, bob.Self.ID))
+		shared := w.ok(alice.Share(w.Context(), algebra, bob.Self.ID, nil))
 		w.expect(algebra, 1)
 		forge(math.MaxUint32, shared.Terms)
 		forge(3_999_999_000, shared.Terms)
 		w.expectAt(student, algebra, 66, true)
 
-		w.ok(alice.Share(w.Context(), algebra, 0))
+		w.ok(alice.Share(w.Context(), algebra, 0, nil))
 		w.publish(alice, algebra, 1)
 		forge(3_999_999_999, shared.Terms)
 		w.expectAt(student, algebra, 1, true)
@@ -100,7 +100,7 @@ func TestNoEditionIsConfirmedOnceTheOtherPublishersHasSupersededIt(t *testing.T)
 		inWorld(t, func(w world) {
 			ctx, alice, bob, student := w.Context(), w.member(true), w.member(true), w.member(false)
 			hers := w.publish(alice, algebra, 1).Name
-			w.ok(alice.Share(ctx, algebra, bob.Self.ID))
+			w.ok(alice.Share(ctx, algebra, bob.Self.ID, nil))
 			w.Before(func(call coursetest.Call) error {
 				time.Sleep(rand.N(10 * time.Millisecond))
 				if call.Method == "PostNote" && rand.N(3) == 0 {
@@ -128,7 +128,7 @@ func TestNoEditionIsConfirmedOnceTheOtherPublishersHasSupersededIt(t *testing.T)
 			var all sync.WaitGroup
 			all.Go(func() {
 				note(alice.Publish(ctx, hers, blob.Key{2}))
-				if !note(client.Retry(ctx, 10*time.Minute, func() (Resolved, error) { return alice.Share(ctx, hers, 0) })) {
+				if !note(client.Retry(ctx, 10*time.Minute, func() (Resolved, error) { return alice.Share(ctx, hers, 0, nil) })) {
 					w.Error("she cannot end the grant")
 				}
 				ended.Store(true)

@@ -1,14 +1,18 @@
 package names
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/due"
 )
 
 // survey is what is known of a course before an edition is signed.
@@ -17,27 +21,21 @@ type survey struct {
 	claims  course.Listing
 	tallies []tally // the owner's, and any second publisher's
 	newest  record
-	signed  uint32 // the last number that this process has signed, or 0
-	allRead bool   // no listed record that might be newer is out of reach
 }
 
 // A tally is the first page of each of a series' labels.
 type tally struct {
 	of                series
 	editions, numbers course.Listing
+	unread            error // as series.newest returns it
 }
 
-// highest counts the notes that are lost too.
-func (t tally) highest() (number uint32) {
-	for _, key := range slices.Concat(t.editions.By(t.of.signer()), t.numbers.By(t.of.signer())) {
-		number = max(number, key.Serial())
-	}
-	return number
+// keys has those of the notes that are lost too.
+func (t tally) keys() []blob.Key {
+	return slices.Concat(t.editions.By(t.of.signer()), t.numbers.By(t.of.signer()))
 }
 
 func (g *Registry) tally(ctx context.Context, of series) tally {
-	ctx, cancel := context.WithTimeout(ctx, readLimit) // it may do without a quorum
-	defer cancel()
 	list := func(label string) course.Listing {
 		return patiently(ctx, func() course.Listing { return g.listOf(ctx, of, label) })
 	}
@@ -50,11 +48,9 @@ func (g *Registry) tally(ctx context.Context, of series) tally {
 }
 
 // surveyToSign surveys the course that this member means by a name, which is its own unless another has the title.
-// It fails unless a quorum has listed the course's numbers, or this process is its only publisher and has signed the last.
-// A disk's word would not do for that, since it may be an old copy.
 func (g *Registry) surveyToSign(ctx context.Context, asked Name) (survey, error) {
 	name := asked
-	var claims course.Listing
+	claims := course.Listing{Complete: true}
 	var beside sync.WaitGroup
 	if !asked.Qualified {
 		name = asked.by(g.Self.ID)
@@ -66,69 +62,59 @@ func (g *Registry) surveyToSign(ctx context.Context, asked Name) (survey, error)
 	beside.Wait()
 	s.claims = claims
 	if err == nil && !asked.Qualified {
-		s = g.sharedInstead(ctx, s)
+		s, err = g.sharedInstead(ctx, s)
 	}
-	doubt := s.doubt()
-	switch {
-	case err != nil:
+	if err != nil || s.own.second == 0 {
 		return s, err
-	case doubt != nil && (s.signed == 0 || s.newest.Grant.To != 0):
-		return s, fmt.Errorf("the next edition of %s cannot be numbered while earlier ones may be out of reach: %w", s.own.name, doubt)
-	case !s.allRead && s.own.second != 0:
-		return s, s.errUnread()
-	case !s.maySign():
+	}
+	switch owners, grant := s.tallies[0], s.newest.Grant; {
+	case owners.unread != nil: // a record that is lost may have ended the grant
+		return s, owners.unread
+	case grant.To != g.Self.ID || grant.Ending || s.newest.IsWithdrawal():
 		return s, fmt.Errorf("%w: only its owner's node can sign for %s, and one that the owner has shared it with", client.ErrForbidden, s.own.name)
 	}
-	return s, nil
+	return s, g.checkGrant(ctx, s.newest.owners())
 }
 
 // sharedInstead returns the survey of the title's owner's course if that is shared with this member, and else own.
-func (g *Registry) sharedInstead(ctx context.Context, own survey) survey {
+func (g *Registry) sharedInstead(ctx context.Context, own survey) (survey, error) {
 	owners, _ := g.claimants(ctx, ctx, own.own.name.Title, own.claims) // ownTitle will report it
 	if len(owners) != 1 || owners[0] == g.Self.ID {
-		return own
+		return own, nil
 	}
 	theirs, err := g.survey(ctx, own.own.name.by(owners[0]))
 	if err != nil || theirs.newest.Grant.To != g.Self.ID {
-		return own
+		return own, err
 	}
-	return theirs
+	return theirs, nil
 }
 
+// survey fails unless a quorum has listed the course's notes, and each record that may be its newest is read or proved lost.
+// What this node remembers would not do, since another machine may have signed since.
 func (g *Registry) survey(ctx context.Context, name Name) (survey, error) {
-	s := survey{own: series{name: name}, allRead: true}
+	s := survey{own: series{name: name}}
 	if name.Publisher != g.Self.ID {
 		s.own.second = g.Self.ID
 	}
-	s.signed, _ = g.signed.Get(s.own.subject())
+	online, cancel := context.WithTimeout(ctx, due.Step(ctx))
+	defer cancel()
 	add := func(of series, known record) {
-		t := g.tally(ctx, of)
-		online, cancel := context.WithTimeout(ctx, readLimit)
-		defer cancel()
-		newest, allRead := g.newest(online, of, t.editions, known)
-		s.tallies, s.newest, s.allRead = append(s.tallies, t), newest, s.allRead && allRead
+		t := g.tally(online, of)
+		s.newest, t.unread = of.newest(t.editions, known, func(key blob.Key) (record, error) { return g.readEither(online, t, key) })
+		s.tallies = append(s.tallies, t)
 	}
 	served, err := g.recall(ctx, servedSlot(name))
+	if err != nil {
+		return s, err
+	}
 	add(series{name: name}, served.owners())
-	if second := s.newest.Grant.To; second != 0 {
+	if second := s.newest.Grant.To; second != 0 && s.doubt() == nil {
 		add(series{name, second}, join(s.newest, served))
 	}
-	return s, err
-}
-
-func (s survey) maySign() bool {
-	grant := s.newest.Grant
-	return s.own.second == 0 || grant.To == s.own.second && !grant.Ending && !s.newest.IsWithdrawal()
-}
-
-// othersHighest is the highest number of the course's other publisher, or 0.
-func (s survey) othersHighest() (number uint32) {
-	for _, t := range s.tallies {
-		if t.of != s.own {
-			number = t.highest()
-		}
+	if doubt := s.doubt(); doubt != nil {
+		return s, fmt.Errorf("%s cannot be changed while its newest edition may be out of reach: %w", name, doubt)
 	}
-	return number
+	return s, nil
 }
 
 func (s survey) listings() (all []course.Listing) {
@@ -138,11 +124,16 @@ func (s survey) listings() (all []course.Listing) {
 	return all
 }
 
-// doubt says which listing no quorum has answered, or is nil.
+// doubt says which listing no quorum has answered, or which record is out of reach, or is nil.
 func (s survey) doubt() error {
 	for _, listing := range s.listings() {
 		if !listing.Final() {
 			return listing.Err()
+		}
+	}
+	for _, t := range s.tallies {
+		if t.unread != nil && !errors.Is(t.unread, client.ErrLost) {
+			return t.unread
 		}
 	}
 	return nil
@@ -152,18 +143,22 @@ func (s survey) isComplete() bool {
 	return !slices.ContainsFunc(s.listings(), func(l course.Listing) bool { return !l.Complete })
 }
 
-func (s survey) errUnread() error {
-	return fmt.Errorf("%w: the newest edition of %s is out of reach, and this change depends on it", client.ErrRetryLater, s.own.name)
+// lost is for a survey that has no doubt. It says which record that may be the newest is lost, or is nil.
+func (s survey) lost() (err error) {
+	for _, t := range s.tallies {
+		err = cmp.Or(err, t.unread)
+	}
+	return err
 }
 
 // draft makes a change to the newest edition.
 func (s survey) draft(c change) (draft, error) {
-	name, next := s.own.name, draft{s.newest.Key, s.newest.Terms}
+	name, next := s.own.name, s.newest.draft()
 	switch {
-	case !s.allRead && c.holds != nil, !c.setsKey && (!s.allRead || s.doubt() != nil):
-		return next, s.errUnread()
+	case s.lost() != nil && (c.holds != nil || !c.setsKey && !(c.withdraws && s.newest.exists())):
+		return next, s.lost()
 	case !s.newest.exists() && !c.setsKey:
-		return next, absent(name, s.isComplete(), s.tallies[0].editions.Gap)
+		return next, absent(name, s.isComplete() && s.claims.Complete, s.tallies[0].editions.Gap)
 	case c.holds == nil || c.holds(s.newest.Edition):
 	case s.newest.exists():
 		return next, fmt.Errorf("%w: the newest edition of %s is %s", client.ErrPrecondition, name, s.newest.ID())
@@ -179,9 +174,16 @@ func (s survey) draft(c change) (draft, error) {
 
 // highestNumber is at least that of every edition that can ever turn up, whichever machine signed it.
 func (s survey) highestNumber(now time.Time) int64 {
-	highest := int64(max(s.newest.Number, s.signed))
+	// The time is the last resort against what nobody in reach can know of: the editions that restored keepers have lost,
+	// or those of a second publisher whom only a lost record names.
+	highest, byTime := int64(s.newest.Number), min(now.Unix(), firstRange-rangeSize)
+	if s.tallies[0].unread != nil {
+		highest = max(highest, byTime)
+	}
 	for _, t := range s.tallies {
-		highest = max(highest, int64(t.highest()))
+		for _, key := range t.keys() {
+			highest = max(highest, int64(key.Serial()))
+		}
 	}
 	for _, listing := range s.listings() {
 		switch {
@@ -189,8 +191,7 @@ func (s survey) highestNumber(now time.Time) int64 {
 			// What a write-off hides was numbered before it, and so in an earlier range.
 			highest = max(highest, firstRange+rangeSize*int64(listing.WriteOffs-1))
 		case !listing.Complete:
-			// The last resort against what nobody in reach can know of: a clone's editions, or those that restored keepers have lost.
-			highest = max(highest, min(now.Unix(), firstRange-rangeSize))
+			highest = max(highest, byTime)
 		}
 	}
 	return highest

@@ -101,7 +101,7 @@ func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, e
 	if err == nil && asked == (client.Revision{}) {
 		err = errors.New("it changes nothing")
 	}
-	to := names.Revision{Title: asked.Title, Lecturer: asked.Lecturer, Description: asked.Description, Unlisted: asked.Unlisted, If: conditionOf(r)}
+	to := names.Revision{Title: asked.Title, Lecturer: asked.Lecturer, Description: asked.Description, Unlisted: asked.Unlisted, If: ConditionOf(r)}
 	var key blob.Key
 	if err == nil && asked.Key != nil {
 		key, err = blob.ParseKey(*asked.Key)
@@ -119,8 +119,8 @@ func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, e
 	return c.registry.Revise(r.Context(), name, to)
 }
 
-// conditionOf returns the preconditions of a PUT (RFC 9110, section 13), or nil if it has none.
-func conditionOf(r *http.Request) names.Condition {
+// ConditionOf returns the preconditions of a PUT or a DELETE (RFC 9110, section 13), or nil if it has none.
+func ConditionOf(r *http.Request) names.Condition {
 	conditions := http.Header{}
 	for _, field := range []string{"If-Match", "If-None-Match", "If-Unmodified-Since"} {
 		if values := r.Header.Values(field); len(values) > 0 {

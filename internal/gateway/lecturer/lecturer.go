@@ -83,7 +83,7 @@ func (g gateway) refreshShared(ctx context.Context, cards []catalogue.Card) {
 }
 
 func (g gateway) withdraw(r *http.Request, name names.Name) (names.Resolved, error) {
-	return g.Names().Withdraw(r.Context(), name)
+	return g.Names().Withdraw(r.Context(), name, files.ConditionOf(r))
 }
 
 func (g gateway) withdrawEdition(r *http.Request, name names.Name) (names.Resolved, error) {
@@ -91,7 +91,7 @@ func (g gateway) withdrawEdition(r *http.Request, name names.Name) (names.Resolv
 	if err != nil {
 		return names.Resolved{}, api.Errorf(client.ErrInvalid, "%.40q is no edition's number", r.PathValue("number"))
 	}
-	return g.Names().WithdrawEdition(r.Context(), name, uint32(number))
+	return g.Names().WithdrawEdition(r.Context(), name, uint32(number), files.ConditionOf(r))
 }
 
 func (g gateway) share(r *http.Request, name names.Name) (names.Resolved, error) {
@@ -99,9 +99,9 @@ func (g gateway) share(r *http.Request, name names.Name) (names.Resolved, error)
 	if err != nil {
 		return names.Resolved{}, api.Errorf(client.ErrInvalid, "%.40q is no member's id: want the 16 digits and letters that `driftwood status` shows on its machine", r.PathValue("id"))
 	}
-	return g.Names().Share(r.Context(), name, id)
+	return g.Names().Share(r.Context(), name, id, files.ConditionOf(r))
 }
 
 func (g gateway) unshare(r *http.Request, name names.Name) (names.Resolved, error) {
-	return g.Names().Share(r.Context(), name, 0)
+	return g.Names().Share(r.Context(), name, 0, files.ConditionOf(r))
 }
