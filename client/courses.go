@@ -23,6 +23,8 @@ type Edition struct {
 	// Confirmed says that no newer edition was acknowledged before the call. Otherwise too few machines
 	// answered to be sure, and this is the newest edition in reach.
 	Confirmed bool `json:"confirmed"`
+	// InDoubt says that it is not confirmed because the name's quorum is out of reach, and not only because the name lies in a gap.
+	InDoubt bool `json:"in_doubt,omitempty"`
 	// FullNameOnly says that SetCourse could not claim the title, since it lies in a gap. The edition opens as Name@Publisher.
 	FullNameOnly bool `json:"full_name_only,omitempty"`
 

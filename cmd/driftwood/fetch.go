@@ -25,7 +25,7 @@ type fetchCommand struct {
 func (fetchCommand) Help() string {
 	return `A file gets its name only once it is whole and verified. After an interruption, run the same command again: it keeps what has arrived.
 
-A new edition replaces the files that differ, and removes those that an earlier fetch wrote and it no longer has. What you made or changed is never lost: it stays, or if its name is needed is kept as NAME.~1~.
+A new edition replaces the files that differ, and removes those that an earlier fetch wrote and it no longer has. What you made or changed is never lost: it stays, or if its name is needed is kept as NAME.~1~. While a newer edition may be out of reach, it replaces and removes nothing, and exits with 4 if it would have to.
 
 It names each hidden or executable file that it writes, and each that it removes or leaves out. If the disk cannot hold some names, it fetches the rest and exits with 1.
 
@@ -55,7 +55,7 @@ func (c fetchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	bar := &fetchProgress{progressBar: newProgressBar("fetch"), notices: map[fetch.Notice][]string{}}
-	options := fetch.Options{Receipts: fetch.UserReceipts(), KeepRemoved: c.KeepRemoved}
+	options := fetch.Options{Receipts: fetch.UserReceipts(), Edition: from.edition, KeepRemoved: c.KeepRemoved}
 	if from.edition != nil {
 		options.Course = from.edition.Name + "@" + from.edition.Publisher
 	}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -142,10 +143,7 @@ func (j *job) folder(path string) error {
 		j.ledger.note(made)
 	}
 	if err == nil && !info.IsDir() {
-		if err := j.keepUsersFile(path, blob.Key{}); err != nil {
-			return err
-		}
-		if err := j.root.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := j.clearForFolder(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -154,6 +152,18 @@ func (j *job) folder(path string) error {
 	}
 	j.noteIfEmpty(path)
 	return nil
+}
+
+// clearForFolder takes away a file that this edition lacks, since a folder needs its name.
+func (j *job) clearForFolder(path string) error {
+	info, err := j.existing(path)
+	if err := cmp.Or(err, j.checkMayChange(path)); err != nil || info == nil {
+		return err
+	}
+	if j.prunes && j.isAsFetched(path, info, blob.KeyOf(nil)) {
+		return j.root.Remove(path)
+	}
+	return j.setAside(path, false)
 }
 
 // isFolderInTree reports whether a file of a tree is to take the place of a folder, as in a new edition.
@@ -173,6 +183,11 @@ func (j *job) keepUsersFile(path string, sum blob.Key) error {
 			return err
 		}
 	}
+	return j.setAside(path, isFolder)
+}
+
+// setAside moves what is at path to the first free NAME.~N~.
+func (j *job) setAside(path string, isFolder bool) error {
 	folder, name := filepath.Split(path)
 	name = strings.ToValidUTF8(name[:min(len(name), 240)], "") // with room for the number
 	for n := 1; ; n++ {

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
@@ -65,6 +66,8 @@ type Options struct {
 	Receipts Receipts
 	// Course is the full name that the key was found by, if any.
 	Course string
+	// Edition is what that name led to. One that may be stale only adds files.
+	Edition *client.Edition
 	// KeepRemoved leaves what this edition lacks to a later fetch.
 	KeepRemoved bool
 }
@@ -91,6 +94,7 @@ func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest 
 	defer root.Close()
 
 	j := newJob(ctx, library, root, progress)
+	j.mayBeStale = options.Edition != nil && options.Receipts.mayBeStale(*options.Edition)
 	progress.Begin(entry.Size)
 	if entry.IsFolder() {
 		err = j.tree(entry, sourceOf(options.Course, key, path), options)
@@ -105,23 +109,24 @@ func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest 
 
 // job is one fetch. One goroutine walks the manifests while the window gets and writes.
 type job struct {
-	ctx       context.Context
-	library   *course.Library
-	root      *os.Root // confines every write, whatever links lie in wait on the disk
-	window    *course.Window
-	unsummed  *semaphore.Weighted // room for the parts that await a runningSum
-	group     group
-	progress  Progress
-	isTree    bool // and not one file
-	prunes    bool
-	ledger    *ledger
-	names     *nameIndex
-	leftOut   sync.Map     // the paths that are not fetched
-	missing   atomic.Int64 // how many of them for their names
-	wereEmpty sync.Map     // the folders whose files may begin without names
-	began     time.Time
-	received  atomic.Int64
-	naming    sync.Mutex // a tree may have a file with the very name that the user's is moved to
+	ctx        context.Context
+	library    *course.Library
+	root       *os.Root // confines every write, whatever links lie in wait on the disk
+	window     *course.Window
+	unsummed   *semaphore.Weighted // room for the parts that await a runningSum
+	group      group
+	progress   Progress
+	isTree     bool // and not one file
+	prunes     bool
+	mayBeStale bool
+	ledger     *ledger
+	names      *nameIndex
+	leftOut    sync.Map     // the paths that are not fetched
+	missing    atomic.Int64 // how many of them for their names
+	wereEmpty  sync.Map     // the folders whose files may begin without names
+	began      time.Time
+	received   atomic.Int64
+	naming     sync.Mutex // a tree may have a file with the very name that the user's is moved to
 
 	lacksReceipt atomic.Bool // some file was known for a fetch's only by its mark
 }

@@ -56,6 +56,8 @@ func (j *job) update(path string, entry manifest.Entry) error {
 		}
 		j.progress.Advance(entry.Size, true)
 		return j.ctx.Err()
+	} else if err == nil && j.mayBeStale {
+		return j.checkMayChange(path)
 	}
 	if _, err := j.existing(path); err != nil && !j.isFolderInTree(path) {
 		return err

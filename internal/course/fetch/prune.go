@@ -110,6 +110,9 @@ func (j *job) remove(path string, versions []written) error {
 	case err != nil || j.isBehindLink(path): // the reader has moved it
 		return nil
 	case info.IsDir() && slices.ContainsFunc(versions, written.isFolder):
+		if inside, _ := fs.ReadDir(j.root.FS(), filepath.ToSlash(path)); len(inside) == 0 && j.mayBeStale {
+			return j.checkMayChange(path)
+		}
 		_ = j.root.Remove(path)
 		return nil
 	case !info.Mode().IsRegular():
@@ -119,6 +122,9 @@ func (j *job) remove(path string, versions []written) error {
 	if !ok || !slices.Contains(versions, written{path, sum}) {
 		j.notify(Changed, path)
 		return nil
+	}
+	if err := j.checkMayChange(path); err != nil {
+		return err
 	}
 	if err := j.root.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("cannot remove what this edition lacks: %w", err)

@@ -133,6 +133,8 @@ func TestRemovedFilesCanBeKept(t *testing.T) {
 	r.options.KeepRemoved = true
 	r.fetch("b=2", "")
 	r.has("a=1 b=2")
+	r.fetch("a/c=3", "kept a.~1~")
+	r.has("a.~1~=1 a/c=3 b=2")
 }
 
 func TestAFolderThatBecomesAFileLeavesNoOldFiles(t *testing.T) {

@@ -72,6 +72,15 @@ type Found struct {
 // FollowsName reports whether its address may lead elsewhere in another edition.
 func (f Found) FollowsName() bool { return f.Edition != nil && !f.held }
 
+// CheckListable comes before every listing that programs sync from. They read no header of ours, and delete what a listing lacks.
+// An edition in doubt proves what it contains, but not what the course lacks.
+func (f Found) CheckListable() error {
+	if f.FollowsName() && f.Edition.InDoubt {
+		return fmt.Errorf("%w: an edition newer than %d may be out of reach: try again, or list this one by its key, %s", client.ErrRetryLater, f.Edition.Number, f.Edition.Key)
+	}
+	return nil
+}
+
 // Child returns an entry of a folder, as if it had been found in the same way.
 func (f Found) Child(entry manifest.Entry) Found {
 	f.Entry, f.path = entry, f.path+"/"+entry.Name

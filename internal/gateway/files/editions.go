@@ -45,7 +45,7 @@ func DescribeCard(c catalogue.Card) client.Edition {
 
 func describeEdition(r names.Resolved) *client.Edition {
 	e := DescribeCard(catalogue.CardOf(r))
-	e.Confirmed, e.FullNameOnly = r.Confirmed, r.FullNameOnly
+	e.Confirmed, e.InDoubt, e.FullNameOnly = r.Confirmed, r.InDoubt, r.FullNameOnly
 	return &e
 }
 

@@ -158,7 +158,11 @@ func TestWhatIsServedWithoutAQuorumSaysSo(t *testing.T) {
 		}
 		for _, call := range []string{"GET /files/algebra/a.txt", "GET /files/algebra/", "GET /v1/files/algebra", "GET /dav/algebra/a.txt", "PROPFIND /dav/algebra/"} {
 			method, path, _ := strings.Cut(call, " ")
-			if got := g.Do(method, path, "", "Depth", "1"); got.StatusCode >= 300 || got.Header.Get(client.ConfirmedHeader) != fmt.Sprint(confirmed) {
+			if got := g.Do(method, path, "", "Depth", "1"); method == "PROPFIND" && !confirmed {
+				if got.StatusCode != http.StatusServiceUnavailable {
+					t.Errorf("%s: %d", call, got.StatusCode)
+				}
+			} else if got.StatusCode >= 300 || got.Header.Get(client.ConfirmedHeader) != fmt.Sprint(confirmed) {
 				t.Errorf("%s: %d %v", call, got.StatusCode, got.Header)
 			}
 		}

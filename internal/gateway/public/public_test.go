@@ -128,3 +128,29 @@ func TestASiteIsReadAsPeopleTypeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEditionInDoubtIsNotListedForProgramsThatSync(t *testing.T) {
+	for _, inGap := range []bool{false, true} {
+		own, site := start(t, Config{})
+		edition, err := own.Client.Course(t.Context(), "tides")
+		if err != nil {
+			t.Fatal(err)
+		}
+		id := strings.Trim(own.Do("GET", "/v1/courses/tides", "").Header.Get("ETag"), `"`)
+		if inGap {
+			own.Store.LeaveGap()
+		} else {
+			own.Store.Outage()
+		}
+		for call, works := range map[string]bool{
+			"PROPFIND /dav/tides/": inGap, "PROPFIND /dav/tides/a.txt": inGap, "GET /s3/tides": inGap, "GET /s3/tides?list-type=2&prefix=week-2/": inGap,
+			"PROPFIND /dav/" + edition.Key: true, "PROPFIND /dav/tides/edition-" + id: true, "GET /s3/" + edition.Key: true,
+			"GET /files/tides/": true, "GET /v1/files/tides": true, "GET /dav/tides/a.txt": true, "GET /s3/tides/a.txt": true,
+		} {
+			method, path, _ := strings.Cut(call, " ")
+			if got := site.Do(method, path, "", "Depth", "1"); works && got.StatusCode >= 300 || !works && got.StatusCode != 503 {
+				t.Errorf("%s, in a gap %t: %s", call, inGap, got.Status)
+			}
+		}
+	}
+}

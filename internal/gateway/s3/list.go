@@ -63,6 +63,8 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 	p.last = cmp.Or(p.StartAfter, p.Marker)
 	if p.ContinuationToken != "" {
 		bucket, p.last, err = g.resume(r.Context(), bucket, p.ContinuationToken)
+	} else {
+		err = bucket.CheckListable()
 	}
 	if err == nil {
 		err = g.fill(r.Context(), p, bucket)

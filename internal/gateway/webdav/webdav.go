@@ -81,6 +81,9 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 	}
 	found, err := g.find(r)
 	if err == nil {
+		err = found.CheckListable()
+	}
+	if err == nil {
 		err = g.courses.Library.CheckTakedown(r.Context(), found.Entry)
 	}
 	if err != nil {
