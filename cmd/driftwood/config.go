@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -63,6 +64,9 @@ func readConfig(line *kong.Context) (path string, settings map[string]any, err e
 			return "", nil, nil
 		}
 		path = folders.Default().Config()
+		if err := checkConfigName(path); err != nil {
+			return path, nil, err
+		}
 	}
 	text, err := textfile.Read(path)
 	if err == nil {
@@ -72,6 +76,29 @@ func readConfig(line *kong.Context) (path string, settings map[string]any, err e
 		return path, nil, fmt.Errorf("cannot read %s: %w", path, err)
 	}
 	return path, settings, nil
+}
+
+// misnamedConfig matches what editors make of the settings' name, and slips in it. It leaves backups alone.
+var misnamedConfig = regexp.MustCompile(`(?i)^config(\.(toml|tml|txt|rtf))*\s*$`)
+
+// checkConfigName keeps a node from running in silence without settings that were meant for path, such as `private`.
+func checkConfigName(path string) error {
+	_, err := os.Stat(path)
+	isMissing := errors.Is(err, fs.ErrNotExist)
+	beside, _ := os.ReadDir(filepath.Dir(path)) // what is wrong with the folder shows when the file is read
+	for _, entry := range beside {
+		other := filepath.Join(filepath.Dir(path), entry.Name())
+		switch {
+		case entry.IsDir() || !misnamedConfig.MatchString(entry.Name()):
+		case isMissing && other == path:
+			return fmt.Errorf("%s is a link that leads nowhere", path)
+		case isMissing:
+			return fmt.Errorf("%q sets nothing: rename it to %s", other, filepath.Base(path))
+		case !strings.EqualFold(other, path):
+			fmt.Fprintf(os.Stderr, "driftwood: warning: %q sets nothing: only %s is read\n", other, filepath.Base(path))
+		}
+	}
+	return nil
 }
 
 func isSetting(flag *kong.Flag) bool {

@@ -137,3 +137,24 @@ func TestAnInvitationSurvivesMail(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
+
+func TestSettingsThatAnEditorHasMisnamedStopTheNode(t *testing.T) {
+	for name, stops := range map[string]bool{"config.toml.txt": true, "config.toml.toml": true, "config.txt": true, "config.toml.bak": false} {
+		t.Setenv(folders.HomeVariable, t.TempDir())
+		os.WriteFile(filepath.Join(filepath.Dir(folders.Default().Config()), name), []byte("private = true"), 0o600)
+		if _, err := newParser().Parse([]string{"node"}); (err != nil) != stops || stops && !strings.Contains(err.Error(), name) {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
+
+func TestADamagedTokenIsReplaced(t *testing.T) {
+	for _, damaged := range []string{"\x00\x00\x00", "AB\x00\x00", "\xff\xff\xff"} {
+		dir := t.TempDir()
+		os.WriteFile(filepath.Join(dir, api.TokenFile), []byte(damaged), 0o600)
+		token, err := api.LoadToken(dir)
+		if kept, _ := os.ReadFile(filepath.Join(dir, api.TokenFile)); len(token) < 20 || string(kept) != token+"\n" {
+			t.Errorf("%q became %q, %v", damaged, kept, err)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"driftwood/internal/host/textfile"
 )
@@ -27,7 +29,7 @@ func monitorToken(token string) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// LoadToken returns the token that is kept in dir, and makes one if there is none. It lays the monitor's beside it.
+// LoadToken returns the token that is kept in dir, and makes one if there is none or it is damaged. It lays the monitor's beside it.
 func LoadToken(dir string) (string, error) {
 	path := filepath.Join(dir, TokenFile)
 	text, err := textfile.Read(path)
@@ -35,7 +37,7 @@ func LoadToken(dir string) (string, error) {
 		return "", fmt.Errorf("cannot read the API's token: %w", err)
 	}
 	token := strings.TrimSpace(string(text))
-	if token == "" {
+	if token == "" || !utf8.ValidString(token) || strings.ContainsFunc(token, unicode.IsControl) { // as a power cut may leave it
 		token = rand.Text()
 		if err := os.WriteFile(path, []byte(token+"\n"), 0o600); err != nil {
 			return "", fmt.Errorf("cannot keep the API's token: %w", err)

@@ -124,6 +124,6 @@ func (p passes) serveOrigin(w http.ResponseWriter, r *http.Request) {
 	case api.IsFromAnotherSite(r): // with no pass, it is cut off from that site first
 		redirect(w, r, "http://"+home+addressWith(r, ref, ""))
 	default:
-		redirect(w, r, "http://"+home+addressWith(r, ref, p.passFor(ref, true)))
+		redirect(w, r, "http://"+home+addressWith(r, ref, p.passFor(r, ref, true)))
 	}
 }

@@ -1,12 +1,14 @@
 package files
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"html/template"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 
@@ -20,15 +22,30 @@ import (
 // own pictures. What tells it apart is a pass in its address, /files/REF~PASS/..., which relative links
 // inherit. A pass is good for one ref, until the node restarts, so a page that leaks it gives away only itself.
 // Each ref has a second pass, under which its scripts run. A browser is led to that only with its reader's consent.
+//
+// On the public site anybody can get a pass. So there a page without scripts keeps its origin, and its pass admits only links.
+// The pass for scripts is good at one visitor's address.
 type passes struct {
 	secret string
 	consents
 	serve http.HandlerFunc
 }
 
-func (p passes) passFor(ref string, withScripts bool) string {
+type visitorKey struct{}
+
+// FromVisitor marks a request as made to the public site from that address.
+func FromVisitor(r *http.Request, visitor netip.Addr) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), visitorKey{}, visitor))
+}
+
+func isFromVisitor(r *http.Request) bool { return r.Context().Value(visitorKey{}) != nil }
+
+func (p passes) passFor(r *http.Request, ref string, withScripts bool) string {
 	mac := hmac.New(sha256.New, []byte(p.secret))
 	fmt.Fprintf(mac, "%t %s", withScripts, ref)
+	if withScripts {
+		fmt.Fprint(mac, "/", r.Context().Value(visitorKey{}))
+	}
 	return hex.EncodeToString(mac.Sum(nil)[:8])
 }
 
@@ -39,14 +56,19 @@ func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	allowed := noScripts
 	if api.IsLink(r) {
 		allowed = p.given(r, ref)
-	} else if hmac.Equal([]byte(shown), []byte(p.passFor(ref, true))) {
+	} else if hmac.Equal([]byte(shown), []byte(p.passFor(r, ref, true))) {
 		allowed = sandboxed
 	}
-	pass := p.passFor(ref, allowed != noScripts)
+	pass := p.passFor(r, ref, allowed != noScripts)
 	hasPass := hmac.Equal([]byte(shown), []byte(pass))
 	switch {
 	case hasPass && allowed == ownOrigin:
 		p.sendTo(w, r, p.hostFor(r, ref))
+	case hasPass && allowed == noScripts && isFromVisitor(r):
+		if api.IsLink(r) {
+			r.Header.Del("Sec-Fetch-Site") // any site may link to it
+		}
+		p.serveToOwnPages(w, r)
 	case hasPass:
 		w.Header().Set("Access-Control-Allow-Origin", "null") // for its modules, its fonts and what its scripts fetch
 		p.serve(w, withFreedom(r, allowed))

@@ -85,14 +85,24 @@ func confine(header http.Header, r *http.Request) {
 		home    = " http://127.0.0.1:*/files/ http://localhost:*/files/" // a form's next page too comes by way of its ticket
 		inline  = " data: blob: 'unsafe-inline'"
 	)
+	still := sandbox
+	if isFromVisitor(r) { // so that the browser tells its requests from another site's
+		still += " allow-same-origin"
+	}
 	sources := ownFiles(r) + " https:"
 	running := "default-src " + sources + inline + " 'unsafe-eval'; form-action " + sources
 	header.Set("Content-Security-Policy", [...]string{
-		noScripts: sandbox + "; default-src " + ownFiles(r) + inline + "; script-src 'none'; connect-src 'none'; form-action 'none'",
+		noScripts: still + "; default-src " + ownFiles(r) + inline + "; script-src 'none'; connect-src 'none'; form-action 'none'",
 		sandboxed: sandbox + " allow-scripts allow-forms allow-modals allow-pointer-lock; " + running,
 		ownOrigin: running + home + "; frame-ancestors 'self'",
 	}[freedomOf(r)])
-	if api.IsLink(r) { // by the next visit, the consent or the pass may have ended
+	// No window may be filled from the browser's cache with a page that runs scripts, since only the node can check the consent.
+	switch runs := freedomOf(r) != noScripts; {
+	case runs && api.IsLink(r):
+		header.Set("Cache-Control", "no-store")
+	case runs:
+		header.Add("Vary", "Sec-Fetch-Dest, Accept") // as IsLink reads them
+	case api.IsLink(r): // by the next visit, the pass may have ended
 		header.Set("Cache-Control", "private, no-cache")
 	}
 }

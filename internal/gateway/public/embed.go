@@ -78,7 +78,7 @@ func (e embedders) permit(header http.Header, r *http.Request, asking Site) {
 		header.Del("X-Frame-Options")
 		header.Add("Content-Security-Policy", ancestors)
 	}
-	header.Add("Vary", "Origin")
+	header.Add("Vary", "Origin, Referer, Sec-Fetch-Site") // sites of one domain share the browser's cache
 	if asking != "" {
 		header.Set("Cross-Origin-Resource-Policy", "cross-origin")
 		header.Set("Access-Control-Allow-Origin", string(asking))

@@ -64,7 +64,7 @@ func (f front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case embedder == "" && isEmbeddedElsewhere(r):
 		api.WriteError(out, api.Errorf(client.ErrForbidden, "that site may not embed this one: ask this one's operator to name it in --public-embed"))
 	default:
-		f.next.ServeHTTP(out, r)
+		f.next.ServeHTTP(out, files.FromVisitor(r, visitor.addr))
 	}
 }
 

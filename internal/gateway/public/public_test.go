@@ -1,6 +1,7 @@
 package public
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
+	"driftwood/internal/known"
 )
 
 // start publishes the course "tides", and returns the node's own port and its public one.
@@ -152,5 +154,34 @@ func TestAnEditionInDoubtIsNotListedForProgramsThatSync(t *testing.T) {
 				t.Errorf("%s, in a gap %t: %s", call, inGap, got.Status)
 			}
 		}
+	}
+}
+
+// embedWithThePassForScripts gets that pass at one address, and uses it as a browser does for a site that sends no Referer.
+func embedWithThePassForScripts(t *testing.T, gotAt, usedAt string) (status int) {
+	_, site := start(t, Config{})
+	var consent struct{ Stamp string }
+	if err := json.Unmarshal([]byte(site.Do("GET", "/v1/consent/tides", "").Text), &consent); err != nil {
+		t.Fatal(err)
+	}
+	page := site.Do("GET", "/files/tides/a.txt", "", "X-Forwarded-For", gotAt, "Sec-Fetch-Dest", "document", "Cookie", "driftwood-scripts="+consent.Stamp)
+	if !strings.Contains(page.Header.Get("Content-Security-Policy"), "allow-scripts") {
+		t.Fatal(page.Status, page.Header)
+	}
+	return site.Do("GET", page.Request.URL.Path, "", "X-Forwarded-For", usedAt, "Sec-Fetch-Dest", "image", "Sec-Fetch-Site", "cross-site").StatusCode
+}
+
+func TestThePassForScriptsIsOneVisitors(t *testing.T) {
+	for usedAt, want := range map[string]int{"192.0.2.1": 200, "192.0.2.2": 403} {
+		if got := embedWithThePassForScripts(t, "192.0.2.1", usedAt); got != want {
+			t.Errorf("at %s: %d", usedAt, got)
+		}
+	}
+}
+
+func TestAnUnlistedSiteCannotEmbedForThoseAtItsAuthorsAddress(t *testing.T) {
+	known.Issue(t, "it is embedded")
+	if embedWithThePassForScripts(t, "192.0.2.1", "192.0.2.1") == 200 {
+		t.Error("it is embedded")
 	}
 }

@@ -26,6 +26,7 @@ const (
 
 // A visitor is all who call from one address.
 type visitor struct {
+	addr            netip.Addr
 	open            int
 	requests, bytes *rate.Limiter
 }
@@ -56,7 +57,7 @@ func (all *visitors) enter(r *http.Request) (_ *visitor, admitted bool) {
 		if len(all.known) >= maxVisitors {
 			maps.DeleteFunc(all.known, func(_ netip.Addr, v *visitor) bool { return v.open == 0 })
 		}
-		v = &visitor{requests: rate.NewLimiter(requestsASecond, requestBurst), bytes: rate.NewLimiter(all.byteRate, byteBurst)}
+		v = &visitor{addr: addr, requests: rate.NewLimiter(requestsASecond, requestBurst), bytes: rate.NewLimiter(all.byteRate, byteBurst)}
 		all.known[addr] = v
 	}
 	admitted = v.open < maxOpen && v.requests.Allow()

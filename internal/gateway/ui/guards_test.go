@@ -1,0 +1,69 @@
+package ui_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"driftwood/internal/localnet/localtest"
+)
+
+func TestThePublicSitesGuardsHoldInABrowser(t *testing.T) {
+	t.Parallel()
+	network, dir := localtest.Start(t, 3), t.TempDir()
+	write(t, filepath.Join(dir, "figure.svg"), `<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"><script>document.documentElement.id = "ran"</script></svg>`)
+	write(t, filepath.Join(dir, "page.html"), `<!doctype html><img src="figure.svg">`)
+	server := network.Grow(1, "--public", "127.0.0.1:0")[0]
+	published := network.Program.Run(t, "", "publish", dir, "--name", "tides", "--api", server.API)
+	said, key := published.Stderr, strings.TrimSpace(published.Stdout)
+	site := regexp.MustCompile(`http://[^/\s]+`).FindString(said)
+	if site == "" {
+		t.Fatal(said)
+	}
+	p := openPage(t, site+"/files/tides/page.html")
+	value := func(script string) any {
+		t.Helper()
+		p.await("document.readyState == 'complete'")
+		got, err := p.eval(script)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return got
+	}
+
+	p.await("$('img').naturalWidth == 9")
+	copied := value("$('img').src")
+	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `<!doctype html><img referrerpolicy="no-referrer" src="%s"><img src="%[1]s">`, copied)
+	}))
+	t.Cleanup(stranger.Close)
+	p.do(chromedp.Navigate(stranger.URL))
+	if value("[...document.images].some(picture => picture.naturalWidth > 0)") != false {
+		t.Error("a site that is not listed shows the picture")
+	}
+
+	// The address for scripts is got with a consent that is then withdrawn. It is shown as a picture, and opened.
+	p.do(chromedp.Navigate(site + "/#/course/" + key + "/page.html"))
+	p.await("$('.consent input:enabled').click(); true")
+	p.await("document.cookie != ''")
+	p.do(chromedp.Navigate(site + "/files/" + key + "/figure.svg"))
+	p.await("document.documentElement.id == 'ran'")
+	allowed := value("location.href").(string) + "?again"
+	p.do(chromedp.Navigate(site + "/"))
+	p.await("document.cookie = 'driftwood-scripts=; path=/; max-age=0'; true")
+	write(t, filepath.Join(dir, "README.md"), fmt.Sprintf("[Open the figure](%s)\n\n![](%[1]s)\n", strings.TrimPrefix(allowed, site)))
+	publish(t, network, dir, "notes")
+	p.do(chromedp.Navigate(site + "/files/notes/README.md"))
+	p.await("document.readyState == 'complete' && $('img').naturalWidth == 9")
+	p.click("Open the figure")
+	p.await("location.search == '?again'")
+	if value("document.documentElement.id") != "" {
+		t.Error("a script runs with no consent")
+	}
+}
