@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
-	"path/filepath"
 
 	"driftwood/client"
 	"driftwood/internal/course/catalogue"
@@ -145,7 +144,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self memb
 	api.RegisterOperator(server, running)
 	api.RegisterFleet(server, running)
 	courses := files.NewCourses(names.Config{
-		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions"), Follower: follower,
+		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Disk: vfs.SmallFiles{FS: data, Dir: "editions"}, Follower: follower,
 	})
 	courses.Private, courses.Scratch = c.Private, data
 	courses.Catalogue = catalogue.Start(ctx, courses.Names())

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +20,8 @@ import (
 const (
 	// After a failure an announcement is tried again, at first soon and then seldom.
 	shortestPause, longestPause = 5 * time.Second, 10 * time.Minute
+	// markerFile has a sum of what was last announced.
+	markerFile = "announced"
 )
 
 func drawerLabel(author ring.ID) string { return "catalogue/drawer/" + author.String() }
@@ -30,7 +31,6 @@ func drawerLabel(author ring.ID) string { return "catalogue/drawer/" + author.St
 type announcer struct {
 	network
 	names     *names.Registry
-	marker    string
 	announced func()
 
 	wake, mayFold chan struct{}
@@ -43,9 +43,9 @@ type attempt struct {
 	err   error
 }
 
-func newAnnouncer(net network, registry *names.Registry, marker string, announced func()) *announcer {
+func newAnnouncer(net network, registry *names.Registry, announced func()) *announcer {
 	return &announcer{
-		network: net, names: registry, marker: marker, announced: announced,
+		network: net, names: registry, announced: announced,
 		wake: make(chan struct{}, 1), mayFold: make(chan struct{}, 1), next: &attempt{ended: make(chan struct{})},
 	}
 }
@@ -106,7 +106,7 @@ func (a *announcer) rest(ctx context.Context, until <-chan time.Time) {
 // isUpToDate reports whether an earlier process has left nothing to announce.
 func (a *announcer) isUpToDate(ctx context.Context) bool {
 	remembered, _ := a.remembered(ctx) // a bad disk is for the next edition to report
-	marked, _ := os.ReadFile(a.marker)
+	marked, _ := a.names.Disk.Read(markerFile)
 	return len(remembered) == 0 || bytes.Equal(marked, a.markOf(remembered))
 }
 
@@ -149,7 +149,7 @@ func (a *announcer) announce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_ = os.WriteFile(a.marker, mark, 0o600) // or else it is announced again
+	_ = a.names.Disk.Write(markerFile, mark) // or else it is announced again
 	a.announced()
 	return nil
 }

@@ -9,7 +9,6 @@ package catalogue
 
 import (
 	"context"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -37,7 +36,7 @@ func Start(ctx context.Context, registry *names.Registry) *Catalogue {
 	running := new(sync.WaitGroup)
 	net := network{store: registry.Store, patient: course.Patient(registry.Store, patience), node: registry.Node, self: registry.Self.ID}
 	c := &Catalogue{names: registry, reader: newReader(ctx, net, running), matching: semaphore.NewWeighted(1), running: running}
-	c.announcer = newAnnouncer(net, registry, filepath.Join(registry.Dir, "announced"), c.reader.outdate)
+	c.announcer = newAnnouncer(net, registry, c.reader.outdate)
 	if registry.Self.MayPublish {
 		running.Go(func() { c.announcer.run(ctx) })
 		running.Go(func() { c.announcer.runFolds(ctx) })

@@ -184,7 +184,7 @@ func TestAPublisherHasItsCoursesOnANewMachineAndAnOldDiskUndoesNothing(t *testin
 		stop()
 
 		fresh := old
-		fresh.Dir = w.TempDir()
+		fresh.Disk = w.config().Disk
 		alice = w.start(w.Context(), fresh)
 		w.change(alice)(alice.names.Withdraw(w.Context(), ended.Name, nil))
 		cards, complete, _ := alice.Own(w.Context())
@@ -217,7 +217,7 @@ func TestADrawerIsGivenUpOnlyIfItIsLost(t *testing.T) {
 			})
 
 			time.Sleep(time.Minute)
-			config.Dir = w.TempDir()
+			config.Disk = w.config().Disk
 			fresh := w.start(w.Context(), config)
 			_, err := fresh.names.Publish(w.Context(), names.Name{Title: "topology"}, randomKey())
 			w.must(err)
@@ -240,7 +240,7 @@ func TestTwoMachinesThatAnnounceAtOnceDropNoCourse(t *testing.T) {
 			config := w.config()
 			var machines []*Catalogue
 			for _, title := range []string{"algebra", "topology"} {
-				config.Dir = w.TempDir()
+				config.Disk = w.config().Disk
 				machine := w.start(w.Context(), config)
 				_, err := machine.names.Publish(w.Context(), names.Name{Title: title}, randomKey())
 				w.must(err)

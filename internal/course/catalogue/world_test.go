@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member"
 	"driftwood/internal/ring"
 )
@@ -29,7 +30,7 @@ func inWorld(t *testing.T, test func(w world)) {
 
 func (w world) config() names.Config {
 	self := w.issuer.Issue(member.Terms{Campus: "north", MayPublish: true})
-	return names.Config{Store: w.As(self.ID), Node: w.Store, Self: self, Dir: w.TempDir()}
+	return names.Config{Store: w.As(self.ID), Node: w.Store, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}}
 }
 
 func (w world) start(ctx context.Context, config names.Config) *Catalogue {

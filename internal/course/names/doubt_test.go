@@ -3,7 +3,6 @@ package names
 import (
 	"errors"
 	"math"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/disk/vfs"
 )
 
 // refuse has an edition refused, and returns what makes its record turn up after all.
@@ -57,7 +57,7 @@ func TestANewMemberOnAnOldDiskSignsItsOwnEdition(t *testing.T) {
 	inWorld(t, func(w world) {
 		old, fresh := w.member(true), w.member(true)
 		w.publish(old, algebra, 1)
-		fresh.Dir = old.Dir
+		fresh.Disk = old.Disk
 		name := algebra.by(fresh.Self.ID)
 		w.publish(New(fresh.Config), name, 1)
 		w.expect(name, 1)
@@ -203,14 +203,12 @@ func TestANameOpensOnADiskThatTakesNoWrites(t *testing.T) {
 		alice, student := w.member(true), w.member(false)
 		w.publish(alice, algebra, 1)
 		second := w.notesOf(func() { w.publish(alice, algebra, 2) })
-		if err := os.Mkdir(student.Dir+"/next", 0o700); err != nil { // where each edition is first written
-			w.Fatal(err)
-		}
+		student.Disk.(vfs.SmallFiles).FS.(*vfs.Mem).Inject(vfs.FailEvery(vfs.OpWrite))
 		w.expectAt(student, algebra, 2, true)
 		w.Outage(second...)
 		w.expectAt(student, algebra, 2, false)
 
-		os.Remove(student.Dir + "/next")
+		student.Disk.(vfs.SmallFiles).FS.(*vfs.Mem).Inject(nil)
 		w.expectAt(student, algebra, 2, false)
 		w.expectAt(New(student.Config), algebra, 2, false) // restarted
 	})
@@ -328,5 +326,41 @@ func TestALookupTellsAnOutageFromAGap(t *testing.T) {
 			w.SetCopies(note, 0)
 		}
 		expect("with a newer record unread", false, true)
+	})
+}
+
+func TestAnUnreadableMemoryBlocksANameOnlyWhileItIsInDoubt(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice := w.member(true)
+		w.publish(alice, algebra, 1)
+		alice.Disk.(vfs.SmallFiles).FS.(*vfs.Mem).Inject(vfs.FailEvery(vfs.OpRead))
+		second := w.notesOf(func() { w.publish(alice, algebra, 2) })
+		w.expectAt(alice, algebra, 2, true)
+		if _, err := alice.Own(w.Context()); err != nil {
+			w.Error(err)
+		}
+		w.Outage(second...)
+		w.refused(errForgotten)(alice.Resolve(w.Context(), algebra.by(alice.Self.ID)))
+	})
+}
+
+// Each listing waits a moment for any keeper that has died, for hours after.
+func TestAReaderOfASharedCourseWaitsForOneListingOnly(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, bob, student := w.member(true), w.member(true), w.member(false)
+		w.publish(alice, algebra, 1)
+		w.ok(alice.Share(w.Context(), algebra, bob.Self.ID, nil))
+		w.expectAt(student, algebra, 1, true)
+		w.publish(bob, algebra, 2)
+		w.Before(func(call coursetest.Call) error {
+			if call.Method == "Notes" {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		began := time.Now()
+		if w.expectAt(student, algebra, 2, true); time.Since(began) > time.Second {
+			w.Errorf("it took %v", time.Since(began))
+		}
 	})
 }

@@ -58,15 +58,20 @@ func (g *Registry) kept(ctx context.Context, name Name) record {
 }
 
 // patienceFor is how long a reader of files should wait to have a name confirmed.
-func (g *Registry) patienceFor(ctx context.Context, name Name) time.Duration {
-	if !name.Qualified {
-		ctx, cancel := context.WithTimeout(ctx, ordersLimit)
-		defer cancel()
-		note, _ := g.memory.get(ctx, ownerSlot(name.Title)) // the lookup will report a bad disk
-		name = parseRecord(g.Self.Network, note).Name
-	}
-	if g.Follower.Kept(name).Record == nil {
+func (g *Registry) patienceFor(ctx context.Context, asked Name) time.Duration {
+	if g.Follower.Kept(g.lastMeant(ctx, asked)).Record == nil {
 		return due.Limit
 	}
 	return keptPatience
+}
+
+// lastMeant returns the full name that a name has last led to on this node, or the zero Name.
+func (g *Registry) lastMeant(ctx context.Context, asked Name) Name {
+	if asked.Qualified {
+		return asked
+	}
+	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
+	defer cancel()
+	note, _ := g.memory.get(ctx, ownerSlot(asked.Title)) // the lookup will report a bad disk
+	return parseRecord(g.Self.Network, note).Name
 }

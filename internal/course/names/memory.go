@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -19,21 +16,32 @@ import (
 	"driftwood/internal/blob"
 )
 
+// Disk is a directory of small files, for one Registry alone.
+type Disk interface {
+	Read(name string) ([]byte, error)
+	// Write replaces a file in one step, and durably.
+	Write(name string, data []byte) error
+	List(visit func(name string)) error
+}
+
 // readersAtOnce bounds the goroutines that a disk which hangs can hold.
 const readersAtOnce = 16
+
+// errForgotten is for a slot that cannot be read. Only a quorum's answer may take its place.
+var errForgotten = errors.New("it cannot read which one it served last")
 
 // memory keeps signed records across restarts, each in a small file of its own. It grows by a few
 // hundred bytes for each name that the node's own users open, and forgets none.
 type memory struct {
-	dir   string
+	disk  Disk
 	turns *semaphore.Weighted // a reader takes one, and a writer all
 	// unsaved is what the disk has refused. It holds until the node stops.
 	unsaved  map[string][]byte
 	isBehind *atomic.Bool // whether there is any, so that each use tries the disk again
 }
 
-func newMemory(dir string) memory {
-	return memory{dir, semaphore.NewWeighted(readersAtOnce), map[string][]byte{}, new(atomic.Bool)}
+func newMemory(disk Disk) memory {
+	return memory{disk, semaphore.NewWeighted(readersAtOnce), map[string][]byte{}, new(atomic.Bool)}
 }
 
 // get returns what a slot holds, which may be nothing.
@@ -44,14 +52,11 @@ func (m memory) get(ctx context.Context, slot string) ([]byte, error) {
 // update stores what next makes of a slot's text, and returns that. It is synced, unless the disk takes no writes.
 func (m memory) update(ctx context.Context, slot string, next func(held []byte) []byte) ([]byte, error) {
 	held, err := m.get(ctx, slot)
-	if err != nil || bytes.Equal(next(held), held) && !m.isBehind.Load() {
+	if !errors.Is(err, errForgotten) && (err != nil || bytes.Equal(next(held), held) && !m.isBehind.Load()) {
 		return held, err
 	}
 	return m.use(ctx, readersAtOnce, func() ([]byte, error) {
-		held, err := m.read(slot)
-		if err != nil {
-			return nil, err
-		}
+		held, _ := m.read(slot) // the caller has seen to errForgotten
 		text := next(held)
 		if !bytes.Equal(text, held) {
 			m.unsaved[slot] = text
@@ -61,19 +66,16 @@ func (m memory) update(ctx context.Context, slot string, next func(held []byte) 
 	})
 }
 
-// all returns the text of every slot, and perhaps older ones too.
+// all returns the text of every slot that can be read, and perhaps older ones too.
 func (m memory) all(ctx context.Context) ([][]byte, error) {
 	var texts [][]byte
 	_, err := m.use(ctx, 1, func() ([]byte, error) {
 		texts = slices.Collect(maps.Values(m.unsaved))
-		files, err := os.ReadDir(m.dir)
-		for _, file := range files {
-			text, err := os.ReadFile(filepath.Join(m.dir, file.Name()))
-			if err != nil {
-				return nil, err
+		err := m.disk.List(func(name string) {
+			if text, err := m.disk.Read(name); err == nil {
+				texts = append(texts, text)
 			}
-			texts = append(texts, text)
-		}
+		})
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, nil
 		}
@@ -88,7 +90,7 @@ func (m memory) all(ctx context.Context) ([][]byte, error) {
 // save writes what is unsaved, until the disk refuses.
 func (m memory) save() {
 	for slot, note := range m.unsaved {
-		if m.write(slot, note) != nil {
+		if m.disk.Write(fileOf(slot), note) != nil {
 			break
 		}
 		delete(m.unsaved, slot)
@@ -121,49 +123,16 @@ func (m memory) use(ctx context.Context, turns int64, work func() ([]byte, error
 	}
 }
 
-// path hashes the slot, since not every title is a file's name on every system.
-func (m memory) path(slot string) string {
-	return filepath.Join(m.dir, blob.KeyOf([]byte(slot)).String())
-}
+// fileOf hashes the slot, since not every title is a file's name on every system.
+func fileOf(slot string) string { return blob.KeyOf([]byte(slot)).String() }
 
 func (m memory) read(slot string) ([]byte, error) {
 	if note, ok := m.unsaved[slot]; ok {
 		return note, nil
 	}
-	note, err := os.ReadFile(m.path(slot))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+	note, err := m.disk.Read(fileOf(slot))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", errForgotten, err)
 	}
-	return note, err
-}
-
-func (m memory) write(slot string, note []byte) error {
-	if err := os.Mkdir(m.dir, 0o700); err == nil {
-		if err := syncFolder(filepath.Dir(m.dir)); err != nil {
-			return err
-		}
-	}
-	f, err := os.Create(filepath.Join(m.dir, "next"))
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(note)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), m.path(slot)); err != nil {
-		return err
-	}
-	return syncFolder(m.dir)
-}
-
-func syncFolder(path string) error {
-	if runtime.GOOS == "windows" { // it cannot, and NTFS journals a rename
-		return nil
-	}
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return note, nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member"
 	"driftwood/internal/ring"
 )
@@ -40,7 +40,7 @@ func (w world) member(mayPublish bool) *Registry {
 
 // machine starts a node with an empty disk.
 func (w world) machine(self member.Credential) *Registry {
-	return New(Config{Store: w.As(self.ID), Node: w.Store, Self: self, Dir: w.TempDir()})
+	return New(Config{Store: w.As(self.ID), Node: w.Store, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}})
 }
 
 // wrongClock is a node that has no others to correct it.
@@ -286,9 +286,7 @@ func TestAnEditionPublishedWhileEarlierOnesAreAwayOutranksThem(t *testing.T) {
 				alice.Node = wrongClock{w.Store, c.before}
 				w.publish(alice, algebra, 1)
 				restored := w.machine(alice.Self)
-				if err := os.CopyFS(restored.Dir, os.DirFS(alice.Dir)); err != nil {
-					w.Fatal(err)
-				}
+				w.expectAt(restored, algebra, 1, true) // so that its disk is as hers is now
 				if c.gapBefore {
 					w.LeaveGap()
 				}

@@ -8,6 +8,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/wire"
 )
@@ -51,10 +52,13 @@ func TestNamesOfFormat4OpenAndGoOnAsBefore(t *testing.T) {
 			w.Error("a second publisher:", err)
 		}
 
-		student := w.machine(lecturer)
-		if err := os.CopyFS(student.Dir, os.DirFS("testdata/format4/editions")); err != nil {
+		config, data := w.machine(lecturer).Config, w.TempDir()
+		folder, err := vfs.OS(data)
+		config.Disk = vfs.SmallFiles{FS: folder, Dir: "editions"}
+		if err := errors.Join(err, os.CopyFS(data, os.DirFS("testdata/format4"))); err != nil {
 			w.Fatal(err)
 		}
+		student := New(config)
 		w.Outage(w.Keys()...)
 		expect(student, title, 2, "week 2", false)
 		w.Return()

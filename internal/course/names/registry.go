@@ -38,7 +38,7 @@ type Config struct {
 	Store course.Store
 	Node  Node
 	Self  member.Credential
-	Dir   string // a folder of its own, made if need be
+	Disk  Disk
 
 	Follower Follower // or nil
 }
@@ -54,10 +54,10 @@ type Registry struct {
 	signing   [256]*semaphore.Weighted    // by title, so that two editions from this node get different numbers
 }
 
-// New returns a Registry that remembers what any earlier one in config.Dir has served.
+// New returns a Registry that remembers what any earlier one on config.Disk has served.
 func New(config Config) *Registry {
 	g := &Registry{
-		Config: config, memory: newMemory(config.Dir),
+		Config: config, memory: newMemory(config.Disk),
 		recent:    memo.New[Name, Name](recentNames, recentLifetime),
 		histories: memo.New[string, []Edition](historyRoom, historyLifetime),
 		checked:   memo.New[string, record](checkedRecords, historyLifetime),

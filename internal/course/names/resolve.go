@@ -112,6 +112,7 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 	// The editions are listed while the owner is looked for. They are usually all the owner's.
 	listed := make(chan course.Listing, 1)
 	go func() { listed <- g.list(online, editionsLabel(asked.Title), asked.Publisher) }()
+	listSeconds := g.listAhead(ctx, online, asked)
 	name, claims := asked, course.Listing{Complete: true}
 	if !asked.Qualified {
 		claims = course.ListAuthors(online, g.Store, claimsLabel(asked.Title))
@@ -126,9 +127,9 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 		listing = g.list(online, editionsLabel(name.Title), name.Publisher)
 	}
 
-	served, err := g.recall(ctx, servedSlot(name))
-	if err != nil {
-		return sighting{}, err
+	served, forgotten := g.recall(ctx, servedSlot(name))
+	if forgotten != nil && !errors.Is(forgotten, errForgotten) {
+		return sighting{}, forgotten
 	}
 	kept := g.kept(ctx, name)
 	served = join(served, kept)
@@ -153,11 +154,33 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 		return sighting{}, absent(name, found.confirmed, found.gap)
 	}
 	if seconds := (series{name, newest.Grant.To}); newest.draft().countsSecond() {
-		listing = g.listOf(online, seconds, seconds.editions())
+		listing = listSeconds(seconds)
 		found.newest, unread = seconds.newest(listing, found.newest, read)
 		found.weigh(listing, unread)
 	}
+	if found.inDoubt && forgotten != nil {
+		return sighting{}, forgotten
+	}
 	return found, nil
+}
+
+// listAhead begins to list the editions of the second publisher that this node remembers for a name, so that a
+// reader need not wait for one listing after another. The result lists those of any second publisher.
+func (g *Registry) listAhead(ctx, online context.Context, asked Name) func(series) course.Listing {
+	name := g.lastMeant(ctx, asked)
+	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
+	defer cancel()
+	proof, _ := g.memory.get(ctx, servedSlot(name)) // the lookup will report a bad disk
+	likely, listed := series{name, parseProof(g.Self.Network, proof).Grant.To}, make(chan course.Listing, 1)
+	if likely.second != 0 {
+		go func() { listed <- g.listOf(online, likely, likely.editions()) }()
+	}
+	return func(seconds series) course.Listing {
+		if seconds == likely {
+			return <-listed
+		}
+		return g.listOf(online, seconds, seconds.editions())
+	}
 }
 
 // Recent is Resolve for bursts of calls, which share their lookups. Only one that began after a call can confirm it.

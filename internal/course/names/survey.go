@@ -104,7 +104,7 @@ func (g *Registry) survey(ctx context.Context, name Name) (survey, error) {
 		s.tallies = append(s.tallies, t)
 	}
 	served, err := g.recall(ctx, servedSlot(name))
-	if err != nil {
+	if err != nil && !errors.Is(err, errForgotten) {
 		return s, err
 	}
 	add(series{name: name}, served.owners())

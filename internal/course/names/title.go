@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,7 +71,9 @@ func (g *Registry) isMember(id ring.ID) bool { return g.Node.RevokedAt(id).IsZer
 func (g *Registry) servedOwner(ctx context.Context, title string, claims course.Listing) ([]ring.ID, error) {
 	note, err := g.memory.get(ctx, ownerSlot(title))
 	r := parseRecord(g.Self.Network, note)
-	if !r.exists() {
+	if errors.Is(err, errForgotten) && claims.Final() {
+		return nil, nil
+	} else if !r.exists() {
 		return nil, err
 	}
 	if g.hasLostClaim(ctx, title, claims, r.Name.Publisher) { // which a listing may not show next time

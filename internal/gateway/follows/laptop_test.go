@@ -30,7 +30,7 @@ type laptop struct {
 	t        testing.TB
 	network  *coursetest.Store
 	lecturer *names.Registry
-	editions string
+	editions names.Disk
 
 	disk     vfs.FS
 	follower *follow.Follower
@@ -40,8 +40,8 @@ type laptop struct {
 
 func newLaptop(t testing.TB, disk vfs.FS) *laptop {
 	self := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
-	l := &laptop{t: t, network: coursetest.NewStore().As(self.ID), editions: t.TempDir(), stop: func() {}}
-	l.lecturer = names.New(names.Config{Store: l.network, Node: l.network, Self: self, Dir: t.TempDir()})
+	l := &laptop{t: t, network: coursetest.NewStore().As(self.ID), editions: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}, stop: func() {}}
+	l.lecturer = names.New(names.Config{Store: l.network, Node: l.network, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}})
 	l.restart(disk)
 	t.Cleanup(func() { l.stop() })
 	return l
@@ -54,7 +54,7 @@ func (l *laptop) restart(disk vfs.FS) {
 	l.stop = func() { cancel(); l.follower.Wait() }
 	node := follows.Before(memoryNode{network: l.network}, l.follower)
 	store := throughNode{l.network, files.InProcess(node, nil)}
-	courses := files.NewCourses(names.Config{Store: store, Node: l.network, Self: l.lecturer.Self, Dir: l.editions, Follower: l.follower})
+	courses := files.NewCourses(names.Config{Store: store, Node: l.network, Self: l.lecturer.Self, Disk: l.editions, Follower: l.follower})
 	l.server = api.New(node, token)
 	files.Register(l.server, courses)
 	follows.Register(l.server, l.follower)

@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/member"
@@ -28,7 +29,7 @@ type Gateway struct {
 func Start(t *testing.T, registers ...func(*api.Server, *files.Courses)) Gateway {
 	self := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
 	store, server := coursetest.NewStore().As(self.ID), api.New(nil, "")
-	courses := files.NewCourses(names.Config{Store: store, Node: store, Self: self, Dir: t.TempDir()})
+	courses := files.NewCourses(names.Config{Store: store, Node: store, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}})
 	for _, register := range append(registers, files.Register) {
 		register(server, courses)
 	}
