@@ -58,7 +58,7 @@ Examples:
 	driftwood node --credential me.credential --data me --join 192.0.2.1:7471,192.0.2.2:7471`
 }
 
-func (c nodeCommand) Run(ctx context.Context) (err error) {
+func (c nodeCommand) Run(ctx context.Context) error {
 	log := host.NewLog(os.Stderr)
 	defer log.Close()
 	config, err := c.config(log)
@@ -79,18 +79,40 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	}
 	defer site.close()
 	host.KeepHeapTight()
-	running, err := node.Start(config)
-	if err != nil {
-		return err
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if c.ExitWithStdin {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // a broken pipe has ended too
+			stop()
+		}()
 	}
-	defer func() { err = errors.Join(err, running.Close()) }()
+	running, err := node.Start(config)
+	for err == nil {
+		if err := c.operate(ctx, running, config, listener, site); err != errMoved {
+			return errors.Join(err, running.Close())
+		}
+		if renewed, err := c.config(log); err == nil && renewed.Credential.ID == config.Credential.ID {
+			config = renewed
+		}
+		c.JSON = false // the addresses stay
+		running, err = running.Reopen(config)
+	}
+	return err
+}
+
+var errMoved = errors.New("the data folder must be opened again")
+
+// operate runs all that rests on one opening of the data folder. The ports outlast that.
+func (c nodeCommand) operate(ctx context.Context, running *node.Node, config node.Config, listener apiPorts, site publicPort) error {
+	listener, site.listener = listener.lend(ctx), lend(ctx, site.listener)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	token, err := api.LoadToken(c.Data)
 	if err != nil {
 		return err
 	}
-	following, stopFollowing := context.WithCancel(ctx)
-	defer stopFollowing()
-	server, courses, err := c.gateways(following, running, config.Credential, token)
+	server, courses, err := c.gateways(ctx, running, config.Credential, token)
 	if err != nil {
 		return err
 	}
@@ -134,11 +156,7 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 
 // gateways puts together all that the node serves over HTTP, and follows courses until ctx ends.
 func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self member.Credential, token string) (*api.Server, *files.Courses, error) {
-	data, err := vfs.OS(c.Data)
-	if err != nil {
-		return nil, nil, err
-	}
-	follower := follow.New()
+	data, follower := running.Disk(), follow.New()
 	reader := follows.Before(running, follower)
 	server := api.New(reader, token)
 	api.RegisterOperator(server, running)
@@ -166,17 +184,14 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self memb
 func (c nodeCommand) serve(ctx context.Context, running *node.Node, server *api.Server, ports apiPorts) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if c.ExitWithStdin {
-		go func() {
-			_, _ = io.Copy(io.Discard, os.Stdin) // a broken pipe has ended too
-			stop()
-		}()
-	}
 	served := make(chan error, 1)
 	go func() { served <- ports.serve(ctx, server) }()
 	select {
 	case err := <-served:
 		return err
+	case <-running.Moved():
+		stop()
+		return cmp.Or(<-served, errMoved)
 	case refusal := <-running.Refused():
 		stop()
 		return errors.Join(refusal, <-served)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/coreos/go-systemd/v22/activation"
 	"golang.org/x/sync/errgroup"
@@ -69,4 +70,33 @@ func (p apiPorts) serve(ctx context.Context, server *api.Server) error {
 
 func (p apiPorts) has(addr netip.AddrPort) bool {
 	return slices.ContainsFunc(p, func(port net.Listener) bool { return port.Addr().String() == addr.String() })
+}
+
+func (p apiPorts) lend(ctx context.Context) (lent apiPorts) {
+	for _, port := range p {
+		lent = append(lent, lend(ctx, port))
+	}
+	return lent
+}
+
+// A lentPort stays open for the next server until its context ends, so that callers wait and nobody else can take it.
+type lentPort struct {
+	*net.TCPListener
+	ctx context.Context
+}
+
+func lend(ctx context.Context, port net.Listener) net.Listener {
+	tcp, ok := port.(*net.TCPListener)
+	if !ok {
+		return port
+	}
+	_ = tcp.SetDeadline(time.Time{}) // if it is closed, Accept says so
+	return lentPort{tcp, ctx}
+}
+
+func (p lentPort) Close() error {
+	if p.ctx.Err() != nil {
+		return p.TCPListener.Close()
+	}
+	return p.SetDeadline(time.Now())
 }

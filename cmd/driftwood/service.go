@@ -86,25 +86,22 @@ func servicePlan() (service.Plan, error) {
 	if err != nil {
 		return service.Plan{}, err
 	}
-	addrs, err := serviceAPI()
+	settings, err := serviceSettings()
 	if err != nil {
 		return service.Plan{}, err
 	}
-	return service.For(service.Target{System: runtime.GOOS, Program: program, User: me.Username, UID: me.Uid, Home: me.HomeDir, Folders: folders.Default(), API: addrs})
+	addrs := []netip.AddrPort{netip.AddrPort(settings.API)}
+	if twin, ok := api.LocalhostTwin(addrs[0]); ok {
+		addrs = append(addrs, twin)
+	}
+	return service.For(service.Target{System: runtime.GOOS, Program: program, User: me.Username, UID: me.Uid, Home: me.HomeDir, Folders: folders.Default(), Data: settings.Data, API: addrs})
 }
 
-// serviceAPI is where the service's node will serve its clients. That node has the config file, and none of this shell's variables.
-func serviceAPI() ([]netip.AddrPort, error) {
+// serviceSettings are those of the service's node, which has the config file and none of this shell's variables.
+func serviceSettings() (settings nodeSettings, err error) {
 	for _, variable := range []string{"DRIFTWOOD_API", "DRIFTWOOD_CONFIG", "DRIFTWOOD_DATA"} {
 		os.Unsetenv(variable)
 	}
-	var settings nodeSettings
-	if _, err := kong.Must(&settings, folderVars(), kong.Vars{"default_api": client.DefaultAddr}).Parse(nil); err != nil {
-		return nil, err
-	}
-	addr := netip.AddrPort(settings.API)
-	if twin, ok := api.LocalhostTwin(addr); ok {
-		return []netip.AddrPort{addr, twin}, nil
-	}
-	return []netip.AddrPort{addr}, nil
+	_, err = kong.Must(&settings, folderVars(), kong.Vars{"default_api": client.DefaultAddr}).Parse(nil)
+	return settings, err
 }

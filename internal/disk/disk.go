@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -30,6 +32,8 @@ const (
 
 	// OrdersFile has the authority's orders.
 	OrdersFile = "orders"
+	// EditionsDir has the newest edition of each course that the node has served.
+	EditionsDir = "editions"
 
 	formatFile   = "format"
 	formatPrefix = "driftwood data format "
@@ -118,6 +122,12 @@ func Reclaim(fsys vfs.FS) error {
 func WasClaimed(fsys vfs.FS) bool {
 	_, err := vfs.ReadFile(fsys, formatFile, blockSize)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// IsClaimedAt reports whether a node has used the folder that a path names. It makes no folder.
+func IsClaimedAt(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, formatFile))
+	return err == nil
 }
 
 // formatOf is the version that a format file states, or zero. One that cannot be read, or that has

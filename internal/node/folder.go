@@ -3,7 +3,10 @@ package node
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"math"
+	"sync"
+	"sync/atomic"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -11,6 +14,7 @@ import (
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/store"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/host/fileid"
 )
 
 const (
@@ -28,13 +32,29 @@ const (
 // folder is the open data folder.
 type folder struct {
 	fs    *vfs.Watchdog
-	claim io.Closer
 	spool *spool.Spool
 	store *store.Store
 	cache *cache.Cache
+
+	failure atomic.Pointer[error] // of the latest check
+
+	mu     sync.Mutex
+	claim  io.Closer
+	locked fileid.ID
 }
 
-func openFolder(config Config) (_ *folder, err error) {
+func openFolder(config Config) (*folder, error) {
+	f, err := claimFolder(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.openParts(config); err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+func claimFolder(config Config) (_ *folder, err error) {
 	if config.Disk == nil {
 		if config.Disk, err = vfs.OS(config.DataDir); err != nil {
 			return nil, err
@@ -50,10 +70,42 @@ func openFolder(config Config) (_ *folder, err error) {
 	if f.claim, err = disk.Claim(f.fs); err != nil {
 		return nil, err
 	}
-	if err := f.openParts(config); err != nil {
-		return nil, errors.Join(err, f.close())
-	}
+	f.locked, _ = vfs.Identify(f.fs, vfs.LockFile) // or else the lock is not watched
+	f.failure.Store(new(error))
 	return f, nil
+}
+
+// check returns nil if the folder is still the one that its path names, and still this process's alone.
+func (f *folder) check() error {
+	err := f.fs.CheckPath()
+	if err == nil {
+		err = f.keepLocked()
+	}
+	f.failure.Store(&err)
+	return err
+}
+
+// lost is the outcome of the latest check.
+func (f *folder) lost() error { return *f.failure.Load() }
+
+// keepLocked locks the folder again if the lock's file was deleted, for a lock on a file without a name keeps nobody out.
+func (f *folder) keepLocked() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.locked == "" {
+		return nil
+	}
+	if id, err := vfs.Identify(f.fs, vfs.LockFile); id == f.locked || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	claim, err := f.fs.Lock()
+	if err != nil {
+		return err
+	}
+	_ = f.claim.Close()
+	f.claim = claim
+	f.locked, _ = vfs.Identify(f.fs, vfs.LockFile)
+	return nil
 }
 
 func (f *folder) openParts(config Config) (err error) {

@@ -47,6 +47,7 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod, addresses: addresses}
 	h.mindManners()
 	h.serveCampus()
+	h.shelf.Rescue(h.stopping)
 	for n.chores.Set(h.last + chorePeriod); n.chores.Wait(); n.chores.Set(h.last + chorePeriod) {
 		h.doChores()
 	}
@@ -57,11 +58,13 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 // lookAtDisk is most of the chores' cost.
 func (h *housekeeper) lookAtDisk() {
 	h.lookedAt = h.last
+	h.watchFolder()
 	h.reclaim()
 	h.mendJournals()
 	h.serveCampus()
 	h.shelf.MeasureSpace()
 	h.shelf.Audit()
+	h.shelf.Rescue(h.stopping)
 }
 
 func (h *housekeeper) doChores() {
@@ -128,7 +131,7 @@ func (h *housekeeper) isGone(j *journal.Journal) bool {
 }
 
 func (h *housekeeper) mindManners() {
-	why, changed, dead := "", false, h.folder.fs.Dead()
+	why, changed, dead := "", false, h.folder.fs.Dead() || h.folder.lost() != nil
 	if dead {
 		why = "its disk cannot be read"
 	} else if h.config.MustRest != nil {

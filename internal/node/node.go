@@ -92,6 +92,11 @@ type Node struct {
 	counts   counts
 	followed atomic.Pointer[pinned.Folder]
 
+	moved       chan struct{}
+	askToReopen func()
+	watching    atomic.Bool
+	watch       folderWatch
+
 	// The rest is only touched inside loop.enter.
 	core     *core.Node
 	campuses campusNames
@@ -103,14 +108,18 @@ type Node struct {
 }
 
 // Start opens the data folder and the sockets, and begins to join. It does not wait for that: see Ready.
-func Start(config Config) (_ *Node, err error) {
+func Start(config Config) (*Node, error) { return start(config, legacy{}) }
+
+func start(config Config, left legacy) (_ *Node, err error) {
 	n := &Node{
 		config:   config,
 		log:      cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		loop:     new(loop),
 		refused:  make(chan error, 1),
+		moved:    make(chan struct{}),
 		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus}, bannedStubs: map[blob.Key]bool{},
 	}
+	n.askToReopen = sync.OnceFunc(func() { close(n.moved) })
 	for _, timer := range []**host.Timer{&n.loop.timer, &n.chores} {
 		if *timer, err = host.NewTimer(); err != nil {
 			return nil, err
@@ -123,6 +132,9 @@ func Start(config Config) (_ *Node, err error) {
 	}
 	if n.folder, err = openFolder(config); err != nil {
 		return nil, fmt.Errorf("cannot use the data folder %s: %w (put that right, or choose another with --data)", config.DataDir, err)
+	}
+	if err := left.handOver(n.folder); err != nil {
+		n.log.Warn("not all could be taken over from the former data folder", "err", err)
 	}
 	n.shelf = shelf.New(shelf.Config{
 		Self: config.Credential.ID, Spool: n.folder.spool, Store: n.folder.store, Cache: n.folder.cache, Log: n.log,
@@ -149,8 +161,9 @@ func Start(config Config) (_ *Node, err error) {
 
 	n.run = openRunFolder(config)
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
+	remembered.meet(left.members)
 	addresses, _ := host.Addresses() // else the housekeeper finds them
-	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, remembered, addresses) })
+	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, remembered, addresses, left) })
 	if err != nil {
 		err = fmt.Errorf("cannot start from the data folder %s: %w", config.DataDir, err)
 		return nil, errors.Join(err, n.sockets.close(), n.run.close(), n.folder.close())
@@ -191,9 +204,9 @@ func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config
 	}
 }
 
-func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.Addr) error {
+func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.Addr, left legacy) error {
 	credential := n.config.Credential
-	n.journal = newSyncer(n.loop, n.log)
+	n.journal = newSyncer(n.loop, n.log, n.folder.check)
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.core = core.New(now, n.coreConfig(remembered, addresses))
 	n.core.Storage.Health.Machine = n.describeMachine
@@ -218,7 +231,8 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	bindNetwork(n.folder.fs, credential.Network)
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
 	n.tellHours(&remembered.Uptime, time.Now())
-	n.core.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Note: n.run.left})
+	n.core.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Note: n.run.left, Former: left.standing})
+	n.core.Storage.Role.Draining = left.draining
 	if err := n.restoreOrders(now); err != nil {
 		return err
 	}

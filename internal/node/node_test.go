@@ -16,7 +16,6 @@ import (
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member"
-	"driftwood/internal/peer"
 )
 
 func TestPutsAreRefusedUntilAThirdNodeArrives(t *testing.T) {
@@ -139,10 +138,6 @@ func TestADamagedJournalDoesNotStopAStart(t *testing.T) {
 func TestAPowerCutThatTearsTheJournalCostsNoHistory(t *testing.T) {
 	f, data := newFleet(t).grow(4), randomBlob(100)
 	f.put(f.nodes[0], data)
-	diskOf := func(n *Node) (disk uint32) {
-		n.loop.enter(func(peer.Time) { disk = n.core.Storage.Index.Member.Disk })
-		return disk
-	}
 	victim := f.nodes[0]
 	before, config := diskOf(victim), f.cutPower(victim)
 	synced, _ := vfs.ReadFile(config.Disk, journalFile, 1<<30)

@@ -143,7 +143,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if err := n.run.failure(); err != nil && n.core.Overlay.Self().Keeper {
 		add("run-folder", "this node cannot use its run folder, so its next start will count as a reboot: put that right, or choose another with --run-dir (%v)", err)
 	}
-	if n.folder.fs.Hangs() {
+	if err := n.folder.lost(); err != nil {
+		add("disk", "this node has lost its data folder, and takes no puts until it has opened it again: check that its volume is mounted (%v)", err)
+	} else if n.folder.fs.Hangs() {
 		add("disk", "the disk hangs, so this node takes no copies: check the volume of the data folder")
 	} else if n.journal.failure != nil {
 		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)

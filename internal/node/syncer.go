@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -24,6 +25,8 @@ type syncer struct {
 	loop *loop
 	log  *slog.Logger
 	wake chan struct{}
+	// checkFolder must pass after a sync, since an open file takes writes wherever it has got to.
+	checkFolder func() error
 
 	// These are only touched inside loop.enter.
 	waiting []func(peer.Time, error)
@@ -34,8 +37,8 @@ type syncer struct {
 	waited  time.Duration // for all of them
 }
 
-func newSyncer(loop *loop, log *slog.Logger) *syncer {
-	return &syncer{loop: loop, log: log, wake: make(chan struct{}, 1)}
+func newSyncer(loop *loop, log *slog.Logger, checkFolder func() error) *syncer {
+	return &syncer{loop: loop, log: log, wake: make(chan struct{}, 1), checkFolder: checkFolder}
 }
 
 func (s *syncer) open(fsys vfs.FS, restore func(record []byte)) (blank, damaged bool, err error) {
@@ -76,7 +79,7 @@ func (s *syncer) sync() {
 	var began peer.Time
 	s.loop.enter(func(now peer.Time) { s.covered, s.waiting, began = s.waiting, nil, now })
 	watch := time.AfterFunc(syncLimit, func() { s.failWhileHung(began) })
-	err := s.Journal.Sync()
+	err := cmp.Or(s.Journal.Sync(), s.checkFolder())
 	watch.Stop()
 	s.loop.enter(func(now peer.Time) {
 		s.syncs, s.waited, s.endedAt = s.syncs+1, s.waited+now-began, now

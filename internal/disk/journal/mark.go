@@ -3,6 +3,8 @@ package journal
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"io"
+	"math"
 
 	"driftwood/internal/disk/vfs"
 )
@@ -43,4 +45,34 @@ func (j *Journal) raiseMark(synced int64) {
 // setMark waits until the mark is durable.
 func (j *Journal) setMark(synced int64) error {
 	return vfs.WriteFile(j.fs, j.name+markSuffix, encodeMark(synced))
+}
+
+// Move takes a journal that nobody has open to another folder, in place of the one there. The old file gets another name first,
+// so that no crash leaves two, and the mark comes last, so that a move which is cut short shows as damage.
+func Move(from, to vfs.FS, name string) error {
+	mark, err := vfs.ReadFile(from, name+markSuffix, markSize)
+	if err != nil {
+		return err
+	}
+	file, err := from.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	err = vfs.Replace(to, name, func(w io.Writer) error {
+		if _, err := io.Copy(w, io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
+			return err
+		}
+		if err := from.Rename(name, name+".moved"); err != nil {
+			return err
+		}
+		if err := from.SyncDir("."); err != nil && err != vfs.ErrMoved {
+			return err
+		}
+		return vfs.RemoveIfThere(to, name+markSuffix)
+	})
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(to, name+markSuffix, mark)
 }

@@ -41,6 +41,8 @@ type Store struct {
 	fs     vfs.FS
 	spool  *spool.Spool
 	limits disk.Limits
+	// beneath is the directory as it was before anything was mounted there, or nil. It belongs to Rescue.
+	beneath vfs.FS
 
 	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
 	// it is striped, and apart from mu.
@@ -55,8 +57,9 @@ type Store struct {
 	unwanted map[blob.Key]bool  // those of them that Delete was called for. The others were corrupt, and may have been mended
 	retaken  map[blob.Key]bool  // unwanted files that came back as copies. Each does so once, since it may never be deletable
 	vanished map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
-	used     int64              // by copies, and by files that are stuck
-	reserved int64              // by Writers
+	stranded map[blob.Key]stranded
+	used     int64 // by copies, and by files that are stuck
+	reserved int64 // by Writers
 	serial   uint64
 
 	removing atomic.Int32
@@ -69,6 +72,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	s := &Store{
 		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
 		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
+		stranded: map[blob.Key]stranded{},
 	}
 	s.committing.FS = fsys
 	if err := fsys.Mkdir(dir); err != nil {
@@ -85,6 +89,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	if err := errors.Join(err, fsys.SyncDir("."), fsys.SyncDir(dir)); err != nil {
 		return nil, err
 	}
+	s.beneath = vfs.Watch(fsys).Hold(dir)
 	return s, nil
 }
 
@@ -268,6 +273,7 @@ func (s *Store) Delete(key blob.Key) error {
 	err := s.remove(key)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	delete(s.stranded, key)
 	if err == nil {
 		delete(s.retaken, key)
 	} else if !s.retaken[key] {

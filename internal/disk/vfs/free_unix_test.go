@@ -3,6 +3,7 @@
 package vfs
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,5 +21,19 @@ func TestADirectoryThatCannotBeMeasuredHasTheRoomOfItsFolder(t *testing.T) {
 	}
 	if _, err := folder.Free("store"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestNothingIsDurableInAFolderThatItsPathNoLongerNames(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	folder, err := OS(dir)
+	if err := errors.Join(err, os.Rename(dir, dir+".away")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := folder.Free("."); err != nil {
+		t.Error("the room is not that of the folder which is written to:", err)
+	}
+	if err := errors.Join(os.Mkdir(dir, 0o700), WriteFile(folder, "file", nil)); !errors.Is(err, ErrMoved) || IsCovered(folder) {
+		t.Errorf("got %v", err)
 	}
 }

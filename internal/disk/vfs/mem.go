@@ -209,6 +209,8 @@ func (m *Mem) SyncDir(dir string) error {
 	})
 }
 
+func (m *Mem) CheckPath() error { return nil }
+
 func (m *Mem) Free(string) (free int64, err error) {
 	err = m.do("free", ".", func() error {
 		free = m.free()

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	lockName = "lock"
+	// LockFile is what Lock locks.
+	LockFile = "lock"
 	// listBatch trades system calls against memory when a directory has 500,000 names.
 	listBatch = 4096
 )
@@ -31,7 +32,19 @@ func OS(dir string) (FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFS{root, newPeeker(root)}, nil
+	return rooted(root)
+}
+
+func rooted(root *os.Root) (FS, error) {
+	self, err := root.Open(".")
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	opened, err := self.Stat()
+	if err != nil {
+		return nil, errors.Join(err, self.Close(), root.Close())
+	}
+	return osFS{root, self, opened, whereIs(self), newPeeker(self)}, nil
 }
 
 // mkdirDurably syncs the parent of each directory that it makes: else a power cut could take away
@@ -47,12 +60,50 @@ func mkdirDurably(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(parent)
+	above, err := os.OpenRoot(parent)
+	if err != nil {
+		return err
+	}
+	defer above.Close()
+	return syncDir(above, ".")
 }
 
 type osFS struct {
-	root *os.Root
+	root   *os.Root
+	self   *os.File
+	opened fs.FileInfo
+	place  string // see whereIs
 	peeker
+}
+
+func (o osFS) CheckPath() error {
+	named, err := os.Stat(o.root.Name())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(named, o.opened) {
+		return ErrMoved
+	}
+	return err
+}
+
+// IsCovered reports whether a folder is known to be where it was, beneath something that has been mounted since.
+func IsCovered(fsys FS) bool {
+	o, isReal := fsys.(osFS)
+	return isReal && o.CheckPath() == ErrMoved && o.place != "" && whereIs(o.self) == o.place
+}
+
+// Hold opens a directory so that it stays in reach if a volume is mounted over it. It returns nil if it cannot,
+// and for a directory that is a volume already, since that could not be unmounted while it is held.
+func (w *Watchdog) Hold(dir string) FS {
+	defer w.reads.end(w.reads.begin())
+	o, isReal := w.FS.(osFS)
+	if !isReal || mayBeVolume(o.self, dir) {
+		return nil
+	}
+	root, err := o.root.OpenRoot(dir)
+	if err != nil {
+		return nil
+	}
+	held, _ := rooted(root)
+	return held
 }
 
 // maxPeek takes some tens of microseconds to read and hash, which is what handing the work to another thread costs.
@@ -90,7 +141,13 @@ func (o osFS) Open(name string) (File, error) { return o.open(name, os.O_RDONLY)
 func (o osFS) Edit(name string) (File, error) { return o.open(name, os.O_RDWR) }
 func (o osFS) Rename(from, to string) error   { return o.root.Rename(from, to) }
 func (o osFS) Remove(name string) error       { return o.root.Remove(name) }
-func (o osFS) SyncDir(dir string) error       { return syncDir(filepath.Join(o.root.Name(), dir)) }
+
+func (o osFS) SyncDir(dir string) error {
+	if err := syncDir(o.root, dir); err != nil {
+		return err
+	}
+	return o.CheckPath()
+}
 
 func (o osFS) Mkdir(dir string) error {
 	mkdirApart(o.root, dir)
@@ -98,9 +155,9 @@ func (o osFS) Mkdir(dir string) error {
 }
 
 func (o osFS) Free(dir string) (int64, error) {
-	free, err := freeBytes(filepath.Join(o.root.Name(), dir))
+	free, err := freeBytes(o.root, dir)
 	if err != nil { // a write will make it again, or show what is wrong with it
-		return freeBytes(o.root.Name())
+		return freeBytes(o.root, ".")
 	}
 	return free, err
 }
@@ -133,7 +190,7 @@ func (o osFS) List(dir string, visit func(string)) error {
 }
 
 func (o osFS) Lock() (io.Closer, error) {
-	file, err := o.root.OpenFile(lockName, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := o.root.OpenFile(LockFile, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

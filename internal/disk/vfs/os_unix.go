@@ -9,16 +9,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func syncDir(dir string) error {
-	file, err := os.Open(dir)
+func syncDir(root *os.Root, dir string) error {
+	file, err := root.Open(dir)
 	if err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func freeBytes(dir string) (int64, error) {
+func freeBytes(root *os.Root, dir string) (int64, error) {
+	file, err := root.Open(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
 	var stat unix.Statfs_t
-	err := unix.Statfs(dir, &stat)
-	return int64(stat.Bavail) * int64(stat.Bsize), err
+	err = unix.Fstatfs(int(file.Fd()), &stat)
+	return int64(stat.Bavail) * blockSize(stat), err
 }

@@ -3,13 +3,14 @@ package vfs
 import (
 	"errors"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/windows"
 )
 
 // syncDir needs a handle with the right to write, which os.Open does not give for a directory.
-func syncDir(dir string) error {
-	name, err := windows.UTF16PtrFromString(dir)
+func syncDir(root *os.Root, dir string) error {
+	name, err := windows.UTF16PtrFromString(filepath.Join(root.Name(), dir))
 	if err != nil {
 		return err
 	}
@@ -22,8 +23,8 @@ func syncDir(dir string) error {
 	return errors.Join(windows.FlushFileBuffers(handle), windows.CloseHandle(handle))
 }
 
-func freeBytes(dir string) (int64, error) {
-	name, err := windows.UTF16PtrFromString(dir)
+func freeBytes(root *os.Root, dir string) (int64, error) {
+	name, err := windows.UTF16PtrFromString(filepath.Join(root.Name(), dir))
 	if err != nil {
 		return 0, err
 	}

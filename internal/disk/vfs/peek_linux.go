@@ -19,12 +19,11 @@ type peeker struct {
 	flags uintptr  // of a read
 }
 
-func newPeeker(root *os.Root) peeker {
+func newPeeker(dir *os.File) peeker {
 	var stat unix.Statfs_t
-	if unix.Statfs(root.Name(), &stat) != nil || !slices.Contains(localKinds, uint32(stat.Type)) {
+	if unix.Fstatfs(int(dir.Fd()), &stat) != nil || !slices.Contains(localKinds, uint32(stat.Type)) {
 		return peeker{}
 	}
-	dir, _ := root.Open(".")
 	if stat.Type == unix.TMPFS_MAGIC { // it has no disk to wait for, and refuses the flag
 		return peeker{dir, 0}
 	}

@@ -15,6 +15,9 @@ import (
 // ErrLocked means that another process has the folder.
 var ErrLocked = filelock.ErrLocked
 
+// ErrMoved means that a folder's path no longer names the folder that was opened, so that no later start would find what is written to it.
+var ErrMoved = errors.New("the folder has been moved, deleted, unmounted or mounted over")
+
 // FS is a folder and what lies below it. Names are relative and separated by slashes; "." is the folder.
 // A file's bytes survive a power cut only after File.Sync, and its name only after SyncDir.
 type FS interface {
@@ -31,7 +34,10 @@ type FS interface {
 	Mkdir(dir string) error
 	// List visits the names in a directory in no order, without holding them all in memory.
 	List(dir string, visit func(name string)) error
+	// SyncDir succeeds only if CheckPath does after it.
 	SyncDir(dir string) error
+	// CheckPath returns nil if the folder's path still names it, ErrMoved if not, and another error if it cannot tell.
+	CheckPath() error
 	// Free is how many more bytes the disk of a directory will take. That may be a volume of its own.
 	Free(dir string) (int64, error)
 	// Lock claims the folder until the result is closed or the process ends, or returns ErrLocked.
@@ -121,8 +127,13 @@ func CreateAnyway(fsys FS, name string) (File, error) {
 
 // RemoveIfThere removes a file that may be gone already.
 func RemoveIfThere(fsys FS, name string) error {
-	if err := fsys.Remove(name); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return UnlessAbsent(fsys.Remove(name))
+}
+
+// UnlessAbsent returns an error, unless that only says that a file does not exist.
+func UnlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return err
 }

@@ -147,6 +147,11 @@ func (w *Watchdog) List(dir string, visit func(string)) error {
 	})
 }
 
+func (w *Watchdog) CheckPath() error {
+	defer w.reads.end(w.reads.begin())
+	return w.FS.CheckPath()
+}
+
 func (w *Watchdog) Mkdir(dir string) error {
 	defer w.writes.end(w.writes.begin())
 	return w.FS.Mkdir(dir)

@@ -37,6 +37,7 @@ type Target struct {
 	UID     string // "0" for root
 	Home    string
 	Folders folders.Folders
+	Data    string           // the data folder, whose volume the service waits for
 	API     []netip.AddrPort // the addresses that systemd is to hold
 }
 

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"context"
 	"time"
 
 	"driftwood/internal/blob"
@@ -147,6 +148,30 @@ func (s *Shelf) Audit() {
 		}
 		for _, key := range append(gone, back...) {
 			s.Enter(func(now peer.Time) { s.Changed(now, key, s.keeps(key)) })
+		}
+	})
+}
+
+// Rescue has the store fetch the copies that are stranded in a former folder, if that is due. It does not block.
+func (s *Shelf) Rescue(ctx context.Context) {
+	if !s.rescuing.CompareAndSwap(false, true) {
+		return
+	}
+	s.work.Go(func() {
+		defer s.rescuing.Store(false)
+		if time.Now().Before(s.nextRescue) {
+			return
+		}
+		began, copies := time.Now(), 0
+		s.Store.Rescue(ctx, func(key blob.Key) {
+			if copies++; s.IsBanned(key) {
+				s.Delete(key)
+			}
+			s.Enter(func(now peer.Time) { s.Changed(now, key, s.keeps(key)) })
+		})
+		s.nextRescue = time.Now().Add(min(10*time.Since(began), time.Minute)) // so that a disk which is dead or full costs little
+		if copies > 0 {
+			s.Log.Info("took copies over from the former folder", "copies", copies)
 		}
 	})
 }

@@ -56,20 +56,22 @@ type Config struct {
 // Shelf implements env.Bodies. It is safe for concurrent use.
 type Shelf struct {
 	Config
-	disk      *vfs.Watchdog
-	ctx       context.Context
-	stop      context.CancelFunc
-	work      sync.WaitGroup
-	caching   chan struct{} // a token for each body that waits to be written to the cache
-	cacheTurn chan struct{} // has a token unless one of them is being written
-	lingering chan struct{} // a token for each body that stays in hand unused
-	fetches   atomic.Int32
-	enclosing atomic.Int32
-	resting   atomic.Bool
-	followed  atomic.Pointer[pinned.Folder]
-	space     atomic.Int64
-	auditing  atomic.Bool
-	auditedAt time.Time // belongs to the audit that is running
+	disk       *vfs.Watchdog
+	ctx        context.Context
+	stop       context.CancelFunc
+	work       sync.WaitGroup
+	caching    chan struct{} // a token for each body that waits to be written to the cache
+	cacheTurn  chan struct{} // has a token unless one of them is being written
+	lingering  chan struct{} // a token for each body that stays in hand unused
+	fetches    atomic.Int32
+	enclosing  atomic.Int32
+	resting    atomic.Bool
+	followed   atomic.Pointer[pinned.Folder]
+	space      atomic.Int64
+	auditing   atomic.Bool
+	auditedAt  time.Time // belongs to the audit that is running
+	rescuing   atomic.Bool
+	nextRescue time.Time
 
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared

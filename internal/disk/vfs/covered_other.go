@@ -1,0 +1,9 @@
+//go:build !linux
+
+package vfs
+
+import "os"
+
+func whereIs(*os.File) string { return "" }
+
+func mayBeVolume(*os.File, string) bool { return true }

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/journal"
+	"driftwood/internal/disk/pinned"
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/peer"
+	"driftwood/internal/storage"
+)
+
+// A node works on the folder that it opened. If the path of the data folder comes to name another, as when a disk is mounted
+// late or comes back, no sync succeeds any more (vfs.ErrMoved). The node then starts anew on that other folder, and takes along what it had.
+
+// absentDiskPatience is how long an empty folder that was not mounted there is taken for the bare mount point of a disk that will come back.
+const absentDiskPatience = time.Minute
+
+// folderWatch belongs to the one goroutine that looks at the path.
+type folderWatch struct {
+	lostAt  time.Time
+	refusal string
+}
+
+// watchFolder does not block, and does not wait for the old disk: that may hang for good while the path names a sound one.
+func (n *Node) watchFolder() {
+	if !n.watching.CompareAndSwap(false, true) {
+		return
+	}
+	n.workers.Go(func() {
+		defer n.watching.Store(false)
+		w, lost := &n.watch, n.folder.check()
+		if lost == nil {
+			*w = folderWatch{}
+			return
+		} else if w.lostAt.IsZero() {
+			w.lostAt = time.Now()
+			n.log.Warn("taking no puts until the data folder can be opened again", "why", lost)
+		}
+		if time.Since(w.lostAt) < absentDiskPatience && !disk.IsClaimedAt(n.config.DataDir) && !vfs.IsCovered(n.Disk()) {
+			return
+		}
+		switch err := tryFolder(n.config); {
+		case err == nil, errors.Is(err, vfs.ErrLocked) && errors.Is(lost, vfs.ErrMoved): // a share that is mounted anew has this node's own lock
+			n.askToReopen()
+		case err.Error() != w.refusal:
+			w.refusal = err.Error()
+			n.log.Error("cannot open the data folder again: still trying", "err", err)
+		}
+	})
+}
+
+// tryFolder keeps a node that still serves from stopping for a folder on which it could not start.
+func tryFolder(config Config) error {
+	f, err := claimFolder(config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.fs.SyncDir("."), f.close())
+}
+
+// Moved is closed once the data folder's path names another folder that the node can use. Its user then calls Reopen.
+func (n *Node) Moved() <-chan struct{} { return n.moved }
+
+// Disk is the open data folder, for what else is kept there.
+func (n *Node) Disk() vfs.FS { return n.folder.fs.FS }
+
+// A legacy is what a node leaves to the one that reopens its data folder. The zero value is none.
+type legacy struct {
+	folder   *folder
+	standing storage.Standing
+	members  []peer.Info
+	draining bool
+}
+
+// Reopen closes the node, and starts another at its address, on the folder that the path names now.
+func (n *Node) Reopen(config Config) (*Node, error) {
+	left := legacy{folder: n.folder}
+	n.loop.enter(func(peer.Time) {
+		left.standing, left.members, left.draining = n.core.Storage.Standing(), n.core.Overlay.Remember(), n.core.Storage.Role.Draining
+	})
+	config.Listen = n.sockets.main.Addr()
+	_ = n.Close() // the old disk may fail at anything
+	return start(config, left)
+}
+
+// handOver brings all but the copies into a folder whose journals are not open yet. The copies follow while the node runs.
+func (l legacy) handOver(to *folder) error {
+	if l.folder == nil {
+		return nil
+	}
+	from := l.folder.fs
+	covered := vfs.IsCovered(from.FS) && to.fs.CheckPath() == nil
+	// What was written beneath the node's own disk is deleted once it is on that. Any other old folder may be the one that comes back.
+	_, err := vfs.Identify(to.fs, journalFile)
+	isScratch := covered && err == nil
+	to.store.Inherit(l.folder.store, isScratch)
+	if from.Hangs() {
+		return vfs.ErrHung
+	}
+	var errs []error
+	if covered && l.standing.HasVotes {
+		errs = append(errs, journal.Move(from, to.fs, journalFile))
+	}
+	courses := func() error { return errors.Join(copyEditions(from, to.fs), pinned.Carry(from, to.fs, isScratch)) }
+	return errors.Join(append(errs, copyOrders(from, to.fs), from.Do(courses))...)
+}
+
+func copyOrders(from *vfs.Watchdog, to vfs.FS) error {
+	var records []string
+	err := from.Do(func() error {
+		return journal.Read(from, ordersFile, func(record []byte) { records = append(records, string(record)) })
+	})
+	if err != nil {
+		return vfs.UnlessAbsent(err)
+	}
+	has := map[string]bool{}
+	orders, _, err := journal.Open(to, ordersFile, func(record []byte) { has[string(record)] = true })
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if !has[record] {
+			orders.Append([]byte(record))
+		}
+	}
+	return errors.Join(orders.Sync(), orders.Close())
+}
+
+// copyEditions leaves a name that the new folder knows as it is there.
+func copyEditions(from, to vfs.FS) (failure error) {
+	err := from.List(disk.EditionsDir, func(name string) {
+		name = disk.EditionsDir + "/" + name
+		if _, err := vfs.Identify(to, name); err == nil {
+			return
+		}
+		text, err := vfs.ReadFile(from, name, math.MaxInt32)
+		if err == nil {
+			err = errors.Join(to.Mkdir(disk.EditionsDir), vfs.WriteFile(to, name, text))
+		}
+		if err != nil {
+			failure = err
+		}
+	})
+	return errors.Join(vfs.UnlessAbsent(err), failure)
+}

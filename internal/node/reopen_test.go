@@ -1,0 +1,99 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/pinned"
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/peer"
+)
+
+func (f *fleet) must(errs ...error) {
+	f.Helper()
+	if err := errors.Join(errs...); err != nil {
+		f.Fatal(err)
+	}
+}
+
+// thirdOnARealDisk returns the last of three nodes that have taken a put.
+func (f *fleet) thirdOnARealDisk() *Node {
+	config := f.grow(2).config()
+	config.Disk, config.DataDir, config.RunDir = nil, filepath.Join(f.TempDir(), "data"), f.TempDir()
+	n := f.start(config)
+	f.grow(3).putAndRecord(n, randomBlob(10))
+	return n
+}
+
+// putAndRecord returns once the node has synced a record more than it had.
+func (f *fleet) putAndRecord(n *Node, data []byte) {
+	standing := func() (s any) {
+		n.loop.enter(func(peer.Time) { s = n.core.Storage.Standing() })
+		return s
+	}
+	f.put(n, data)
+	for range 2 { // a sync may have been under way
+		before := standing()
+		f.put(n, randomBlob(10))
+		f.eventually(func() error { return demand(standing() != before, "it has synced nothing") })
+	}
+}
+
+func diskOf(n *Node) (disk uint32) {
+	n.loop.enter(func(peer.Time) { disk = n.core.Storage.Index.Member.Disk })
+	return disk
+}
+
+func TestNoPutIsTakenWhileThePathNamesAnotherFolder(t *testing.T) {
+	f := newFleet(t)
+	n := f.thirdOnARealDisk()
+	dir := n.config.DataDir
+	f.must(os.Rename(dir, dir+".away"))
+	if _, err := putOnce(f.nodes[0], randomBlob(10)); !isRetryLater(err) {
+		t.Fatalf("a put ends in %v", err)
+	}
+	f.eventually(func() error { return demand(slices.Contains(n.Status().Troubles, "disk"), "it does not say so") })
+	f.must(os.Rename(dir+".away", dir))
+	f.put(f.nodes[0], randomBlob(10))
+}
+
+func TestANodeTakesAlongWhatItHadAndKnowsAnOldCopyOfItsFolder(t *testing.T) {
+	f, data := newFleet(t), randomBlob(100)
+	n := f.thirdOnARealDisk()
+	dir, disk := n.config.DataDir, diskOf(n)
+	f.eventually(func() error { return errors.Join(os.RemoveAll(dir+".old"), os.CopyFS(dir+".old", os.DirFS(dir))) })
+	f.putAndRecord(n, data)
+	followed, _, _ := pinned.Open(n.Disk())
+	course, _ := followed.Create("algebra")
+	f.must(course.Put(blob.KeyOf(data), data), course.Save(nil), n.Disk().Mkdir("editions"), vfs.WriteFile(n.Disk(), "editions/a", data))
+
+	f.must(os.Rename(dir, dir+".away"), os.Rename(dir+".old", dir))
+	<-n.Moved()
+	n, err := n.Reopen(n.config)
+	f.must(err)
+	f.nodes = nil
+	f.adopt(n)
+	f.awaitCopies(data, 1)
+	if diskOf(n) == disk {
+		t.Error("a vouch would cover the old copy")
+	}
+	if _, sets, _ := pinned.Open(n.Disk()); len(sets) != 1 || !sets[0].Has(blob.KeyOf(data)) {
+		t.Error("the followed course stayed behind")
+	}
+	_, err = os.Stat(dir + "/editions/a")
+	f.must(err)
+}
+
+func TestAFolderWhoseLockWasDeletedIsLockedAgain(t *testing.T) {
+	f := newFleet(t)
+	config := f.config()
+	config.Disk, config.DataDir = nil, t.TempDir()
+	f.start(config)
+	lock := filepath.Join(config.DataDir, vfs.LockFile)
+	f.must(os.Remove(lock))
+	f.eventually(func() error { return demand(errors.Is(tryFolder(config), vfs.ErrLocked), "a second node can have the folder") })
+}
