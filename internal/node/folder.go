@@ -78,7 +78,7 @@ func claimFolder(config Config) (_ *folder, err error) {
 // check returns nil if the folder is still the one that its path names, and still this process's alone.
 func (f *folder) check() error {
 	err := f.fs.CheckPath()
-	if err == nil {
+	if err == nil && !f.fs.Hangs() {
 		err = f.keepLocked()
 	}
 	f.failure.Store(&err)

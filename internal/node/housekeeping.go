@@ -61,6 +61,7 @@ func (h *housekeeper) lookAtDisk() {
 	h.watchFolder()
 	h.reclaim()
 	h.mendJournals()
+	h.mendRun()
 	h.serveCampus()
 	h.shelf.MeasureSpace()
 	h.shelf.Audit()

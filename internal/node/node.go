@@ -33,6 +33,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/transport/bulk"
 )
 
@@ -76,7 +77,7 @@ type Node struct {
 	config    Config
 	log       *slog.Logger
 	folder    *folder
-	run       runFolder
+	run       *runFolder
 	sockets   *sockets
 	shelf     *shelf.Shelf
 	journal   *syncer
@@ -159,7 +160,7 @@ func start(config Config, left legacy) (_ *Node, err error) {
 		n.log.Info("nodes that have no UDP cannot reach this one", "error", err)
 	}
 
-	n.run = openRunFolder(config)
+	n.run = openRunFolder(config, n.folder.fs)
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
 	remembered.meet(left.members)
 	addresses, _ := host.Addresses() // else the housekeeper finds them
@@ -190,7 +191,7 @@ func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config
 			Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),
 		},
 		Storage: &storage.Config{
-			Env:     env.Env{Bodies: n.shelf, Notary: notary.Notary{Self: credential}, RunNote: n.run.note()},
+			Env:     env.Env{Bodies: n.shelf, Notary: notary.Notary{Self: credential}, RunNote: n.run},
 			Journal: n.journal, Private: n.config.Private,
 			Offence: func(id ring.ID, what string) {
 				n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
@@ -231,7 +232,12 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	bindNetwork(n.folder.fs, credential.Network)
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
 	n.tellHours(&remembered.Uptime, time.Now())
-	n.core.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Note: n.run.left, Former: left.standing})
+	n.core.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Unmarked: n.journal.inDoubt, Note: n.run.left, Former: left.standing})
+	restarted := n.core.Storage.Index.Start == keyindex.Restart
+	if !restarted || n.run.anchor == "" {
+		n.run.bind(replaceRunFile(n.folder.fs))
+	}
+	n.journal.settleDoubt(restarted)
 	n.core.Storage.Role.Draining = left.draining
 	if err := n.restoreOrders(now); err != nil {
 		return err

@@ -48,7 +48,7 @@ func (n *Node) restoreOrders(now peer.Time) error {
 			sheets = append(sheets, slices.Clone(record))
 		}
 	})
-	if err == nil && damaged > 0 { // Other nodes have the rest.
+	if err == nil && (damaged > 0 || file.Unmarked()) { // Other nodes have the rest.
 		file.Rewrite(append(marshalled(kept), sheets...))
 	}
 	// They came newest first, and each would have to be put in front of all the others.

@@ -95,5 +95,7 @@ func TestAFolderWhoseLockWasDeletedIsLockedAgain(t *testing.T) {
 	f.start(config)
 	lock := filepath.Join(config.DataDir, vfs.LockFile)
 	f.must(os.Remove(lock))
-	f.eventually(func() error { return demand(errors.Is(tryFolder(config), vfs.ErrLocked), "a second node can have the folder") })
+	f.eventually(func() error {
+		return demand(errors.Is(tryFolder(config), vfs.ErrLocked), "a second node can have the folder")
+	})
 }

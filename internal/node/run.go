@@ -1,26 +1,42 @@
 package node
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
+	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/host/fileid"
 	"driftwood/internal/host/runnote"
-	"driftwood/internal/storage/env"
+	"driftwood/internal/peer"
 )
 
-// runFolder is the node's note in Config.RunDir. A node does without, at the price that each of its starts is a reboot.
+// runFile is an empty file in the data folder that each new run replaces. A note holds only beside the very file of its run.
+// So neither a copy of the folder nor a folder on which another run has been, with whatever run folder, passes for a restart.
+const runFile = "journal.run"
+
+// runFolder is the node's env.RunNote, in Config.RunDir. A node does without, at the price that each of its starts is a reboot.
+// Once the node runs, it is only touched inside loop.enter.
 type runFolder struct {
 	file    *runnote.File // nil if it has none
 	left    []byte        // by the last process
 	refusal error         // why it has none, though it should
 	// unclaimed takes the place of file. It keeps the node from voting while an earlier process's note cannot be erased.
 	unclaimed *runnote.Unclaimed
+	anchor    fileid.ID // that of runFile, or "" if there is none
+	stale     error     // why runFile is still that of an earlier run. The node does not vote meanwhile
 }
 
-func openRunFolder(config Config) (r runFolder) {
+func openRunFolder(config Config, data vfs.FS) *runFolder {
+	r := new(runFolder)
+	var err error
+	if r.anchor, err = vfs.Identify(data, runFile); vfs.UnlessAbsent(err) != nil {
+		r.anchor = noFile()
+	}
 	if config.RunDir != "" {
-		r.file, r.left, r.refusal = runnote.Open(config.RunDir, config.Credential.ID.String())
+		r.file, r.left, r.refusal = runnote.Open(config.RunDir, config.Credential.ID.String(), r.anchor)
 	}
 	if r.refusal != nil && !errors.Is(r.refusal, vfs.ErrLocked) {
 		r.unclaimed = &runnote.Unclaimed{Dir: config.RunDir, Node: config.Credential.ID.String()}
@@ -28,30 +44,74 @@ func openRunFolder(config Config) (r runFolder) {
 	return r
 }
 
-func (r runFolder) note() env.RunNote {
-	switch {
-	case r.file != nil:
-		return r.file
-	case r.unclaimed != nil:
-		return r.unclaimed
+func noFile() fileid.ID { return fileid.ID(rand.Text()) }
+
+// replaceRunFile needs no block, and no sync, since a note lasts only for one boot. It fails only if the old file is still there.
+func replaceRunFile(data vfs.FS) (fileid.ID, error) {
+	if err := vfs.RemoveIfThere(data, runFile); err != nil {
+		return noFile(), err
 	}
-	return nil
+	if file, err := data.Create(runFile); err == nil {
+		defer file.Close()
+		if id, err := file.Identity(); err == nil {
+			return id, nil
+		}
+	}
+	return noFile(), nil
 }
 
-// failure runs inside loop.enter.
-func (r runFolder) failure() error {
-	if r.unclaimed != nil && !r.unclaimed.Erased {
-		return fmt.Errorf("it has no vote while its old note is still there: %w", r.refusal)
+// bind takes what replaceRunFile returns.
+func (r *runFolder) bind(anchor fileid.ID, stale error) {
+	if r.anchor, r.stale = anchor, stale; r.file != nil {
+		r.file.Bind(anchor)
 	}
-	if r.file == nil {
+}
+
+// Write implements env.RunNote.
+func (r *runFolder) Write(note []byte) error {
+	switch {
+	case r.file != nil:
+		return cmp.Or(r.file.Write(note), r.stale)
+	case r.unclaimed != nil:
+		return cmp.Or(r.unclaimed.Write(note), r.stale)
+	}
+	return r.stale
+}
+
+func (r *runFolder) failure() error {
+	switch {
+	case r.stale != nil:
+		return fmt.Errorf("it has no vote while it cannot replace this file of its data folder: %w", r.stale)
+	case r.unclaimed != nil && !r.unclaimed.Erased:
+		return fmt.Errorf("it has no vote while its old note is still there: %w", r.refusal)
+	case r.file == nil:
 		return r.refusal
 	}
 	return r.file.Failure
 }
 
-func (r runFolder) close() error {
+func (r *runFolder) close() error {
 	if r.file == nil {
 		return nil
 	}
 	return r.file.Close()
+}
+
+// mendRun makes the note and its file again if they have been deleted, or else the next restart would lose the votes.
+func (h *housekeeper) mendRun() {
+	var anchor fileid.ID
+	h.loop.enter(func(peer.Time) {
+		if anchor = h.run.anchor; h.run.file != nil {
+			h.run.file.Mend()
+		}
+	})
+	if data := h.folder.fs; anchor != "" && !data.Hangs() {
+		_ = data.Do(func() error { // or else next time
+			if id, err := vfs.Identify(data, runFile); id != anchor && !spool.Passes(err) {
+				anchor, stale := replaceRunFile(data)
+				h.loop.enter(func(peer.Time) { h.run.bind(anchor, stale) })
+			}
+			return nil
+		})
+	}
 }

@@ -28,6 +28,8 @@ type syncer struct {
 	// checkFolder must pass after a sync, since an open file takes writes wherever it has got to.
 	checkFolder func() error
 
+	inDoubt bool // its mark was missing at the start
+
 	// These are only touched inside loop.enter.
 	waiting []func(peer.Time, error)
 	covered []func(peer.Time, error) // by the sync under way
@@ -42,18 +44,28 @@ func newSyncer(loop *loop, log *slog.Logger, checkFolder func() error) *syncer {
 }
 
 func (s *syncer) open(fsys vfs.FS, restore func(record []byte)) (blank, damaged bool, err error) {
-	replay, err := migrate.Open(fsys, restore)
+	old, err := migrate.Open(fsys, restore)
 	if err != nil {
 		return false, false, err
 	}
 	var lost int64
-	if s.Journal, lost, err = journal.Open(fsys, journalFile, replay); err != nil {
+	if s.Journal, lost, err = journal.Open(fsys, journalFile, old.Replay); err != nil {
 		return false, false, err
 	}
+	s.inDoubt = s.Unmarked() && !old.MayPredateMarks()
 	if lost > 0 {
 		s.log.Warn("the journal was damaged: keeping the copies, and learning the rest anew from other nodes", "bytes", lost)
 	}
 	return s.Size() == 0, lost > 0, nil
+}
+
+// settleDoubt marks the journal again if its length has been proved. Otherwise storage has rewritten it as a damaged one.
+func (s *syncer) settleDoubt(proved bool) {
+	if s.inDoubt && !proved {
+		s.log.Warn("the journal was damaged: keeping the copies, and learning the rest anew from other nodes", "unreadable", journalFile+".synced")
+	} else {
+		s.Mark()
+	}
 }
 
 func (s *syncer) Sync(done func(peer.Time, error)) {

@@ -6,6 +6,7 @@ package journal
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -17,19 +18,27 @@ import (
 // maxBacklog bounds the records that wait in memory while the disk fails.
 const maxBacklog = 32 << 20
 
+// tailSize is enough for a key or a checksum.
+const tailSize = 64
+
 // ErrOverrun means that records had to be thrown away. No Sync succeeds again until a Rewrite.
 var ErrOverrun = errors.New("the journal has dropped records that the disk would not take")
 
-// ErrGone means that the file was deleted or cut short while it was open. Only a Rewrite mends that.
-var ErrGone = errors.New("the journal's file has gone from the data folder")
+// ErrGone means that the file was deleted, cut short or replaced while it was open, or could not be made durable when it was opened.
+// Only a Rewrite mends that.
+var ErrGone = errors.New("the journal's file has gone from the data folder, or takes no writes")
 
 // Journal is safe for concurrent use. Only Open, Sync, Check and Close touch the disk.
 type Journal struct {
 	fs   vfs.FS
 	name string
 
-	syncing sync.Mutex // held by the one Sync that writes for all that wait
-	file    vfs.File   // nil until needed
+	syncing  sync.Mutex // held by the one Sync that writes for all that wait
+	file     vfs.File   // nil until needed
+	tail     []byte     // the last bytes that were synced, by which the file is told from another
+	gone     bool       // see ErrGone
+	damaged  bool       // the file may lack synced records
+	unmarked bool
 
 	mu       sync.Mutex
 	replace  bool     // the next Sync makes a new file
@@ -45,32 +54,57 @@ type Journal struct {
 // It stays above zero at every start until a Rewrite.
 func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, damaged int64, err error) {
 	j = &Journal{fs: fsys, name: name}
-	file, err := fsys.Edit(name)
+	file, err := fsys.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		j.replace = true
 		return j, 0, nil
 	} else if err != nil {
 		return nil, 0, err
 	}
+	defer file.Close()
 	size, err := file.Size()
-	if err == nil {
-		synced, known := j.readMark()
-		if !known {
-			synced = size // in doubt, nonsense is damage
-		}
-		j.settled, damaged = scan(io.NewSectionReader(file, 0, size), size, synced, replay)
-		if known && j.settled < synced { // its end is missing, and zeros will stand for that
-			j.settled, damaged = synced, damaged+synced-j.settled
-		}
-		// A killed process may have left records that are readable but not durable, and we will vouch for them.
-		err = errors.Join(file.Truncate(j.settled), file.Sync(), fsys.SyncDir("."))
-	}
 	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
+		return nil, 0, err
 	}
-	j.file = file
-	_ = j.setMark(j.settled) // a full disk must not stop a start
+	mark, known := j.readMark()
+	synced := mark
+	if !known {
+		mark, synced = 0, size // in doubt, nonsense is damage
+	}
+	j.settled, damaged = scan(io.NewSectionReader(file, 0, size), size, synced, replay)
+	if j.settled < mark { // its end is missing, and zeros will stand for that
+		j.settled, damaged = mark, damaged+mark-j.settled
+	}
+	j.damaged, j.unmarked = damaged > 0, !known
+	if j.gone = j.secure(mark) != nil; known && !j.gone {
+		_ = j.setMark(j.settled) // a full disk must not stop a start
+	}
 	return j, damaged, nil
+}
+
+// secure makes what lies beyond the mark durable, for this process will vouch for it. A killed one may have left it unsynced.
+// It is written again first, since a failed sync leaves bytes that can be read, and that no later sync would take to the disk.
+func (j *Journal) secure(mark int64) (err error) {
+	if j.file, err = j.fs.Edit(j.name); err != nil {
+		return err
+	}
+	if err := j.file.Truncate(j.settled); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(j.file, mark), io.NewSectionReader(j.file, mark, j.settled-mark))
+	var unread error
+	j.tail, unread = readTail(j.file, j.settled)
+	return errors.Join(err, unread, j.file.Sync(), j.fs.SyncDir("."))
+}
+
+func readTail(file vfs.File, end int64) ([]byte, error) {
+	size := min(end, tailSize)
+	return io.ReadAll(io.NewSectionReader(file, end-size, size))
+}
+
+func appendTail(tail, more []byte) []byte {
+	tail = append(tail, more[max(0, len(more)-tailSize):]...)
+	return tail[max(0, len(tail)-tailSize):]
 }
 
 // Read replays the sound records of a file, and changes nothing.
@@ -129,6 +163,8 @@ func (j *Journal) Sync() error {
 		err = ErrOverrun
 	case replace:
 		err = j.writeAnew(snapshot, frames)
+	case j.gone:
+		err = ErrGone
 	case len(frames) > 0:
 		err = j.writeAt(offset, frames)
 	}
@@ -150,22 +186,30 @@ func (j *Journal) Sync() error {
 }
 
 func (j *Journal) writeAnew(snapshot [][]byte, frames []byte) error {
-	_ = j.closeFile()                    // nothing in the old file matters any more
-	if err := j.setMark(0); err != nil { // for the new file may be shorter
+	_ = j.closeFile() // nothing in the old file matters any more
+	if err := j.lowerMark(); err != nil {
 		return err
 	}
-	return vfs.Replace(j.fs, j.name, func(file io.Writer) error {
+	var tail []byte
+	err := vfs.Replace(j.fs, j.name, func(file io.Writer) error {
 		w := bufio.NewWriter(file) // which keeps the first error for Flush
 		var frame []byte
 		var offset int64
 		for _, record := range snapshot {
 			frame = appendFrame(frame[:0], offset, record)
-			offset += int64(len(frame))
+			offset, tail = offset+int64(len(frame)), appendTail(tail, frame)
 			w.Write(frame)
 		}
 		w.Write(frames)
 		return w.Flush()
 	})
+	if err == nil && j.unmarked {
+		err = j.setMark(0)
+	}
+	if err == nil {
+		j.tail, j.gone, j.damaged, j.unmarked = appendTail(tail, frames), false, false, false
+	}
+	return err
 }
 
 func (j *Journal) writeAt(offset int64, frames []byte) (err error) {
@@ -174,8 +218,8 @@ func (j *Journal) writeAt(offset int64, frames []byte) (err error) {
 			return err
 		}
 	}
-	if size, err := j.file.Size(); err == nil && size < offset { // a write would hide that it was cut short
-		return ErrGone
+	if err := j.checkTail(j.file, offset, j.tail); err != nil { // a write would hide that it was cut short
+		return err
 	}
 	if _, err := j.file.WriteAt(frames, offset); err != nil {
 		return err
@@ -183,7 +227,11 @@ func (j *Journal) writeAt(offset int64, frames []byte) (err error) {
 	if err := j.file.Sync(); err != nil {
 		return err
 	}
-	return j.checkName(offset + int64(len(frames)))
+	tail := appendTail(j.tail, frames)
+	if err = j.checkName(offset+int64(len(frames)), tail); err == nil {
+		j.tail = tail
+	}
+	return err
 }
 
 // Check returns ErrGone if the file no longer has what was synced. It does not wait for a Sync, which looks too.
@@ -197,19 +245,27 @@ func (j *Journal) Check() error {
 	j.mu.Unlock()
 	if replace {
 		return nil
+	} else if j.gone {
+		return ErrGone
 	}
-	return j.checkName(settled)
+	return j.checkName(settled, j.tail)
 }
 
 // checkName is needed because an open file takes writes and syncs without a name. Being out of file handles is no loss.
-func (j *Journal) checkName(length int64) error {
+func (j *Journal) checkName(end int64, tail []byte) error {
 	file, err := j.fs.Open(j.name)
 	if err == nil {
 		defer file.Close()
-		if size, err := file.Size(); err == nil && size < length {
-			return ErrGone
-		}
+		return j.checkTail(file, end, tail)
 	} else if errors.Is(err, fs.ErrNotExist) {
+		return ErrGone
+	}
+	return nil
+}
+
+func (j *Journal) checkTail(file vfs.File, end int64, tail []byte) error {
+	if found, err := readTail(file, end); err == nil && !bytes.Equal(found, tail) {
+		j.gone, j.damaged = true, true
 		return ErrGone
 	}
 	return nil

@@ -248,3 +248,53 @@ func TestNothingIsSyncedToAFileThatWasCutShort(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAJournalThatWasCutShortLooksSoUntilItHasBeenRewritten(t *testing.T) {
+	for _, losesMark := range []bool{true, false} {
+		for at, reached := 0, true; reached; at++ {
+			disk := written(t, "first", "last")
+			overwrite(disk, func(file []byte) []byte { return file[:headerSize+len("first")] })
+			if losesMark {
+				vfs.WriteFile(disk, name+markSuffix, nil)
+			}
+			j, _, _ := open(t, disk)
+			reached = false
+			disk.Inject(vfs.FailAt(at, true, &reached))
+			j.Rewrite([][]byte{[]byte("anew")})
+			j.Sync()
+			if j, records, damaged := open(t, disk.Crash(nil)); records[0] == "first" && damaged == 0 && !j.Unmarked() {
+				t.Fatalf("it passes for sound after a crash at step %d (its mark lost: %v)", at, losesMark)
+			}
+		}
+	}
+}
+
+func TestWhatAFailedSyncLeftReadableIsWrittenAgainAtTheNextStart(t *testing.T) {
+	disk := written(t, "synced")
+	j, _, _ := open(t, disk)
+	j.Append([]byte("in memory only"))
+	disk.Inject(vfs.FailEvery(vfs.OpSync))
+	j.Sync()
+	disk.Inject(nil)
+	_, replayed, _ := open(t, disk)
+	if _, durable, _ := open(t, disk.Crash(nil)); !slices.Equal(durable, replayed) {
+		t.Errorf("replayed %q, but a power cut left %q", replayed, durable)
+	}
+}
+
+func TestNothingIsSyncedToAFileThatWasSwappedForALongerOne(t *testing.T) {
+	other, _ := vfs.ReadFile(written(t, "another journal, which is longer than this one will be"), name, 1<<20)
+	for _, inPlace := range []bool{true, false} {
+		disk := written(t, "first")
+		j, _, _ := open(t, disk)
+		if inPlace {
+			j.file.WriteAt(other, 0)
+		} else {
+			vfs.WriteFile(disk, name, other)
+		}
+		j.Append([]byte("second"))
+		if err := j.Sync(); err != ErrGone {
+			t.Errorf("in place %v: got %v", inPlace, err)
+		}
+	}
+}

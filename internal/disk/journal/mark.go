@@ -34,8 +34,28 @@ func (j *Journal) readMark() (synced int64, known bool) {
 	return synced, string(mark) == string(encodeMark(synced))
 }
 
+// Unmarked reports whether Open found a file with no readable mark. Any part of its end may then be missing.
+// It stays so at every start until a Rewrite, or Mark.
+func (j *Journal) Unmarked() bool { return j.unmarked }
+
+// Mark is for one who has other proof that an unmarked file lacks nothing. It is called before the first Sync.
+func (j *Journal) Mark() {
+	j.unmarked = j.unmarked && (j.gone || j.setMark(j.settled) != nil)
+}
+
+// lowerMark makes way for a new file, which may be shorter. If the old one is damaged, it must look so for as long as it is there.
+func (j *Journal) lowerMark() error {
+	if j.unmarked = j.unmarked || j.damaged; j.unmarked {
+		return vfs.RemoveIfThere(j.fs, j.name+markSuffix)
+	}
+	return j.setMark(0)
+}
+
 // raiseMark may fail, for that only leaves the mark behind.
 func (j *Journal) raiseMark(synced int64) {
+	if j.unmarked {
+		return
+	}
 	if file, err := j.fs.Edit(j.name + markSuffix); err == nil {
 		_, _ = file.WriteAt(encodeMark(synced), 0)
 		_ = file.Close()

@@ -40,22 +40,38 @@ const stampsFile = "stamps"
 
 // Open readies a folder that this process has claimed. It returns what to replay the journal through,
 // so that restore sees records of the present format only.
-func Open(fsys vfs.FS, restore func(record []byte)) (replay func(record []byte), err error) {
+func Open(fsys vfs.FS, restore func(record []byte)) (*Replayer, error) {
 	_ = fsys.Remove(stampsFile) // nothing reads it, so it may as well stay on a disk that takes no writes
 
 	var t translator
-	err = ReadOrders(fsys, func(order member.Order) {
+	err := ReadOrders(fsys, func(order member.Order) {
 		if order.Kind == member.WriteOff || order.Kind == member.LegacyWriteOff {
 			t.lastWriteOff = max(t.lastWriteOff, order.Issued)
 		}
 		t.unmarkedWriteOff = t.unmarkedWriteOff || order.Kind == member.LegacyWriteOff
 	})
-	return func(record []byte) {
-		if translated, kept := t.translate(record); kept {
-			restore(translated)
-		}
-	}, err
+	return &Replayer{translator: t, restore: restore}, err
 }
+
+// A Replayer translates one journal.
+type Replayer struct {
+	translator
+	restore func(record []byte)
+	isOld   bool
+}
+
+// Replay takes the journal's next record.
+func (r *Replayer) Replay(record []byte) {
+	if kind := wire.NewReader(record).U8(); kind == oldIdentity || kind == wal.Identity {
+		r.isOld = kind == oldIdentity
+	}
+	if translated, kept := r.translate(record); kept {
+		r.restore(translated)
+	}
+}
+
+// MayPredateMarks reports whether a program of an older format has written the journal last. Format 2 kept no mark beside it.
+func (r *Replayer) MayPredateMarks() bool { return r.isOld }
 
 // ReadOrders visits those of a folder. It checks no signature: the node that wrote the folder did that.
 func ReadOrders(fsys vfs.FS, visit func(member.Order)) error {

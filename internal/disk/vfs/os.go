@@ -93,7 +93,7 @@ func IsCovered(fsys FS) bool {
 // Hold opens a directory so that it stays in reach if a volume is mounted over it. It returns nil if it cannot,
 // and for a directory that is a volume already, since that could not be unmounted while it is held.
 func (w *Watchdog) Hold(dir string) FS {
-	defer w.reads.end(w.reads.begin())
+	defer w.lookups.end(w.lookups.begin())
 	o, isReal := w.FS.(osFS)
 	if !isReal || mayBeVolume(o.self, dir) {
 		return nil

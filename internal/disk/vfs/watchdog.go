@@ -32,6 +32,7 @@ var ErrHung = errors.New("this node's disk hangs")
 type Watchdog struct {
 	FS
 	reads, writes operations
+	lookups       operations // of paths. The kernel may answer those from memory, so their end is no sign that reads work
 	abandoned     atomic.Int32
 }
 
@@ -45,11 +46,11 @@ func Watch(fsys FS) *Watchdog {
 
 // Hangs reports whether any operation is overdue.
 func (w *Watchdog) Hangs() bool {
-	return w.reads.longest() >= Patience || w.writes.longest() >= Patience
+	return max(w.reads.longest(), w.writes.longest(), w.lookups.longest()) >= Patience
 }
 
 // Dead reports whether a read has not ended for so long that nobody should count on the files.
-func (w *Watchdog) Dead() bool { return w.reads.longest() >= deadAfter }
+func (w *Watchdog) Dead() bool { return max(w.reads.longest(), w.lookups.longest()) >= deadAfter }
 
 // Wait receives from done, or gives up once it has waited for Patience and the disk hangs.
 func (w *Watchdog) Wait(done <-chan struct{}) error {
@@ -148,7 +149,7 @@ func (w *Watchdog) List(dir string, visit func(string)) error {
 }
 
 func (w *Watchdog) CheckPath() error {
-	defer w.reads.end(w.reads.begin())
+	defer w.lookups.end(w.lookups.begin())
 	return w.FS.CheckPath()
 }
 

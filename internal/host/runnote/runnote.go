@@ -1,7 +1,8 @@
 // Package runnote keeps the few bytes by which a node's next process can tell a restart from a reboot: see env.RunNote.
 //
 // They lie in the run folder, in a file that is named for the node and locked while its process lives. Their checksum
-// also covers the machine's boot and the file's own identity, so a note that has outlived a reboot, or a copy, reads as none.
+// also covers the machine's boot, the file's own identity and that of an anchor, a file in the data folder. So a note reads as none
+// if it has outlived a reboot, if it is a copy, or if the data folder is.
 package runnote
 
 import (
@@ -27,14 +28,17 @@ const suffix = ".note"
 
 // File is one node's note.
 type File struct {
-	file  *os.File
-	place []byte // the boot, and the file's identity
+	file      *os.File
+	dir, node string
+	place     []byte // the boot, and the file's identity
+	anchor    fileid.ID
+	last      []byte // the latest note
 	// Failure is that of the latest Write, even if the old note could be erased.
 	Failure error
 }
 
 // Open claims a node's note, and makes the folder if need be. It also returns what the last process left, or nil.
-func Open(dir, node string) (*File, []byte, error) {
+func Open(dir, node string, anchor fileid.ID) (*File, []byte, error) {
 	file, err := claim(dir, node+suffix)
 	if err != nil {
 		return nil, nil, err
@@ -44,7 +48,7 @@ func Open(dir, node string) (*File, []byte, error) {
 	if err != nil || bootErr != nil {
 		return nil, nil, errors.Join(bootErr, err, file.Truncate(0), file.Close())
 	}
-	f := &File{file: file, place: []byte(boot + string(identity))}
+	f := &File{file: file, dir: dir, node: node, anchor: anchor, place: []byte(boot + string(identity))}
 	return f, f.read(), nil
 }
 
@@ -82,7 +86,7 @@ func (f *File) read() []byte {
 }
 
 func (f *File) seal(note []byte) wire.Writer {
-	sum := sha256.Sum256(slices.Concat(f.place, note))
+	sum := sha256.Sum256(slices.Concat(f.place, []byte(f.anchor), note))
 	var w wire.Writer
 	w.Bytes(note)
 	w.Raw(sum[:])
@@ -91,11 +95,32 @@ func (f *File) seal(note []byte) wire.Writer {
 
 // Write implements env.RunNote.
 func (f *File) Write(note []byte) error {
+	f.last = note
 	_, f.Failure = f.file.WriteAt(f.seal(note), 0)
 	if f.Failure != nil {
 		return f.file.Truncate(0)
 	}
 	return nil
+}
+
+// Bind ties the note to another anchor.
+func (f *File) Bind(anchor fileid.ID) {
+	f.anchor = anchor
+	_ = f.Write(f.last) // which the next sync repeats
+}
+
+// Mend writes the note anew if its path no longer names it.
+func (f *File) Mend() {
+	named, _ := os.Stat(filepath.Join(f.dir, f.node+suffix))
+	if held, err := f.file.Stat(); err != nil || os.SameFile(named, held) {
+		return
+	}
+	fresh, _, err := Open(f.dir, f.node, f.anchor)
+	if f.Failure = err; err == nil {
+		_, _ = f.file.Truncate(0), f.file.Close() // it may only have been moved away, and must not come back out of date
+		f.file, f.place = fresh.file, fresh.place
+		_ = f.Write(f.last)
+	}
 }
 
 // Close leaves the note for the next process.
@@ -109,6 +134,7 @@ type Unclaimed struct {
 }
 
 // Write implements env.RunNote, by erasing. Another account's file is in nobody's way, since Open never reads it.
+// A note in a folder that cannot be entered may stay, but its anchor has gone with the new run.
 func (u *Unclaimed) Write([]byte) error {
 	if u.Erased {
 		return nil

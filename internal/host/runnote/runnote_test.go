@@ -18,7 +18,7 @@ func check(t testing.TB, errs ...error) {
 
 func open(t testing.TB, dir string) (*File, string) {
 	t.Helper()
-	f, left, err := Open(dir, "node")
+	f, left, err := Open(dir, "node", "anchor")
 	check(t, err)
 	t.Cleanup(func() { f.Close() })
 	return f, string(left)
@@ -70,7 +70,7 @@ func TestADamagedNoteIsNone(t *testing.T) {
 func TestARunningProcessKeepsItsNote(t *testing.T) {
 	dir := t.TempDir()
 	open(t, dir)
-	if _, _, err := Open(dir, "node"); !errors.Is(err, vfs.ErrLocked) {
+	if _, _, err := Open(dir, "node", "anchor"); !errors.Is(err, vfs.ErrLocked) {
 		t.Errorf("a clone got %v", err)
 	}
 }
@@ -80,7 +80,7 @@ func TestAnotherAccountsFolderIsRefused(t *testing.T) {
 	if os.Chown(dir, 12345, 12345) != nil {
 		t.Skip("needs root")
 	}
-	if _, _, err := Open(dir, "node"); err == nil {
+	if _, _, err := Open(dir, "node", "anchor"); err == nil {
 		t.Error("it is used")
 	}
 }
@@ -100,5 +100,17 @@ func BenchmarkWrite(b *testing.B) {
 		if err := f.Write(note); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestANoteThatWasMovedAwayIsWrittenAgainAndTheOldOneIsVoid(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "run")
+	f, _ := open(t, dir)
+	check(t, f.Write([]byte("note")), os.Rename(dir, dir+".away"))
+	f.Mend()
+	check(t, f.Close())
+	_, left := open(t, dir)
+	if _, old := open(t, dir+".away"); left != "note" || old != "" {
+		t.Errorf("it reads %q, and in the old file %q", left, old)
 	}
 }

@@ -63,3 +63,9 @@ func (x *Index) keepNote(writer uint64) {
 	}
 	_ = x.log.AfterSync(0) // no vote leaves before the first sync, which writes it again
 }
+
+// Proves reports whether what the last process left shows that the restored log lacks nothing.
+func (x *Index) Proves(lastNote []byte) bool {
+	last, ok := readNote(lastNote)
+	return ok && x.isProvedBy(last)
+}
