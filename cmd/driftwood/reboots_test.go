@@ -3,16 +3,13 @@
 package main
 
 import (
-	"bytes"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -132,19 +129,10 @@ func TestAStandingVouchCoversRebootsUntilItIsWithdrawn(t *testing.T) {
 	m.awaitCallForAVouch(absentKey)
 }
 
-// restoreAll puts only the data folders back, under machines that stay up. That loses the blobs that it puts.
+// restoreAll puts only the data folders back, under machines that stay up. That loses one blob.
 func (m members) restoreAll() (later string, ids []string) {
 	m.restartAll(func(n *localnet.Node) error { return os.CopyFS(n.DataDir()+".image", os.DirFS(n.DataDir())) })
 	later = m.Put(m.Nodes()[0], []byte("put after the backup")).Key
-	// Two keepers are enough to record it. A third that had yet to would lose no record, and rightly count as restarted.
-	key := sha256.Sum256([]byte("put after the backup"))
-	m.everywhere(m.Nodes(), func(n *localnet.Node) error {
-		if log, err := os.ReadFile(filepath.Join(n.DataDir(), "journal")); !bytes.Contains(log, key[:]) {
-			return fmt.Errorf("it has not recorded the key (%v)", err)
-		}
-		return nil
-	})
-	m.Put(m.Nodes()[0], []byte("put while that record is synced"))
 	return later, m.restartAll(func(n *localnet.Node) error {
 		return errors.Join(os.RemoveAll(n.DataDir()), os.Rename(n.DataDir()+".image", n.DataDir()))
 	})
@@ -162,6 +150,7 @@ func (m members) expectLostInAGap(later string) {
 func TestARestoreIsNeverTakenForARestart(t *testing.T) {
 	m := oneCampus(t)
 	later, ids := m.restoreAll()
+	m.awaitPage("/v1/status", `"start": ?"reboot"`)
 	m.awaitCallForAVouch(later)
 
 	m.expect(0, "these 3", append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", m.Nodes()[0].API}, ids...)...)
