@@ -9,6 +9,7 @@ import (
 // tellHours tells storage what kind of machine this is. The operator's hours overrule those that it has learnt.
 func (n *Node) tellHours(uptime *placement.Uptime, now time.Time) {
 	role, told := n.core.Storage.Role, n.config.OpenHours
+	role.Closure = told.Closure(now)
 	if told.IsSet() {
 		role.Stable, role.Off, role.Closing = true, told.Off(now), told.Closing(now)
 	} else {

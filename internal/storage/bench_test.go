@@ -37,6 +37,7 @@ type host struct {
 	store   map[blob.Key]bool
 	journal [][]byte
 	signed  int // keys of notes
+	used    int64
 
 	readsHang, readsFail bool
 	hashTime             time.Duration
@@ -143,7 +144,7 @@ func (h *host) Doubt(peer.Time, ring.ID)            {}
 func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) { return env.Offer{Size: 1}, true }
 func (h *host) Size(blob.Key) int64                             { return 1 }
 func (h *host) Delete(key blob.Key)                             { delete(h.store, key) }
-func (h *host) Space() (used, limit int64)                      { return 0, 1 << 30 }
+func (h *host) Space() (used, limit int64)                      { return h.used, 1 << 30 }
 func (h *host) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, _ int64, done func(peer.Time, env.Offer, bool)) {
 	done(now, env.Offer{Size: 1}, true)
 }

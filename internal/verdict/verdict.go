@@ -32,6 +32,7 @@ const (
 // ownTroubles are those of single keepers that no other finding covers.
 var ownTroubles = map[string]string{
 	"disk": "a failing disk", "clock": "a wrong clock", "cloned": "a credential that is also in use elsewhere", "run-folder": "no run folder",
+	"others": "problems of more kinds than can be listed",
 }
 
 // Alone is the health of a node that can tell nothing of the fleet.
@@ -69,6 +70,7 @@ func On(sum health.Sum, names map[peer.Campus]string) client.Health {
 		r.find(client.Warning, "starting", "The keepers of "+percent(share(sum.Starting))+" of keys have just started, and cannot tell yet whether puts work", again)
 	}
 	r.judgeCampuses(down)
+	r.judgeRoom(sum.Troubles)
 	r.judgeCopies()
 	for _, t := range sum.Troubles {
 		if what := ownTroubles[t.Name]; what != "" {
@@ -108,7 +110,7 @@ func (r *report) judgeLosses() {
 	}
 	if r.Blobs.Awaited > 0 {
 		r.find(client.Failing, "out-of-reach", count(r.Blobs.Awaited, "blob has", "blobs have")+" no copy on a running machine",
-			"bring back the machines that are down, and wipe none of them; `driftwood authority lost DIR` names the blobs")
+			"bring back the machines and disks that are down, and wipe none of them; `driftwood authority lost DIR` names the blobs")
 	}
 }
 
@@ -142,12 +144,11 @@ func (r *report) judgeWaits(unfounded bool) {
 func (r *report) judgeCampuses(someDown []ring.ID) {
 	var dark []string
 	var down int64
-	var used, limit float64
 	for _, c := range r.Campuses {
 		if c.Keepers == 0 && c.Down > 0 {
 			dark = append(dark, c.Name)
 		}
-		down, used, limit = down+c.Down, used+float64(c.UsedBytes), limit+float64(c.LimitBytes)
+		down += c.Down
 	}
 	if len(dark) > 0 {
 		r.find(client.Warning, "campus-down", "No keeper answers on "+english.WordSeries(dark, "and"), "check the power and the link there")
@@ -156,12 +157,24 @@ func (r *report) judgeCampuses(someDown []ring.ID) {
 		r.find(client.Warning, "down", count(down, "lab machine is", "lab machines are")+" down",
 			"bring them back, or write off those that are gone for good (`driftwood authority write-off --help`)", someDown...)
 	}
-	if fill := used / max(limit, 1); fill >= placement.Full || limit == 0 {
-		verdict := client.Warning
-		if fill >= placement.Brimful || limit == 0 {
-			verdict, fill = client.Failing, 1
-		}
-		r.find(verdict, "full", "The stores are "+percent(fill)+" full", "add lab machines, free their disks, or raise --store-size")
+}
+
+func (r *report) judgeRoom(troubles health.Groups) {
+	const advice = "add lab machines, free their disks, or raise --store-size"
+	var used, limit float64
+	for _, c := range r.Campuses {
+		used, limit = used+float64(c.UsedBytes), limit+float64(c.LimitBytes)
+	}
+	leavesFew := func(g health.Group) bool {
+		return g.Name == health.NoRoom && r.keepers()-g.Count < placement.SafeCopies
+	}
+	switch fill := used / max(limit, 1); {
+	case fill >= placement.Brimful || limit == 0:
+		r.find(client.Failing, "full", "The stores are 100% full", advice)
+	case slices.ContainsFunc(troubles, leavesFew):
+		r.find(client.Failing, "full", "Large files are refused, since under three keepers have room", advice)
+	case fill >= placement.Full:
+		r.find(client.Warning, "full", "The stores are "+percent(fill)+" full", advice)
 	}
 }
 

@@ -32,9 +32,45 @@ func (t Timetable) closed(at time.Time) bool {
 	if !t.IsSet() {
 		return false
 	}
-	at = at.In(t.zone)
-	intoWeek := time.Duration(at.Weekday())*day + time.Duration(at.Hour())*time.Hour + time.Duration(at.Minute())*time.Minute
+	intoWeek := t.intoWeek(at)
 	return !slices.ContainsFunc(t.open, func(o opening) bool { return (intoWeek-o.from+week)%week < o.length })
+}
+
+func (t Timetable) intoWeek(at time.Time) time.Duration {
+	at = at.In(t.zone)
+	return time.Duration(at.Weekday())*day + time.Duration(at.Hour())*time.Hour + time.Duration(at.Minute())*time.Minute
+}
+
+// Closure is the one that the lab is in, or else its next.
+func (t Timetable) Closure(now time.Time) (c placement.Closure) {
+	at := now.Truncate(time.Minute)
+	if t.IsSet() && !t.closed(at) {
+		at = t.nextChange(at)
+		c.From = uint32(at.Unix() / 60)
+	}
+	if !t.closed(at) {
+		return placement.Closure{}
+	}
+	c.Until = uint32(t.nextChange(at).Unix() / 60)
+	return c
+}
+
+// nextChange is when the lab next opens or closes, or else a time over a week ahead.
+func (t Timetable) nextChange(from time.Time) time.Time {
+	at, closed := from, t.closed(from)
+	for t.closed(at) == closed && at.Sub(from) <= week+day {
+		intoWeek := t.intoWeek(at)
+		step := time.Hour - intoWeek%time.Hour // the clocks may be changed on the hour
+		for _, o := range t.open {
+			for _, edge := range []time.Duration{o.from, o.from + o.length} {
+				if ahead := (edge - intoWeek + week) % week; ahead > 0 {
+					step = min(step, ahead)
+				}
+			}
+		}
+		at = at.Add(step)
+	}
+	return at
 }
 
 // Closing reports whether the lab is closed, or should be handing over.
@@ -77,7 +113,7 @@ var (
 // Parse reads days, each followed by their hours, and perhaps a time zone. Hours without days are for every day,
 // and days without hours are open throughout.
 func Parse(text string) (t Timetable, err error) {
-	zone, hasHours := "Local", true
+	zone, hasHours, hasDays := "Local", true, false
 	days := []time.Weekday{0, 1, 2, 3, 4, 5, 6}
 	text = strings.NewReplacer(",", " ", ";", " ").Replace(dash.ReplaceAllString(text, "-"))
 	for word := range strings.FieldsSeq(text) {
@@ -87,8 +123,10 @@ func Parse(text string) (t Timetable, err error) {
 			return Timetable{}, fmt.Errorf("there are two time zones, %s and %s: give one", zone, word)
 		case isZone:
 			zone = word
+		case named != nil && !hasDays && len(t.open) > 0:
+			return Timetable{}, fmt.Errorf("%q follows hours that have no days: write the days before their hours, like %s", word, example)
 		case named != nil && hasHours:
-			days, hasHours = named, false
+			days, hasHours, hasDays = named, false, true
 		case named != nil:
 			days = append(days, named...)
 		default:

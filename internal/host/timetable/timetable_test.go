@@ -52,11 +52,27 @@ func TestTheHabitOfATimetable(t *testing.T) {
 	}
 }
 
+func TestALabTellsItsPresentOrNextClosure(t *testing.T) {
+	minutes := func(text string) uint32 { return uint32(utc(text).Unix() / 60) }
+	const never = "Thu 1970-01-01 00:00"
+	for _, c := range []struct{ hours, at, from, until string }{
+		{"Mon-Fri UTC", "Tue 2027-01-12 10:00", "Sat 2027-01-16 00:00", "Mon 2027-01-18 00:00"},
+		{"Mon-Fri 08:00-20:00, Sat 10:10-15:45 UTC", "Sat 2027-01-09 12:07", "Sat 2027-01-09 15:45", "Mon 2027-01-11 08:00"},
+		{"Mon-Fri 08:30-20:00 Europe/Berlin", "Sat 2027-03-27 12:00", never, "Mon 2027-03-29 06:30"}, // the clocks go forward
+		{"00:00-24:00 UTC", "Tue 2027-01-12 10:00", never, never},
+	} {
+		hours, _ := Parse(c.hours)
+		if got, want := hours.Closure(utc(c.at)), (placement.Closure{From: minutes(c.from), Until: minutes(c.until)}); got != want {
+			t.Errorf("%q at %s: %v, and not %v", c.hours, c.at, got, want)
+		}
+	}
+}
+
 func TestMistakesInHoursAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"Mon-Fri 8am-6pm": "24-hour clock", "9-5": "closes before it opens", "08:00-26:00": "after midnight", "08:00-08:00": "whole day",
 		"08:00-17:60": "17:60", "Mon-Fry 08:00-20:00": "Fry", "08:00-20:00 EST": "EST", "08:00-20:00 Europe/Berln": "Berln",
-		"UTC": "no days and no hours", "08:00-20:00 UTC Asia/Tokyo": "two time zones",
+		"UTC": "no days and no hours", "08:00-20:00 UTC Asia/Tokyo": "two time zones", "08:00-20:00 Mon-Fri": "days before their hours",
 	} {
 		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", text, err)

@@ -24,7 +24,7 @@ func (m *Machine) SetHours(closes, opens time.Time) {
 func (p *Process) mindHours(peer.Time) {
 	if hours := p.m.Hours; hours.IsSet() {
 		now := p.m.w.Calendar()
-		p.Storage.Role.Off, p.Storage.Role.Closing = hours.Off(now), hours.Closing(now)
+		p.Storage.Role.Off, p.Storage.Role.Closing, p.Storage.Role.Closure = hours.Off(now), hours.Closing(now), hours.Closure(now)
 		p.later(2*time.Second, p.mindHours)
 	}
 }

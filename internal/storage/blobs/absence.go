@@ -86,6 +86,15 @@ func (s *search) soFar() error {
 	return fmt.Errorf("cannot tell whether the blob exists: %s", s.poll.doubt())
 }
 
+// missesALab reports whether a keeper that has not been written off is silent. It may have a copy that the record does not name.
+func (s *search) missesALab() bool {
+	orders := s.Index.Orders
+	isMissed := func(k peer.Contact) bool {
+		return !s.poll.tally.Has(k.ID) && orders.Gone[k.ID] == 0 && !orders.Revoked[k.ID]
+	}
+	return slices.ContainsFunc(s.poll.lost, isMissed) || slices.ContainsFunc(s.poll.named, isMissed)
+}
+
 func (s *search) finish(now peer.Time, verdict error) {
 	s.close()
 	s.verdict = verdict
@@ -131,7 +140,7 @@ func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Hold
 			done(now, nil, env.ErrGone)
 		case len(holders) > 0:
 			done(now, holders, nil)
-		case len(named) > 0 && !slices.ContainsFunc(named, func(id ring.ID) bool { return !slices.Contains(lacking, id) }):
+		case len(named) > 0 && !look.missesALab() && !slices.ContainsFunc(named, func(id ring.ID) bool { return !slices.Contains(lacking, id) }):
 			done(now, nil, env.ErrLost)
 		default:
 			done(now, nil, verdict)

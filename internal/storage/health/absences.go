@@ -10,17 +10,18 @@ import (
 	"driftwood/internal/storage/placement"
 )
 
-const (
-	// maxMissed is a few views' worth.
-	maxMissed = 128
-	// missedFor is a week: an outage outlasts no holiday unseen, and a machine that was just thrown away is not missed for ever.
-	missedFor = 14 * placement.OutAfter
-)
+// maxMissed is a few views' worth.
+const maxMissed = 128
 
-// absences are the lab machines that this node has seen leave its view.
+// absences are the lab machines that this node has seen leave its view. Only their return, a drain or an order ends one.
 type absences struct {
 	labs []peer.Info // in the last view
-	left []partners.Missed
+	left []absentee
+}
+
+type absentee struct {
+	peer.Info
+	heardAt time.Time // at the earliest, since the view takes a while to miss a machine
 }
 
 // Follow takes up a change of the view.
@@ -29,27 +30,33 @@ func (s *Service) Follow(now peer.Time) {
 	for _, k := range s.labs {
 		_, stays := s.Directory.InView(k.ID)
 		if !stays && k.ID != s.Self.ID && view.Arc.Contains(k.ID) {
-			s.left = append(s.left[max(0, len(s.left)+1-maxMissed):], partners.Missed{Contact: k.Contact, Campus: k.Campus, Closed: k.Nightly, Since: s.Wall(now)})
+			s.left = append(s.left[max(0, len(s.left)+1-maxMissed):], absentee{k, s.Wall(now).Add(-longestLife)})
 		}
 	}
-	s.left = slices.DeleteFunc(s.left, func(m partners.Missed) bool { return !s.isMissed(now, m) })
+	s.left = slices.DeleteFunc(s.left, func(k absentee) bool { return s.isAccountedFor(k.ID) || s.isGivenUp(k.ID, k.heardAt) })
 	s.labs = slices.DeleteFunc(append(s.labs[:0], view.List...), func(k peer.Info) bool { return !k.Stable })
 }
 
-func (s *Service) isMissed(now peer.Time, m partners.Missed) bool {
-	_, back := s.Directory.InView(m.ID)
-	drained := slices.Contains(s.Overlay.Keepers().Drained, m.ID)
-	return !back && !drained && !s.isGivenUp(m.ID, m.Since.Add(-longestLife)) && s.Wall(now).Sub(m.Since) < missedFor
+func (s *Service) isAccountedFor(id ring.ID) bool {
+	_, keeps := s.Directory.InView(id)
+	return keeps || slices.Contains(s.Overlay.Keepers().Drained, id)
 }
 
-// isGivenUp reports whether the operator has revoked a machine, or written it off after some time.
-func (s *Service) isGivenUp(id ring.ID, after time.Time) bool {
+// isGivenUp reports whether the operator has revoked a machine, or written it off since it was last heard.
+func (s *Service) isGivenUp(id ring.ID, heardAt time.Time) bool {
 	date, writtenOff := s.Index.Orders.Gone[id]
-	return s.Index.Orders.Revoked[id] || writtenOff && date > after.UnixMilli()
+	return s.Index.Orders.Revoked[id] || writtenOff && placement.IsGivenUp(heardAt, time.UnixMilli(date))
 }
 
 // missedOn lists the lab machines on an arc that this node misses, some of them twice. Its partners outlast a restart.
 func (s *Service) missedOn(now peer.Time, arc ring.Arc) []partners.Missed {
-	missed := slices.DeleteFunc(append(s.Partners.Missed(now), s.left...), func(m partners.Missed) bool { return !arc.Contains(m.ID) || !s.isMissed(now, m) })
+	missed := s.Partners.Missed(now)
+	for _, k := range s.left {
+		isOpen := func(lab peer.Info) bool { return lab.Nightly && lab.Campus == k.Campus }
+		if !s.isGivenUp(k.ID, k.heardAt) {
+			missed = append(missed, partners.Missed{Contact: k.Contact, Campus: k.Campus, Closed: k.Nightly && !slices.ContainsFunc(s.labs, isOpen), Guess: true})
+		}
+	}
+	missed = slices.DeleteFunc(missed, func(m partners.Missed) bool { return !arc.Contains(m.ID) || s.isAccountedFor(m.ID) })
 	return missed[:min(len(missed), maxMissed)]
 }

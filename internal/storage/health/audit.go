@@ -19,10 +19,12 @@ import (
 )
 
 const (
-	// An audit begins no more than maxRounds of calls, and none after auditTime. It estimates what is left.
-	maxRounds, auditTime = 12, 2 * budget.Call
+	// An audit begins no more than maxRounds of calls, and none after auditTime. What is left is estimated, and counts as not audited.
+	maxRounds, auditTime = 64, 2 * budget.Call
 	// fewRecords are cheaper to compare one by one than to narrow down.
 	fewRecords = 1024
+	// manyRecords are compared at once where much differs, as under puts. That leaves a holder's reply room for as many new copies.
+	manyRecords = maxTags / 2
 	// maxSearches bounds an audit's lookups of holders that only the records name.
 	maxSearches = 16
 )
@@ -40,15 +42,20 @@ type audit struct {
 	holds  map[ring.ID]bool // has all who have answered
 	named  map[ring.ID]bool // by a record
 
-	blobs   Blobs
-	naming  *Losses // if set, it names those that it finds, and ends where it would have to estimate
-	halted  bool
-	missed  []partners.Missed
-	refused bool // by a holder, so the counts mean nothing
+	blobs     Blobs
+	naming    *Losses // if set, it names those that it finds, and ends where it would have to estimate
+	halted    bool
+	unaudited int64              // partitions
+	missed    []partners.Missed  // on its seats
+	awaited   map[ring.ID]bool   // all the labs that anybody misses
+	unfit     map[ring.ID]Groups // the labs that answer, but do not keep, with their troubles
+	refused   bool               // by a holder, so the counts mean nothing
 }
 
 func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
 	a := &audit{Service: s, seats: seats, until: now + auditTime, rounds: maxRounds, holds: map[ring.ID]bool{}, named: map[ring.ID]bool{}}
+	a.awaited, a.unfit = map[ring.ID]bool{}, map[ring.ID]Groups{}
+	a.noteMissed(s.missedOn(now, ring.Whole))
 	for _, k := range s.Overlay.Keepers().From(s.Self.ID, peer.WindowSize) {
 		a.invite(k.Contact)
 	}
@@ -82,8 +89,19 @@ func (a *audit) answers(id ring.ID) bool {
 	return heard && !a.isSilent(id)
 }
 
-// mayReturn reports whether a machine that a record names could still bring a copy.
-func (a *audit) mayReturn(id ring.ID) bool { return !a.answers(id) && !a.isGivenUp(id, time.Time{}) }
+// mayReturn reports whether a silent machine could still bring a copy of a blob whose record names some holders.
+// A record need not name them all, and a holder may have run on after its write-off. So any lab that is missed could.
+func (a *audit) mayReturn(named []ring.ID) bool {
+	for id := range a.awaited {
+		if !a.answers(id) {
+			return true
+		}
+	}
+	inView := func(id ring.ID) bool { _, is := a.Directory.InView(id); return is }
+	// Nobody misses the rest, so nobody has heard one of them since its write-off.
+	isAwaited := func(id ring.ID) bool { return !a.answers(id) && !a.isGivenUp(id, time.Time{}) }
+	return slices.ContainsFunc(a.silent, inView) || slices.ContainsFunc(named, isAwaited)
+}
 
 func (a *audit) holding() []peer.Contact {
 	return slices.DeleteFunc(slices.Clone(a.asked), func(c peer.Contact) bool { return !a.holds[c.ID] })
@@ -112,7 +130,6 @@ func (a *audit) run(now peer.Time, arcs []ring.Arc, done func(peer.Time, *audit)
 		a.examine(now, arcs[0], inAll, func(now peer.Time) { a.run(now, arcs[1:], done) })
 		return
 	}
-	a.noteMissed(a.missedOn(now, a.seats))
 	var labs []peer.Contact
 	for _, m := range a.missed {
 		if !a.answers(m.ID) {
@@ -125,10 +142,16 @@ func (a *audit) run(now peer.Time, arcs []ring.Arc, done func(peer.Time, *audit)
 func (a *audit) noteMissed(labs []partners.Missed) {
 	for _, lab := range labs {
 		i := slices.IndexFunc(a.missed, func(m partners.Missed) bool { return m.ID == lab.ID })
-		if i >= 0 {
-			a.missed[i].Closed = a.missed[i].Closed && lab.Closed
-		} else if len(a.missed) < maxMissed && a.seats.Contains(lab.ID) && !slices.Contains(a.Overlay.Keepers().Drained, lab.ID) {
+		switch {
+		case slices.Contains(a.Overlay.Keepers().Drained, lab.ID):
+			continue
+		case i < 0 && len(a.missed) < maxMissed && a.seats.Contains(lab.ID):
 			a.missed = append(a.missed, lab)
+		case i >= 0 && !lab.Guess && (lab.Closed || a.missed[i].Guess): // a partner that was away itself may not have heard of the closing
+			a.missed[i] = lab
+		}
+		if len(a.awaited) < maxHolders+maxMissed { // so that not all of them can have answered
+			a.awaited[lab.ID] = true
 		}
 	}
 }
@@ -143,10 +166,16 @@ func (a *audit) ask(now peer.Time, holders []peer.Contact, q inquiry, heard func
 	}
 	holders = slices.DeleteFunc(slices.Clone(holders), func(c peer.Contact) bool { return a.isSilent(c.ID) })
 	q.seats, q.silent = a.seats, slices.Clone(a.silent[:min(len(a.silent), maxHolders)])
+	if q.detail == withFellows || q.detail == byKey { // a copy may be missing
+		q.seats = ring.Whole
+	}
 	one := rpc.Countdown(now, len(holders), done)
 	for _, to := range holders {
 		rpc.Call(a.Calls, now, to, rpc.Tally, q, func(now peer.Time, m statement, reply rpc.Reply) {
-			if reply.OK {
+			if m.unfit {
+				a.unfit[to.ID] = m.troubles
+			}
+			if reply.OK && !m.unreadable {
 				a.holds[to.ID], a.refused = a.holds[to.ID] || m.holds, a.refused || m.refused
 				a.noteMissed(m.missed)
 				heard(m)
@@ -258,7 +287,8 @@ func (a *audit) settle(now peer.Time, parts []balance, done func(peer.Time)) {
 		done(now)
 		return
 	}
-	b, next := parts[0], func(now peer.Time) { a.settle(now, parts[1:], done) }
+	b, count := parts[0], a.comparable(parts)
+	next := func(now peer.Time) { a.settle(now, parts[1:], done) }
 	switch {
 	case b.even():
 		a.believe(b)
@@ -267,12 +297,29 @@ func (a *audit) settle(now peer.Time, parts []balance, done func(peer.Time)) {
 	case !a.mayGoOn(now):
 		a.believe(b)
 		a.halted = a.naming != nil
+		a.unaudited += int64(partition.At(b.arc.Last)-partition.At(b.arc.First)) + 1
 		next(now)
-	case max(b.records, b.Held()) <= fewRecords || b.arc.First == b.arc.Last:
-		a.compare(now, b.arc, next)
+	case count > 0:
+		a.compare(now, ring.Arc{First: b.arc.First, Last: parts[count-1].arc.Last}, func(now peer.Time) { a.settle(now, parts[count:], done) })
 	default:
 		a.weigh(now, inquiry{detail: byPart, arc: b.arc}, func(now peer.Time, parts []balance, _ bool) { a.settle(now, parts, next) })
 	}
+}
+
+// comparable is how many of some arcs in a row to compare key by key, in one round. With none, the first is to be narrowed down.
+func (a *audit) comparable(parts []balance) (count int) {
+	room := int64(fewRecords)
+	if a.naming == nil && slices.ContainsFunc(parts[1:], func(b balance) bool { return !b.even() }) {
+		room = manyRecords
+	}
+	for _, b := range parts {
+		room -= max(b.records, b.Held())
+		if b.even() || room < 0 && (count > 0 || b.arc.First != b.arc.Last) {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // believe takes the holders' counts as they are.
@@ -282,7 +329,7 @@ func (a *audit) believe(b balance) {
 	switch {
 	case b.discord != 0:
 		b.Unsure = lacking
-	case lacking > 0 && slices.ContainsFunc(slices.AppendSeq(slices.Clone(a.silent), maps.Keys(a.named)), a.mayReturn):
+	case lacking > 0 && a.mayReturn(slices.Sorted(maps.Keys(a.named))):
 		b.None, b.Awaited = lacking, lacking
 	default:
 		b.None = lacking
@@ -293,7 +340,7 @@ func (a *audit) believe(b balance) {
 // compare counts the copies of each key on an arc. No holder's word on another comes into it.
 func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
 	var records []keyindex.Record
-	copies := map[uint64]int{}
+	copies, away := map[uint64]int{}, map[uint64]bool{}
 	note := func(key blob.Key, at keyindex.Location) {
 		records = append(records, keyindex.Record{Key: key, Location: at})
 	}
@@ -301,13 +348,16 @@ func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
 		for _, tag := range m.tags {
 			copies[tag]++
 		}
+		for _, tag := range m.away {
+			away[tag] = true
+		}
 	}
 	count := func(now peer.Time) {
 		for _, r := range records {
 			if n := copies[tagOf(r.Key)]; n > 0 {
 				a.blobs.count(n)
 			} else {
-				a.noteLoss(r)
+				a.noteLoss(Loss{r.Key, away[tagOf(r.Key)] || a.mayReturn(r.Holders())})
 			}
 			delete(copies, tagOf(r.Key))
 		}
@@ -322,8 +372,7 @@ func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
 	env.Scan(a.Env, now, a.records, arc, note, func(now peer.Time) { a.ask(now, a.asked, inquiry{detail: byKey, arc: arc}, heard, count) })
 }
 
-func (a *audit) noteLoss(r keyindex.Record) {
-	loss := Loss{r.Key, slices.ContainsFunc(r.Holders(), a.mayReturn)}
+func (a *audit) noteLoss(loss Loss) {
 	a.blobs.None++
 	if loss.Awaited {
 		a.blobs.Awaited++

@@ -19,6 +19,7 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/reconfig"
+	"driftwood/internal/storage/role"
 )
 
 // Parts is what the summing works with.
@@ -29,6 +30,7 @@ type Parts struct {
 	Partners  *partners.Table
 	Directory *directory.Directory
 	Reconfig  *reconfig.Reconfigurer
+	Role      *role.Role
 }
 
 // Machine is what only the host knows.
@@ -87,7 +89,7 @@ func (s *Service) sumSelf(now peer.Time, done func(peer.Time, Sum)) {
 	s.newAudit(now, own).run(now, arcs, func(now peer.Time, a *audit) {
 		sum := s.describe(now, a)
 		if !a.refused {
-			sum.Blobs, sum.Partitions = a.blobs, int64(led)
+			sum.Blobs, sum.Partitions = a.blobs, max(0, int64(led)-a.unaudited)
 		}
 		if s.Reconfig.Starting() {
 			sum.Starting = int64(led)
@@ -97,25 +99,36 @@ func (s *Service) sumSelf(now peer.Time, done func(peer.Time, Sum)) {
 	})
 }
 
+// NoRoom is the trouble of a keeper that would refuse a lecturePart, which is the largest blob that publishing makes.
+const NoRoom, lecturePart = "no-room", 4 << 20
+
+func (s *Service) troubles(codes []string) (groups Groups) {
+	for _, code := range codes {
+		groups = groups.plus(Groups{{code, 1, []ring.ID{s.Self.ID}}})
+	}
+	return groups
+}
+
 func (s *Service) describe(now peer.Time, a *audit) Sum {
 	machine, waits := s.Machine(now), s.Reconfig.Stats()
 	used, limit := s.Bodies.Space()
 	own := Campus{ID: s.Self.Campus, Name: s.Self.CampusName, Keepers: 1, Used: used, Limit: limit}
-	self := func(name string) Group { return Group{name, 1, []ring.ID{s.Self.ID}} }
 	own.Versions = Groups{{Name: machine.Version, Count: 1}}
 	sum := Sum{Campuses: []Campus{own}, RefusingPuts: int64(waits.RefusingPuts), InDoubt: int64(waits.InDoubt), AwaitingVouch: int64(waits.AwaitingVouch)}
-	for _, code := range machine.Troubles {
-		sum.Troubles = sum.Troubles.plus(Groups{self(code)})
+	if limit-used < min(lecturePart, limit/2) || limit == 0 || !s.Bodies.Writable() {
+		machine.Troubles = append(machine.Troubles, NoRoom)
 	}
+	sum.Troubles = s.troubles(machine.Troubles)
 	for _, m := range a.missed {
-		if !a.isSilent(m.ID) {
+		troubles, unfit := a.unfit[m.ID]
+		if !a.isSilent(m.ID) && !unfit {
 			continue
 		}
 		campus := Campus{ID: m.Campus, Name: machine.Campuses[m.Campus], Closed: 1}
-		if !m.Closed {
+		if !m.Closed || unfit {
 			campus.Closed, campus.Down = 0, Group{Count: 1, Some: []ring.ID{m.ID}}
 		}
-		sum.add(Sum{Campuses: []Campus{campus}})
+		sum.add(Sum{Campuses: []Campus{campus}, Troubles: troubles})
 	}
 	return sum
 }

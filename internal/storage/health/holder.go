@@ -21,7 +21,7 @@ const (
 	// maxTags fit one reply.
 	maxTags = 8192
 	// tagCost is what a tag in a reply takes, in copies scanned.
-	tagCost = 16
+	tagCost = 4
 )
 
 // detail is how much a holder is to say of its copies on an arc.
@@ -66,12 +66,16 @@ func (t *tally) add(other tally) {
 
 // A statement is the answer to an inquiry.
 type statement struct {
-	refused bool // the caller has asked too much
-	holds   bool // any copy on the arc
-	tallies []tally
-	tags    []uint64
-	fellows []peer.Contact
-	missed  []partners.Missed
+	refused    bool // the caller has asked too much
+	holds      bool // any copy on the arc
+	unreadable bool // its copies do not count, so it refuses to list them
+	unfit      bool // it is a lab that should keep, and cannot
+	tallies    []tally
+	tags       []uint64
+	fellows    []peer.Contact
+	missed     []partners.Missed
+	away       []uint64 // the tags of the copies on a volume that seems not to be mounted
+	troubles   Groups   // if it is unfit
 }
 
 // tagOf is a key's short name, which does not give the key away.
@@ -83,19 +87,30 @@ func tagOf(key blob.Key) (tag uint64) {
 }
 
 func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
+	role := s.Role.Current()
+	m := statement{unfit: role.Stable && !role.Keeper && (!s.Role.HandedOver() || !s.Role.CopiesCount()), unreadable: !s.Role.CopiesCount()}
+	if m.unfit {
+		m.troubles = s.troubles(s.Machine(now).Troubles)
+	}
 	copies := s.Inventory.Count(q.arc)
 	cost := budget.ScansPerCall + copies
 	if q.detail == byKey {
 		cost += copies * tagCost
 	}
-	if q.detail == byKey && copies > maxTags || !s.Budget.Grant(now, from.ID, budget.Scans, cost) {
-		respond(now, statement{refused: true})
+	m.refused = m.unreadable || q.detail == byKey && copies > maxTags || !s.Budget.Grant(now, from.ID, budget.Scans, cost)
+	if m.refused {
+		respond(now, m)
 		return
 	}
-	m := statement{holds: copies > 0, missed: s.missedOn(now, q.seats)}
+	m.holds, m.missed = copies > 0, s.missedOn(now, q.seats)
 	visit := func(key blob.Key, _ []ring.ID) { m.tags = append(m.tags, tagOf(key)) }
 	if q.detail != byKey {
 		visit = s.tallier(q, &m)
+	} else {
+		away := s.Inventory.Away(q.arc)
+		for _, key := range away[:min(len(away), maxTags-copies)] {
+			m.away = append(m.away, tagOf(key))
+		}
 	}
 	env.Scan(s.Env, now, s.Inventory.From, q.arc, visit, func(now peer.Time) { respond(now, m) })
 }
@@ -144,28 +159,25 @@ func (q inquiry) Write(w *wire.Writer) {
 	w.U8(uint8(q.detail))
 	keyset.Arc(q.arc).Write(w)
 	keyset.Arc(q.seats).Write(w)
-	writeIDs(w, q.silent)
+	writeTags(w, q.silent)
 }
 
 func (q *inquiry) Read(r *wire.Reader) {
 	q.detail = min(detail(r.U8()), byKey)
 	(*keyset.Arc)(&q.arc).Read(r)
 	q.seats = ring.Arc{First: ring.ID(r.U64()), Last: ring.ID(r.U64())}
-	q.silent = readIDs(r, maxHolders)
+	q.silent = readTags[ring.ID](r, maxHolders)
 }
 
 func (m statement) Write(w *wire.Writer) {
-	w.Flags(m.refused, m.holds)
+	w.Flags(m.refused, m.holds, m.unreadable, m.unfit)
 	w.Uvarint(uint64(len(m.tallies)))
 	for _, t := range m.tallies {
 		writeNumbers(w, &t.One, &t.Two, &t.More, &t.Unsure)
 		w.Uvarint(t.keys)
 		w.Uvarint(t.discord)
 	}
-	w.Uvarint(uint64(len(m.tags)))
-	for _, tag := range m.tags {
-		w.U64(tag)
-	}
+	writeTags(w, m.tags)
 	w.Uvarint(uint64(len(m.fellows)))
 	for _, f := range m.fellows {
 		w.U64(uint64(f.ID))
@@ -173,27 +185,32 @@ func (m statement) Write(w *wire.Writer) {
 	}
 	w.Uvarint(uint64(len(m.missed)))
 	for _, lab := range m.missed {
-		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Closed}}.Write(w)
+		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Closed, Stable: !lab.Guess}}.Write(w)
+	}
+	if len(m.away)+len(m.troubles) > 0 {
+		writeTags(w, m.away)
+		m.troubles.write(w)
 	}
 }
 
 func (m *statement) Read(r *wire.Reader) {
 	const maxParts = 16
-	r.Flags(&m.refused, &m.holds)
+	r.Flags(&m.refused, &m.holds, &m.unreadable, &m.unfit)
 	m.tallies = make([]tally, r.Count(maxParts))
 	for i := range m.tallies {
 		t := &m.tallies[i]
 		readNumbers(r, &t.One, &t.Two, &t.More, &t.Unsure)
 		t.keys, t.discord = r.Uvarint(), r.Uvarint()
 	}
-	for range r.Count(maxTags) {
-		m.tags = append(m.tags, r.U64())
-	}
+	m.tags = readTags[uint64](r, maxTags)
 	for range r.Count(maxHolders) {
 		m.fellows = append(m.fellows, peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()})
 	}
 	for range r.Count(maxMissed) {
 		lab := peer.ReadInfo(r)
-		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly})
+		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly, Guess: !lab.Stable})
+	}
+	if r.More() {
+		m.away, m.troubles = readTags[uint64](r, maxTags), readGroups(r)
 	}
 }

@@ -1,12 +1,15 @@
 package health
 
 import (
+	"slices"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
@@ -52,17 +55,24 @@ func (s *Service) serveLosses(now peer.Time, from peer.Identity, q lossQuery, re
 	first := partition.At(q.arc.First)
 	keepers, _ := placement.PreferenceList(s.Overlay.Keepers(), first)
 	leads := len(keepers) > 0 && keepers[0].ID == s.Self.ID
-	if !leads || !s.Budget.Grant(now, from.ID, budget.Scans, budget.ScansPerCall) || !s.Warranted(now, from.ID, q.warrant) {
+	led := partition.LedFrom(first, s.Self.ID)
+	if !leads || !s.hasRecordsOf(led) || !s.Budget.Grant(now, from.ID, budget.Scans, budget.ScansPerCall) || !s.Warranted(now, from.ID, q.warrant) {
 		respond(now, Losses{})
 		return
 	}
-	q.arc.Last = min(q.arc.Last, partition.LedFrom(first, s.Self.ID).Arc().Last)
+	q.arc.Last = min(q.arc.Last, led.Arc().Last)
 	a := s.newAudit(now, ring.Arc{})
 	a.naming = &Losses{}
 	a.examine(now, q.arc, inAll, func(now peer.Time) {
 		a.naming.OK = a.naming.OK && !a.refused
 		respond(now, *a.naming)
 	})
+}
+
+// hasRecordsOf reports whether this leader has caught up. A keeper takes over a history only after the records that go with it.
+func (s *Service) hasRecordsOf(span partition.Span) bool {
+	isNew := func(run partition.Run[keyindex.State]) bool { return run.Value.History.Empty() }
+	return !s.Reconfig.Starting() && !slices.ContainsFunc(s.Index.In(span), isNew)
 }
 
 func (q lossQuery) Write(w *wire.Writer) { keyset.Arc(q.arc).Write(w); w.Bytes(q.warrant) }

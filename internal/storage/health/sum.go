@@ -42,7 +42,7 @@ type Blobs struct {
 	Unsure int64
 }
 
-// Campus is the keepers of one, and its lab machines that do not answer.
+// Campus is the keepers of one, and its lab machines that do not answer, or cannot keep.
 type Campus struct {
 	ID          peer.Campus
 	Name        string // may be unknown, if all are down
@@ -160,16 +160,17 @@ func readName(r *wire.Reader) string {
 	return strings.Map(printable, string(r.Raw(r.Count(maxName))))
 }
 
-func writeIDs(w *wire.Writer, ids []ring.ID) {
+// writeTags is for the ids of machines too.
+func writeTags[T ~uint64](w *wire.Writer, ids []T) {
 	w.Uvarint(uint64(len(ids)))
 	for _, id := range ids {
 		w.U64(uint64(id))
 	}
 }
 
-func readIDs(r *wire.Reader, limit int) (ids []ring.ID) {
+func readTags[T ~uint64](r *wire.Reader, limit int) (ids []T) {
 	for range r.Count(limit) {
-		ids = append(ids, ring.ID(r.U64()))
+		ids = append(ids, T(r.U64()))
 	}
 	return ids
 }
@@ -177,13 +178,13 @@ func readIDs(r *wire.Reader, limit int) (ids []ring.ID) {
 func (g Group) write(w *wire.Writer) {
 	writeName(w, g.Name)
 	writeNumbers(w, &g.Count)
-	writeIDs(w, g.Some)
+	writeTags(w, g.Some)
 }
 
 func readGroup(r *wire.Reader) Group {
 	g := Group{Name: readName(r)}
 	readNumbers(r, &g.Count)
-	g.Some = readIDs(r, maxNamed)
+	g.Some = readTags[ring.ID](r, maxNamed)
 	return g
 }
 

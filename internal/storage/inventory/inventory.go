@@ -54,6 +54,7 @@ type Inventory struct {
 	changed  keyset.Table[others]
 	loading  bool              // until Open
 	missing  map[blob.Key]bool // see Unfound
+	emptied  bool              // see Away
 	unlogged []blob.Key        // see LogStored
 	checking int
 	waiting  []func(peer.Time) // to be checked
@@ -97,6 +98,23 @@ func (v *Inventory) Open() {
 	for _, key := range absent {
 		v.copies.Remove(key)
 	}
+	v.noteIfEmptied()
+}
+
+func (v *Inventory) noteIfEmptied() {
+	const missingPerCopy = 8
+	v.emptied = len(v.missing) > 1 && (v.emptied || len(v.missing) > missingPerCopy*v.Len())
+}
+
+// Away lists the copies on an arc that are Unfound, if nearly all of the store went at once, as when its volume is not mounted.
+func (v *Inventory) Away(arc ring.Arc) (keys []blob.Key) {
+	for key := range v.missing {
+		if v.emptied && arc.Contains(key.Position()) {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, blob.Key.Compare)
+	return keys
 }
 
 // LogStored adds the copies that the log had no word of, or took for given up: a deletion may fail, or be undone by a crash.
@@ -251,8 +269,9 @@ func (v *Inventory) Mislaid(key blob.Key) {
 	if v.Has(key) {
 		v.missing[key] = true
 		v.log.Append(Entry(key, nil)) // a rewrite under way would pass it over
+		v.Lost(key)
+		v.noteIfEmptied()
 	}
-	v.Lost(key)
 }
 
 func (v *Inventory) drop(key blob.Key) {

@@ -59,6 +59,7 @@ type heartbeat struct {
 	role   peer.Role
 	off    placement.Hours
 	shared keyset.Digest
+	told   placement.Closure
 }
 
 const heartbeatSize = 26
@@ -67,11 +68,28 @@ func (m heartbeat) Write(w *wire.Writer) {
 	m.role.Write(w)
 	w.Uvarint(uint64(m.off))
 	m.shared.Write(w)
+	writeClosure(w, m.told)
+}
+
+// A closure is an optional last field.
+func writeClosure(w *wire.Writer, c placement.Closure) {
+	if c.Until != 0 {
+		w.U32(c.From)
+		w.U32(c.Until)
+	}
+}
+
+func readClosure(r *wire.Reader) (c placement.Closure) {
+	if r.More() {
+		c.From, c.Until = r.U32(), r.U32()
+	}
+	return c
 }
 
 func (m *heartbeat) Read(r *wire.Reader) {
 	m.role, m.off = peer.ReadRole(r), placement.Hours(r.Uvarint())
 	m.shared.Read(r)
+	m.told = readClosure(r)
 }
 
 // Follow takes up a change of the view: whoever has come, is missing from it, or has another role, is asked at once.
@@ -111,7 +129,7 @@ func (t *Table) Starting(id ring.ID) bool {
 func (p *partner) suspect() { p.beatAt, p.books = 0, books{news: p.news, waiting: p.waiting} }
 
 func (w watcher) heartbeatFor(id ring.ID) heartbeat {
-	return heartbeat{w.Role.Current(), w.Role.Off, w.Inventory.Shared(id)}
+	return heartbeat{w.Role.Current(), w.Role.Off, w.Inventory.Shared(id), w.Role.Closure}
 }
 
 // rank puts first the partners whose copies count, though they may be gone.
@@ -197,7 +215,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		}
 		switch p.calling = false; {
 		case reply.OK:
-			w.heard(now, p, reply.From, m.role, m.off)
+			w.heard(now, p, reply.From, m)
 			w.checkDigest(now, p, m.shared)
 			// News waits for this call. Until it has gone the digests differ, and each side's heartbeat brings on the other's.
 			reconciler(w).advance(now, p)
@@ -349,12 +367,13 @@ func (t *Table) unasked(p *partner) bool {
 	return !p.tried || p.silent && p.early && !missing && t.now-t.openedAt < startUp
 }
 
-func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {
+func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, m heartbeat) {
+	role, off := m.role, m.off
 	if p.Stable != role.Stable || p.Nightly != role.Nightly || p.off != off || p.Campus != from.Campus {
 		w.ChangedAt, p.heardAt = now, time.Time{}
 	}
-	unsaved := p.heardAt.IsZero() || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff
-	p.Contact, p.Campus, p.Role, p.off = from.Contact, from.Campus, role, off
+	unsaved := p.heardAt.IsZero() || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff || p.told != m.told
+	p.Contact, p.Campus, p.Role, p.off, p.told = from.Contact, from.Campus, role, off, m.told
 	p.heardAt, p.silent, p.writtenOff, p.heldFrom = w.Wall(now), false, false, 0
 	p.askedAt, p.owedFrom, p.young, w.heardAnyAt = now, 0, false, now
 	if resting := role.Stable && !role.Keeper; resting {
@@ -384,7 +403,7 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 	case p.silent: // A request does not show that the partner can hear this node, so it brings none back to life.
 		p.Addr, p.beatAt = from.Addr, 0
 	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0 || !p.tried):
-		w.heard(now, p, from, m.role, m.off)
+		w.heard(now, p, from, m)
 		p.beatAt, p.disagreed, p.restarted, p.hearsay = now+w.gap+budget.Call, false, false, false
 		p.accord.renew(now+2*budget.Call, m.shared) // so that the same side calls again
 	case m.shared != mine.shared && (m.shared.Count <= mine.shared.Count || p.restarted) && now >= p.compareAt && !p.disagreed && !p.comparing():

@@ -25,7 +25,7 @@ func (t *Table) mayHaveDied(now peer.Time, p *partner, on []peer.Campus) bool {
 	if !p.Stable || !p.isLatelyLost(now) || !slices.Contains(on, p.Campus) {
 		return false
 	}
-	return !p.off.Around(t.Wall(now).Add(p.absentFrom - now))
+	return !p.habit().ExpectsOff(t.Wall(now).Add(p.absentFrom - now))
 }
 
 // isGivenUp reports whether a partner is not waited for just now.

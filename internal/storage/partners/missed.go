@@ -1,30 +1,31 @@
 package partners
 
 import (
-	"time"
-
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
 
-// Missed is a lab machine that has stopped answering.
+// Missed is a lab machine that has stopped answering, or keeping, and has not been given up.
 type Missed struct {
 	peer.Contact
 	Campus peer.Campus
-	Closed bool // it did so at its usual hour
-	Since  time.Time
+	Closed bool // see placement.Habit.IsClosed
+	Guess  bool // it is no partner of the node that misses it, which therefore does not know its hours
 }
 
 // Missed lists such partners.
 func (t *Table) Missed(now peer.Time) (missed []Missed) {
 	for _, p := range t.list {
-		isKnownLab := p.Stable && !p.heardAt.IsZero() && p.Addr.IsValid()
-		if isKnownLab && p.silent && !p.writtenOff && t.Inventory.Shared(p.ID).Count > 0 {
-			since := t.Wall(now).Add(p.absentFrom - now)
-			missed = append(missed, Missed{p.Contact, p.Campus, p.off.Around(since), since})
+		if t.isMissed(p) {
+			missed = append(missed, Missed{Contact: p.Contact, Campus: p.Campus, Closed: p.habit().IsClosed(p.Role, now-p.absentFrom, t.Wall(now), t.labs)})
 		}
 	}
 	return missed
+}
+
+func (t *Table) isMissed(p *partner) bool {
+	isKnownLab := p.Stable && !p.heardAt.IsZero() && p.Addr.IsValid()
+	return isKnownLab && p.absentFrom != 0 && !p.writtenOff && t.Inventory.Shared(p.ID).Count > 0
 }
 
 // Contact is where a partner last was. The address may be missing.

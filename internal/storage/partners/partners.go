@@ -57,6 +57,7 @@ type Table struct {
 type partner struct {
 	peer.Info
 	off        placement.Hours
+	told       placement.Closure
 	state      placement.State
 	tried      bool      // in this run; until then its state is a guess
 	silent     bool      // the last heartbeat got no reply
@@ -205,7 +206,7 @@ func (t *Table) Add(now peer.Time, key blob.Key, keeper peer.Info) {
 	if p := t.meet(keeper.ID); p != nil && !p.tried {
 		p.Info, p.state, p.tried = keeper, placement.Live, true
 	} else if p != nil && p.state != placement.Live {
-		watcher{t}.heard(now, p, peer.Identity{Contact: keeper.Contact, Campus: keeper.Campus}, keeper.Role, p.off)
+		watcher{t}.heard(now, p, peer.Identity{Contact: keeper.Contact, Campus: keeper.Campus}, heartbeat{role: keeper.Role, off: p.off, told: p.told})
 	}
 	t.Note(key, keeper.ID, true)
 }
@@ -268,9 +269,9 @@ func (t *Table) Beat(now peer.Time) {
 	t.now = now
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
-		// It is remembered for an hour beyond being out, so that its return costs no reconciling.
+		// It is remembered for an hour beyond being out, so that its return costs no reconciling. A lab is remembered until it is given up.
 		forgotten := p.state == placement.Out && now-p.absentFrom > time.Hour && (!p.Stable || now-p.absentFrom > t.OutAfter+time.Hour)
-		return !p.calling && (idle && !t.owesWord(p) || forgotten)
+		return !p.calling && (idle && !t.owesWord(p) || forgotten && !t.isMissed(p))
 	})
 	watcher{t}.beat(now)
 	t.watchLosses(now)
@@ -308,7 +309,9 @@ func (t *Table) judge(now peer.Time, p *partner) {
 	}
 }
 
-func (p *partner) habit() placement.Habit { return placement.Habit{Campus: p.Campus, Off: p.off} }
+func (p *partner) habit() placement.Habit {
+	return placement.Habit{Campus: p.Campus, Off: p.off, Told: p.told}
+}
 
 // labs yields this node and the lab machines that it still counts on, each with whether it is absent.
 func (t *Table) labs(yield func(placement.Habit, bool) bool) {
@@ -330,8 +333,11 @@ func (t *Table) Revoke(now peer.Time, id ring.ID) {
 
 // WriteOff has a partner not waited for, unless it has answered since the order was issued.
 func (t *Table) WriteOff(id ring.ID, issued time.Time) {
-	if p := t.find(id); p != nil && issued.After(p.heardAt) {
+	if p := t.find(id); p != nil && placement.IsGivenUp(p.heardAt, issued) {
 		p.writtenOff = true
+		if p.tried && !p.silent { // if it still runs, as after a restore, this node must hear so before it is next switched off
+			p.beatAt = 0
+		}
 	} else if p != nil { // it has answered while the order was on its way, and the next run must know that too
 		t.Log.Append(p.entry(t.now))
 	}
@@ -349,6 +355,7 @@ func (p *partner) entry(now peer.Time) wire.Writer {
 	w.U32(uint32(p.off))
 	w.Uvarint(uint64(waited / time.Second))
 	w.Uvarint(uint64(max(0, p.heardAt.Unix())))
+	writeClosure(&w, p.told)
 	return w
 }
 
@@ -361,7 +368,7 @@ func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 			waited = max(waited, leastGap)
 		}
 		if p := t.meet(info.ID); p != nil {
-			p.Info, p.off, p.absentFrom, p.heardAt = info, off, -waited, heardAt
+			p.Info, p.off, p.absentFrom, p.heardAt, p.told = info, off, -waited, heardAt, readClosure(r)
 		}
 	}
 }

@@ -1,10 +1,7 @@
 package placement
 
 import (
-	"iter"
-	"math/bits"
 	"slices"
-	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -26,57 +23,6 @@ const (
 	// Live copies are on a keeper that answers.
 	Live
 )
-
-const (
-	// OutAfter is how long a silent lab machine is waited for, by blobs that are safe without it. It outlasts
-	// nearly every reboot, power cut and outage of a campus, so that a fourth copy is seldom made in vain.
-	OutAfter = 12 * time.Hour
-	// longestNight bounds a usual absence. A machine that has missed a day is not just asleep.
-	longestNight = 18 * time.Hour
-	// longestWeekend is how long labs that closed together at their usual hour are waited for.
-	longestWeekend = 66 * time.Hour
-	// closingTakes is how long the first machine to fall silent is believed asleep before the others must follow.
-	closingTakes = 20 * time.Second
-	// A campus that has closed leaves no more than one machine in so many on.
-	leftOnAmong = 10
-)
-
-// Habit is where a lab machine stands, and the hours in which it is usually off.
-type Habit struct {
-	Campus peer.Campus
-	Off    Hours
-}
-
-// StateOfSilent judges a holder by its last known role and habit, and by how long it has not answered.
-// fellows are the lab machines that the judge knows, the holder among them, each with whether it is silent.
-func StateOfSilent(role peer.Role, habit Habit, silent, outAfter time.Duration, now time.Time, fellows iter.Seq2[Habit, bool]) State {
-	usual := habit.Off.Around(now) && habit.Off.Around(now.Add(-silent)) && silent < longestNight
-	switch {
-	case !role.Stable:
-		return Out
-	case usual && (silent < closingTakes || habit.closed(fellows)):
-		return Asleep
-	case silent < outAfter, silent < longestWeekend && habit.Off.Around(now.Add(-silent)) && habit.closed(fellows):
-		return Down
-	}
-	return Out
-}
-
-// closed reports whether most machines that share the habit are silent, and more than two crashes explain.
-// Those of its own campus must nearly all be. They decide if they are enough, since each campus closes at its own minute.
-func (h Habit) closed(fellows iter.Seq2[Habit, bool]) bool {
-	var all, allSilent, near, nearSilent int
-	for f, silent := range fellows {
-		if f.Off != 0 && bits.OnesCount32(uint32(f.Off^h.Off)) <= 2 { // they may have learnt either end differently
-			all, allSilent = all+1, allSilent+count(silent)
-			near, nearSilent = near+count(f.Campus == h.Campus), nearSilent+count(f.Campus == h.Campus && silent)
-		}
-	}
-	if near > SafeCopies {
-		all, allSilent = near, nearSilent
-	}
-	return allSilent >= SafeCopies && 2*allSilent > all && (near-nearSilent)*leftOnAmong <= near
-}
 
 // Copy is one holder of a blob.
 type Copy struct {

@@ -216,11 +216,30 @@ func TestALabThatDoesNotOpenWithTheOthersIsOut(t *testing.T) {
 	}
 }
 
+func TestALabThatHasLearntItsHoursIsClosedUntilItsFellowsOpen(t *testing.T) {
+	const nights Hours = 0xfc007f // from 18:00 to 07:00
+	for _, c := range []struct {
+		since, now time.Duration // hours
+		machines   string
+		want       bool
+	}{
+		{7, 7, "SAAA", false}, {17, 17, "SAAA", false}, {12, 23, "SSSS", false}, {18, 33, "SAAA", false}, {18, 90, "SSSS", false},
+		{17, 17, "SSSS", true}, {18, 23, "SAAA", true}, {18, 36, "SSSS", true}, {18, 36, "S", true},
+	} {
+		lab := peer.Role{Keeper: true, Stable: true}
+		if (Habit{Off: nights}).IsClosed(lab, (c.now-c.since)*time.Hour, midnight.Add(c.now*time.Hour), fellows(nights, c.machines)) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
 // fellows has a machine for each letter: S is silent and A awake, on the judged one's campus, and s and a on another.
 func fellows(off Hours, machines string) iter.Seq2[Habit, bool] {
 	return func(yield func(Habit, bool) bool) {
 		for _, m := range machines {
-			yield(Habit{Campus: peer.Campus(count(m >= 'a')), Off: off}, m == 'S' || m == 's')
+			if !yield(Habit{Campus: peer.Campus(count(m >= 'a')), Off: off}, m == 'S' || m == 's') {
+				return
+			}
 		}
 	}
 }

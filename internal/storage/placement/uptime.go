@@ -91,7 +91,7 @@ func (u *Uptime) Closing(now time.Time) bool {
 		times += count(closedBefore(days))
 	}
 	weekly := off != 0 && closedBefore(7) // as on an early Friday
-	return times >= 2 || weekly || off&(1<<now.Add(HandOver).UTC().Hour()) != 0
+	return times >= 2 || weekly || off.has(now.Add(HandOver))
 }
 
 // Hours is some hours of the day, UTC, a bit for each.
@@ -99,6 +99,7 @@ type Hours uint32
 
 // Around reports whether a time is in one of the hours or next to one, for labs do not close on the dot.
 func (h Hours) Around(t time.Time) bool {
-	hour := t.UTC().Hour()
-	return h&(1<<hour|1<<((hour+1)%24)|1<<((hour+23)%24)) != 0
+	return h.has(t.Add(-time.Hour)) || h.has(t) || h.has(t.Add(time.Hour))
 }
+
+func (h Hours) has(t time.Time) bool { return h&(1<<t.UTC().Hour()) != 0 }

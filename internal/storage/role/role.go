@@ -16,10 +16,11 @@ import (
 type Role struct {
 	// What the host says of the machine.
 	Stable   bool
-	Off      placement.Hours // its usual absence
-	Closing  bool            // it is about to be switched off, or usually is by now
-	Resting  bool            // it resigns for a while, as if it slept
-	Draining bool            // it resigns for good
+	Off      placement.Hours   // its usual absence
+	Closure  placement.Closure // by the hours that it was told
+	Closing  bool              // it is about to be switched off, or usually is by now
+	Resting  bool              // it resigns for a while, as if it slept
+	Draining bool              // it resigns for good
 	// Unreadable is set while its disk does not answer. It then rests, and its copies count for nothing.
 	Unreadable bool
 	// IndexFill is the share of its room for key records that is in use.
