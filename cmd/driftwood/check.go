@@ -40,7 +40,7 @@ func (c checkCommand) Run(ctx context.Context) error {
 		_, err = fmt.Printf("It is sound: every blob of it (%d in all) has three copies or more, which were read and checked just now.\n", report.Hashed)
 	default:
 		for _, path := range slices.Sorted(maps.Keys(report.Damaged)) {
-			fmt.Printf("%-18s  %s\n", report.Damaged[path], path)
+			_, err = fmt.Printf("%-18s  %s\n", report.Damaged[path], path)
 		}
 	}
 	if err == nil && len(report.Damaged) > 0 {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -45,32 +47,41 @@ func (c lostCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(append([]damage.Loss{}, losses...))
 	}
+	out := bufio.NewWriter(os.Stdout)
 	for _, loss := range losses {
 		state := damage.Lost
 		if loss.Awaited {
 			state = damage.OutOfReach
 		}
-		fmt.Printf("%s  %s\n", loss.Key, state)
+		fmt.Fprintf(out, "%s  %s\n", loss.Key, state)
 		for _, use := range loss.Uses {
-			fmt.Println("   ", use)
+			fmt.Fprintln(out, "   ", use)
 		}
 		if len(loss.Uses) == 0 {
-			fmt.Println("   ", originOf(loss.Key))
+			fmt.Fprintln(out, "   ", originOf(loss.Key))
 		}
 	}
+	err = out.Flush()
 	if len(losses) == 0 {
 		fmt.Fprintln(os.Stderr, "No blob is lost.")
 	} else {
-		fmt.Fprintln(os.Stderr, "Have each of these courses published again. What is still lost after that counts until you take its key down: `driftwood authority takedown DIR KEY`.")
+		fmt.Fprintln(os.Stderr, lostAdvice)
 	}
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
+
+const lostAdvice = `Bring back the machines and disks that are away, and have each of these courses published again.
+A takedown stops a key from being counted, but erases any copy that turns up, and bars those bytes for good.
+So give one only for a file that is lost and that nobody has, and never for a note or for what is out of reach.`
 
 // originOf says what can be said of a blob that no listed course needs.
 func originOf(text string) string {
 	key, _ := blob.ParseKey(text) // the node has written it
+	if key.IsClaim() {
+		return fmt.Sprintf("the claim of the member %v to a course's name: have that member publish again, and do not take that down, or the name is lost", key.Author())
+	}
 	if key.IsNote() {
-		return fmt.Sprintf("a note of the member %v, for the catalogue or a course that is not listed: have that member publish again", key.Author())
+		return fmt.Sprintf("a note of the member %v, for the catalogue, a large file or a course that is not listed: have that member publish again, and do not take that down", key.Author())
 	}
 	return "in no listed course"
 }

@@ -8,9 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/coursetest"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/ring"
@@ -80,4 +83,37 @@ func TestALostClaimIsNamedWithItsCourseAndAWarning(t *testing.T) {
 	l.await(0, []string{claim + "  lost\n    tides@" + l.reader.ID, "do not take that down"}, "authority", "lost", l.AuthorityDir())
 	l.await(0, []string{""}, "publish", folder, "--name", "tides")
 	l.await(0, []string{"No blob is lost"}, "authority", "lost", l.AuthorityDir())
+}
+
+func TestLostNotesAreNamedAndNoTakedownOfThemIsAdvised(t *testing.T) {
+	t.Parallel()
+	l, folder, lecture := startLabs(t, 4, 4), t.TempDir(), coursetest.Random(1, 5<<20)
+	os.WriteFile(filepath.Join(folder, "empty.py"), nil, 0o666)
+	l.await(0, []string{""}, "publish", folder, "--name", "draft", "--unlisted")
+	os.WriteFile(filepath.Join(folder, "lecture"), lecture, 0o666)
+	l.await(0, []string{""}, "publish", folder, "--name", "tides")
+	store := course.Patient(course.Remote(l.reader.Client), time.Minute)
+	noteUnder := func(label string) string { return course.ListAuthors(t.Context(), store, label).Keys[0].String() }
+	claim, hint := noteUnder("claim/course/draft"), noteUnder("sha256/"+client.KeyOf(lecture))
+	for _, key := range []string{claim, hint} {
+		l.erase(key, slices.DeleteFunc(l.Nodes(), func(n *localnet.Node) bool { return n == l.reader }))
+	}
+	l.await(0, []string{claim + "  lost\n    the claim", hint + "  lost\n    tides@", `"lecture"`, "never for a note"}, "authority", "lost", l.AuthorityDir())
+
+	// Neither that note nor an empty file can stop a publisher.
+	l.await(0, []string{"empty files stay"}, "authority", "takedown", l.AuthorityDir(), hint, "tides/empty.py", "--retry=0")
+	l.await(exitRefused, []string{"taken down"}, "where", hint)
+	l.await(0, []string{""}, "publish", folder, "--name", "tides")
+}
+
+func TestCheckNamesAFileThatLostAPartToAnothersTakedown(t *testing.T) {
+	t.Parallel()
+	l, folder, lecture := startLabs(t, 3, 3), t.TempDir(), coursetest.Random(1, 9<<20)
+	for _, name := range []string{"innocent", "pirated"} {
+		os.WriteFile(filepath.Join(folder, "lecture"), append(lecture, name...), 0o666)
+		l.await(0, []string{""}, "publish", folder, "--name", name)
+	}
+	l.await(0, []string{"Erasing"}, "authority", "takedown", l.AuthorityDir(), "pirated/lecture", "--erase-parts")
+	l.await(exitFailed, []string{"part taken down     lecture"}, "check", "innocent")
+	l.await(0, []string{"sound"}, "check", "pirated")
 }

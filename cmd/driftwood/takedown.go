@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,7 +72,7 @@ func (c takedownCommand) Run(ctx context.Context) error {
 func (c takedownCommand) explain(plans []takedown.Plan) {
 	parts, spared, anyCut := 0, 0, false
 	for _, plan := range plans {
-		parts, spared, anyCut = parts+len(plan.Parts), spared+plan.Spared, anyCut || plan.IsCut
+		parts, spared, anyCut = parts+len(plan.Parts), spared+len(plan.Shared), anyCut || plan.IsCut
 		if plan.NoSum != nil {
 			fmt.Fprintln(os.Stderr, "driftwood: the same bytes can still be published in another form, until you take down their sha256sum too:", plan.NoSum)
 		}
@@ -98,7 +99,18 @@ func (c takedownCommand) planAll(ctx context.Context, issuer *authority.Authorit
 			return err
 		})
 	}
-	return plans, planning.Wait()
+	if err := planning.Wait(); err != nil {
+		return nil, err
+	}
+	const spared = "an empty file cannot be taken down, since all empty files of all courses are one blob"
+	plans = slices.DeleteFunc(plans, func(p takedown.Plan) bool { return p.Key.IsOfNothing() })
+	if len(plans) == 0 {
+		return nil, usageError{errors.New(spared)}
+	} else if len(plans) < len(c.Sources) {
+		fmt.Fprintln(os.Stderr, "driftwood: the empty files stay:", spared)
+	}
+	takedown.Together(plans)
+	return plans, nil
 }
 
 // plan goes by an earlier one for the same file if parts are to go, so that the command can be repeated.
@@ -115,7 +127,7 @@ func (c takedownCommand) plan(ctx context.Context, issuer *authority.Authority, 
 	subject := from.key.String() + "/" + from.path
 	var earlier takedown.Plan
 	if c.EraseParts {
-		if err := issuer.Plan(subject, &earlier); err != nil || len(earlier.Parts) > 0 {
+		if err := issuer.Plan(subject, &earlier); err != nil || len(earlier.Parts)+len(earlier.Shared) > 0 {
 			return earlier, err
 		}
 	}

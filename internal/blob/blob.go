@@ -17,6 +17,9 @@ const MaxSize = 64 << 20
 // Key is the SHA-256 of a blob's bytes (or a note's key: see NoteKey).
 type Key [sha256.Size]byte
 
+// IsOfNothing reports whether the key is that of the blob with no bytes.
+func (k Key) IsOfNothing() bool { return k == KeyOf(nil) }
+
 // KeyOf hashes a whole blob.
 func KeyOf(body []byte) Key { return sha256.Sum256(body) }
 

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -43,7 +44,7 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.Overlay.Forget(now, order.Node())
 		n.Storage.Revoke(now, order.Node(), order.Time())
 	case member.Takedown:
-		banned := order.Keys()
+		banned := slices.DeleteFunc(order.Keys(), blob.Key.IsOfNothing) // every empty file of every course is that blob
 		n.config.Host.Ban(banned)
 		for _, key := range banned {
 			n.Storage.Inventory.Ban(key) // its record stays, so keepers agree whether or not they have the order yet

@@ -45,9 +45,18 @@ var ErrWrongSum = manifest.Malformed("the parts do not make the file that it nam
 
 func hintLabel(sum blob.Key) string { return "sha256/" + sum.String() }
 
+// HintLabel is that of the notes by which a file that was cut is found.
+func HintLabel(file manifest.Entry) blob.Label { return blob.LabelFor(hintLabel(file.Sum)) }
+
 // PostHint lets others find a file that was cut by its sha256sum.
+// If only the note was taken down, as a lost one may be, the next serial replaces it.
 func PostHint(ctx context.Context, store Store, file manifest.Entry) error {
-	return store.PostNote(ctx, hintLabel(file.Sum), 0, fmt.Appendf(nil, "%s %d\n", file.Key, file.Size))
+	const serials = 4
+	err := client.ErrGone
+	for serial := uint32(0); serial < serials && errors.Is(err, client.ErrGone); serial++ {
+		err = store.PostNote(ctx, hintLabel(file.Sum), serial, fmt.Appendf(nil, "%s %d\n", file.Key, file.Size))
+	}
+	return err
 }
 
 func parseHint(sum blob.Key, text []byte) (manifest.Entry, bool) {

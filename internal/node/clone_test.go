@@ -25,6 +25,9 @@ func TestACloneIsReportedServesItsUserAndInheritsThePlace(t *testing.T) {
 		}
 		return nil
 	})
+	if advice := fmt.Sprint(original.Status().Warnings); strings.Contains(advice, "folder") || !strings.Contains(advice, "leave this machine as it is") {
+		t.Errorf("the machine with the copies is told: %s", advice)
+	}
 	theirs, its := randomBlob(100_000), randomBlob(100_000)
 	f.put(f.nodes[0], theirs)
 	f.get(clone, theirs)

@@ -125,7 +125,7 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
 	} else if !n.core.Founded && now-n.started > joinPatience {
 		add("unfounded", "no node in reach knows that this network was founded, so nothing can be put: if it is new, stop one lab machine's node, "+
-			"empty its data folder, run `driftwood authority found DIR --data FOLDER` and start it; if not, give this node a --join")
+			"move its data folder aside, run `driftwood authority found DIR --data FOLDER` and start it; if not, give this node a --join")
 	}
 	if ahead := n.core.Link.Stats().ClockAhead; ahead.Abs() > clockSlack {
 		add("clock", "this machine's clock is %v off the others', which slows gets down: turn on network time", ahead.Abs())
@@ -154,7 +154,7 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	}
 	if files := n.folder.store.Unreadable(); files > 0 && n.core.Storage.Role.Draining {
 		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
-			"mend the disk, or delete those that the log names once `driftwood where` finds them elsewhere", files)
+			"mend the disk, or delete those that the log names once `driftwood where` finds each on three other machines", files)
 	}
 	if files := n.folder.store.Unaccounted(); files > 0 && n.core.Storage.Role.Draining {
 		add("vanished", "the drain waits for %d blobs whose files have gone from the store, until three other machines are found to have each: "+
@@ -166,11 +166,12 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if n.config.AlwaysOn && !n.config.Credential.MayStore {
 		add("rights", "this always-on node may not store, so it keeps no copies: ask the network's operator for a credential that may (`authority invite --store`)")
 	}
-	const cure = "give each machine a credential of its own, and an empty data folder"
 	if clones := n.core.Overlay.Clones(); n.core.Overlay.SetAside() {
-		add("cloned", "this node's credential is in use on another machine, so this one keeps no copies: %s", cure)
+		add("cloned", "this node's credential is in use on another machine, so this one takes no copies: give it a credential of its own and a new data folder, "+
+			"and keep the old folder unless `driftwood health` then says that all is well")
 	} else if len(clones) > 0 {
-		add("cloned", "this node's credential is also in use at %v (%d in all): %s", clones[:min(len(clones), 3)], len(clones), cure)
+		add("cloned", "this node's credential is also in use at %v (%d in all): leave this machine as it is, since it keeps the copies, and give the others credentials of their own",
+			clones[:min(len(clones), 3)], len(clones))
 	}
 	if n.config.AlwaysOn && n.core.Overlay.Guest() && !n.core.Overlay.SetAside() {
 		add("unreachable", "others cannot dial this always-on node, so it keeps no copies: open its port in the firewall, or set --advertise")

@@ -34,9 +34,11 @@ const (
 	OutOfReach State = "out of reach"
 	Malformed  State = "malformed"
 	Lost       State = "lost"
+	// Erased files were not taken down themselves, but shared a part with one that was.
+	Erased State = "part taken down"
 )
 
-var leastFirst = []State{"", FewCopies, OutOfReach, Malformed, Lost}
+var leastFirst = []State{"", FewCopies, OutOfReach, Malformed, Lost, Erased}
 
 // Report is what a check has found.
 type Report struct {
@@ -45,6 +47,8 @@ type Report struct {
 	Hashed int `json:"hashed"`
 	// Damaged has the worst state of each path. What is in a folder that cannot be read is not checked.
 	Damaged map[string]State `json:"damaged"`
+
+	blobsOf map[string]int // each path
 }
 
 // Check asks after the copies of every blob at a path under root. It moves nothing but manifests.
@@ -60,9 +64,10 @@ func Check(ctx context.Context, node *client.Client, root blob.Key, path string)
 	} else if err != nil {
 		return Report{}, err
 	}
-	report, paths := Report{Damaged: map[string]State{}}, map[blob.Key][]string{}
+	report, paths := Report{Damaged: map[string]State{}, blobsOf: map[string]int{}}, map[blob.Key][]string{}
 	err = library.EachBlob(ctx, top, func(path string, key blob.Key, unread error) {
 		paths[key] = append(paths[key], path)
+		report.blobsOf[path]++
 		report.note(path, stateOf(safeCopies, unread))
 	})
 	if err != nil {
@@ -108,14 +113,17 @@ func (r *Report) countCopies(ctx context.Context, store course.Store, paths map[
 }
 
 func (r Report) note(path string, state State) {
-	if slices.Index(leastFirst, state) > slices.Index(leastFirst, r.Damaged[path]) {
+	isTakenDown := state == Erased && r.blobsOf[path] == 1 // the whole file, on purpose
+	if !isTakenDown && slices.Index(leastFirst, state) > slices.Index(leastFirst, r.Damaged[path]) {
 		r.Damaged[path] = state
 	}
 }
 
 func stateOf(copies int, err error) State {
 	switch {
-	case errors.Is(err, client.ErrGone), err == nil && copies >= safeCopies:
+	case errors.Is(err, client.ErrGone):
+		return Erased
+	case err == nil && copies >= safeCopies:
 		return ""
 	case errors.Is(err, client.ErrLost), errors.Is(err, client.ErrNotFound):
 		return Lost

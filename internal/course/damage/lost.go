@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/catalogue"
+	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/ring"
 )
@@ -163,6 +164,14 @@ func (a *attribution) course(ctx context.Context, newest client.Edition) error {
 			err = a.library.EachBlob(ctx, root, visit)
 		}
 		visit(".", key, err)
+		if err == nil && len(a.notes) > 0 { // EachBlob has told of whatever cannot be read
+			_ = a.library.WalkAround(ctx, root, func(string) {}, func(path string, file manifest.Entry) error {
+				for _, hint := range a.notes[course.HintLabel(file)] {
+					visit(path, hint, nil)
+				}
+				return nil
+			})
+		}
 	}
 	if unread != nil && !errors.Is(unread, client.ErrGone) {
 		return fmt.Errorf("%s cannot be read whole: %w", newest.FullName(), unread)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -21,13 +22,37 @@ type Plan struct {
 	Key   blob.Key // of its manifest, or of the whole of a small file
 
 	IsCut    bool
-	IsFolder bool  // then Key is only the list of its entries
-	Spared   int   // parts that other files of the tree have too
+	IsFolder bool // then Key is only the list of its entries
+	Shared   []SharedPart
 	NoSum    error `json:"-"` // why the sum of a file that was cut is left
 	Unread   bool  // it is left because the file could not be read just now
 }
 
-// Keys returns each key of some plans once. Those that stop readers come before the parts, and so reach the nodes first.
+// A SharedPart is one that other files of the tree have too.
+type SharedPart struct {
+	Key  blob.Key
+	With []blob.Key // those files
+}
+
+// Together lets a shared part go after all, if every file that has it is among the plans.
+func Together(plans []Plan) {
+	goes := map[blob.Key]bool{}
+	for _, p := range plans {
+		goes[p.Key] = true
+	}
+	for i, p := range plans {
+		plans[i].Shared = nil
+		for _, part := range p.Shared {
+			if slices.ContainsFunc(part.With, func(file blob.Key) bool { return !goes[file] }) {
+				plans[i].Shared = append(plans[i].Shared, part)
+			} else {
+				plans[i].Parts = append(plans[i].Parts, part.Key)
+			}
+		}
+	}
+}
+
+// Keys returns each key of some plans once, but for that of an empty file. Those that stop readers come before the parts, and so reach the nodes first.
 func Keys(plans []Plan) []blob.Key {
 	var files, parts []blob.Key
 	for _, p := range plans {
@@ -37,7 +62,7 @@ func Keys(plans []Plan) []blob.Key {
 	var keys []blob.Key
 	seen := map[blob.Key]bool{}
 	for _, key := range append(files, parts...) {
-		if !seen[key] {
+		if !seen[key] && !key.IsOfNothing() {
 			keys, seen[key] = append(keys, key), true
 		}
 	}
@@ -72,7 +97,7 @@ func plan(ctx context.Context, store course.Store, root blob.Key, path string, w
 		return p, nil
 	}
 	if withParts {
-		if p.Parts, p.Spared, err = ownParts(ctx, library, tree, file); err != nil {
+		if p.Parts, p.Shared, err = ownParts(ctx, library, tree, file); err != nil {
 			return Plan{}, err
 		}
 	}
@@ -143,30 +168,30 @@ func checkNoBlob(ctx context.Context, store course.Store, file manifest.Entry) e
 }
 
 // ownParts returns the parts of file that no other file in tree has. A note is never a part, whatever a manifest says.
-func ownParts(ctx context.Context, library *course.Library, tree, file manifest.Entry) (parts []blob.Key, spared int, err error) {
+func ownParts(ctx context.Context, library *course.Library, tree, file manifest.Entry) (parts []blob.Key, shared []SharedPart, err error) {
 	others, err := partsOfOthers(ctx, library, tree, file)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	seen := map[blob.Key]bool{}
 	for span, err := range library.Spans(ctx, file, 0) {
 		switch {
 		case err != nil:
-			return nil, 0, err
+			return nil, nil, err
 		case seen[span.Key], span.Key.IsNote():
-		case others[span.Key]:
-			spared++
+		case others[span.Key] != nil:
+			shared = append(shared, SharedPart{span.Key, others[span.Key]})
 		default:
 			parts = append(parts, span.Key)
 		}
 		seen[span.Key] = true
 	}
-	return parts, spared, nil
+	return parts, shared, nil
 }
 
-// partsOfOthers returns the parts of the files in tree that differ from file.
-func partsOfOthers(ctx context.Context, library *course.Library, tree, file manifest.Entry) (map[blob.Key]bool, error) {
-	parts := map[blob.Key]bool{}
+// partsOfOthers returns the parts of the files in tree that differ from file, each with those files.
+func partsOfOthers(ctx context.Context, library *course.Library, tree, file manifest.Entry) (map[blob.Key][]blob.Key, error) {
+	parts := map[blob.Key][]blob.Key{}
 	return parts, library.WalkAround(ctx, tree, func(string) {}, func(path string, other manifest.Entry) error {
 		if other.IsFolder() || other.Sum == file.Sum {
 			return nil
@@ -177,7 +202,7 @@ func partsOfOthers(ctx context.Context, library *course.Library, tree, file mani
 			} else if err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
-			parts[span.Key] = true
+			parts[span.Key] = slices.Compact(append(parts[span.Key], other.Key))
 		}
 		return nil
 	})

@@ -38,6 +38,21 @@ func TestEveryWayToNameAFileLeadsToAllOfIt(t *testing.T) {
 	}
 }
 
+func TestAPartGoesWithTheLastOfTheFilesThatShareIt(t *testing.T) {
+	store, intro := coursetest.NewStore(), []byte("intro ")
+	film, talk := store.AddFile([]byte("intro film"), intro, []byte("film")), store.AddFile([]byte("intro talk"), intro, []byte("talk"))
+	film.Name, talk.Name = "film", "talk"
+	root := store.AddFolder("", film, talk).Key
+	var plans []Plan
+	for _, path := range []string{"film", "talk"} {
+		plan, err := For(t.Context(), store, root, path)
+		plans = append(plans, plan)
+		if Together(plans); err != nil || slices.Contains(Keys(plans), blob.KeyOf(intro)) != (path == "talk") {
+			t.Errorf("%+v, %v", plans, err)
+		}
+	}
+}
+
 func TestALieTakesDownNothingElse(t *testing.T) {
 	store := coursetest.NewStore()
 	lie := store.AddFile([]byte("innocent"), []byte("pirated"))
