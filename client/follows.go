@@ -21,6 +21,8 @@ type Follow struct {
 	Title string      `json:"title,omitempty"`
 	Ref   string      `json:"ref"` // its full name, or a key
 	State FollowState `json:"state"`
+	// Confirmed says that the node's last look proved that there is no newer edition, or that a key is followed.
+	Confirmed bool `json:"confirmed"`
 
 	Whole  *FollowedEdition `json:"whole,omitempty"`  // the last that was all here, and is kept
 	Coming *FollowedEdition `json:"coming,omitempty"` // the one that is to take its place

@@ -68,6 +68,12 @@ type namedCourse struct {
 	retryFlag
 }
 
+// AfterApply refuses what is no name, since it would become part of a call's path.
+func (c namedCourse) AfterApply() error {
+	_, err := names.Parse(c.Name)
+	return err
+}
+
 // change makes an edition, and says what has come of it.
 func (c namedCourse) change(ctx context.Context, done string, call func(*client.Client) (client.Edition, error)) error {
 	node := c.client()
@@ -168,10 +174,8 @@ func (c courseRevertCommand) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case at < 0 && !list.Complete:
-		return fmt.Errorf("%w: no edition %d of %s is in reach", client.ErrRetryLater, c.Edition, c.Name)
 	case at < 0:
-		return fmt.Errorf("%w: %s has no edition %d, or has withdrawn it", client.ErrNotFound, c.Name, c.Edition)
+		return notAmong(list, c.Name, c.Edition)
 	}
 	earlier := list.Editions[at]
 	return c.change(ctx, fmt.Sprintf("It has the files of edition %d again.", c.Edition), func(node *client.Client) (client.Edition, error) {

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,7 +51,7 @@ func TestALecturerLooksAfterACourseAndAStudentFindsIt(t *testing.T) {
 	}
 	fullName := "tides-101@" + lecturer.ID
 
-	publish(lecturer, "week 1", "--title", "Tides and Currents", "--lecturer", "Dr Müller")
+	first := publish(lecturer, "week 1", "--title", "Tides and Currents", "--lecturer", "Dr Müller")
 	awaitFound(fullName)
 	answers := publish(lecturer, "the answers")
 	fail(t, program, exitUsage, "--edition", "course", "withdraw", "tides-101", "--api", lecturer.API)
@@ -70,6 +74,22 @@ func TestALecturerLooksAfterACourseAndAStudentFindsIt(t *testing.T) {
 		return nil
 	})
 	expectNotes("week 2")
+	pinned, notes := "http://courses.example.edu/files/tides-101/notes.txt?edition=", filepath.Join(t.TempDir(), "notes")
+	at(student, "fetch", pinned+"1-"+first[:12]+".", "-o", notes)
+	if got, _ := os.ReadFile(notes); string(got) != "week 1" {
+		t.Errorf("a link to edition 1 fetches %q", got)
+	}
+	if found, err := student.Client.Search(t.Context(), pinned+"1-"+first[:12], 1); found.Opens != first+"/notes.txt" {
+		t.Errorf("a search for that link opens %q, %v", found.Opens, err)
+	}
+	fail(t, program, exitUsage, "no edition's ID", "ls", pinned+"1", "--api", student.API)
+	fail(t, program, exitUsage, "pinned", "follow", pinned+"1-"+first[:12], "--api", student.API)
+	for _, noName := range []string{"", "."} { // either could become DELETE /v1/courses/shared
+		fail(t, program, exitUsage, "no course name", "course", "unshare", noName, "--api", lecturer.API)
+		if _, err := lecturer.Client.UnshareCourse(t.Context(), noName); client.StatusOf(err) != 400 {
+			t.Errorf("unsharing %q: %v", noName, err)
+		}
+	}
 	at(lecturer, "course", "unshare", "tides-101")
 	fail(t, program, exitRefused, "only its owner", "course", "revert", "tides-101", "1", "--api", assistant.API, patient)
 	at(lecturer, "course", "revert", "tides-101", "1")
@@ -111,5 +131,18 @@ func TestAFileFetchedByALinkGetsItsOwnName(t *testing.T) {
 	said, _ := fetch.CombinedOutput()
 	if got, err := os.ReadFile(filepath.Join(fetch.Dir, "week 1.txt")); string(got) != "ebb" {
 		t.Errorf("%v: %s", err, said)
+	}
+}
+
+func TestAnEditionInDoubtDoesNotSayThatANameIsAnothers(t *testing.T) {
+	for _, inDoubt := range []bool{false, true} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			json.NewEncoder(w).Encode(client.Edition{Publisher: "the lecturer", Key: client.KeyOf(nil), InDoubt: inDoubt})
+		}))
+		defer node.Close()
+		_, err := publishCommand{Name: "algebra"}.ownEdition(t.Context(), client.New(node.URL), "the assistant")
+		if errors.Is(err, client.ErrConflict) == inDoubt {
+			t.Errorf("in doubt %v: %v", inDoubt, err)
+		}
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"strings"
 	"time"
 
 	"driftwood/client"
@@ -45,22 +43,21 @@ func (s source) doubt(err error) error {
 
 func (f courseFlags) open(ctx context.Context, text string) (s source, err error) {
 	node := f.client()
-	text, _ = names.InLink(text)
-	ref, path, _ := strings.Cut(text, "/")
-	ref = strings.TrimSpace(ref)
-	steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
-	if slices.Contains(steps, "..") {
-		return s, usageError{fmt.Errorf(`%q: give the path without ".."`, text)}
+	ref, err := names.ParseRef(text)
+	if err != nil {
+		return s, err
 	}
-	s = source{library: course.NewLibrary(f.store(node)), ref: ref, path: strings.Join(steps, "/")}
-	if s.key, err = blob.ParseKey(ref); err == nil {
+	s = source{library: course.NewLibrary(f.store(node)), ref: ref.Top, key: ref.Key, path: ref.Path, name: ref.Name}
+	switch {
+	case !ref.HasName():
+		s.library.Kept = func(key blob.Key) blob.Key { return followedRoot(ctx, node, key) }
 		_, err = node.Status(ctx) // a node that was never there is not worth waiting for
 		return s, err
-	}
-	if s.name, err = names.Parse(ref); err != nil {
+	case ref.Edition != "":
+		s.key, err = client.Retry(ctx, f.Retry, func() (blob.Key, error) { return pinnedKey(ctx, node, ref) })
 		return s, err
 	}
-	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, ref) })
+	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, ref.Top) })
 	if errors.Is(err, client.ErrNotFound) {
 		return s, fmt.Errorf("%w: try `driftwood search %s`", err, s.name.Title)
 	}
@@ -68,9 +65,43 @@ func (f courseFlags) open(ctx context.Context, text string) (s source, err error
 		return s, err
 	}
 	if !edition.Confirmed {
-		fmt.Fprintf(os.Stderr, "driftwood: edition %d of %s is unconfirmed: it is the newest in reach, but too few machines answer to rule out a newer one\n", edition.Number, ref)
+		remarkOnDoubt(edition.Number, ref.Top)
 	}
 	s.edition = &edition
 	s.key, err = blob.ParseKey(edition.Key)
 	return s, err
+}
+
+func remarkOnDoubt(edition uint32, name string) {
+	fmt.Fprintf(os.Stderr, "driftwood: edition %d of %s is unconfirmed: it is the newest in reach, but too few machines answer to rule out a newer one\n", edition, name)
+}
+
+// followedRoot asks the node what it keeps under a key or a sha256sum. If it does not say, the network will.
+func followedRoot(ctx context.Context, node *client.Client, key blob.Key) blob.Key {
+	if followed, _ := node.Following(ctx, key.String()); followed.Whole != nil {
+		key, _ = blob.ParseKey(followed.Whole.Key) // the node has written it
+	}
+	return key
+}
+
+// pinnedKey returns the key of the edition that a link is pinned to.
+func pinnedKey(ctx context.Context, node *client.Client, ref names.Ref) (blob.Key, error) {
+	list, err := node.Editions(ctx, ref.Top)
+	if err != nil {
+		return blob.Key{}, err
+	}
+	for _, e := range list.Editions {
+		if key, _ := blob.ParseKey(e.Key); (names.Edition{Number: e.Number, Key: key}).ID() == ref.Edition {
+			return key, nil
+		}
+	}
+	return blob.Key{}, notAmong(list, ref.Top, ref.Edition)
+}
+
+// notAmong explains why a course's list lacks an edition.
+func notAmong(list client.Editions, name string, edition any) error {
+	if !list.Complete {
+		return fmt.Errorf("%w: no edition %v of %s is in reach", client.ErrRetryLater, edition, name)
+	}
+	return fmt.Errorf("%w: %s has no edition %v, or has withdrawn it", client.ErrNotFound, name, edition)
 }

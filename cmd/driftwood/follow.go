@@ -23,14 +23,16 @@ type followedRef struct {
 }
 
 func (f followedRef) ref() (string, error) {
-	ref := strings.TrimRight(f.Ref, "/")
-	if linked, isLink := names.InLink(ref); isLink {
-		ref, _, _ = strings.Cut(linked, "/")
-	}
-	if strings.Trim(ref, ".") == "" || strings.Contains(ref, "/") {
+	switch ref, err := names.ParseRef(f.Ref); {
+	case err != nil:
+		return "", err
+	case ref.Edition != "":
+		return "", usageError{fmt.Errorf("that link is pinned to one edition: give %s for the newest, or that edition's key from `driftwood course editions %[1]s`", ref.Top)}
+	case ref.Path != "" && !ref.IsLink:
 		return "", usageError{fmt.Errorf("%.90q: give a course's name or a key, with no path: `driftwood ls --json` has the key of each folder", f.Ref)}
+	default:
+		return ref.Top, nil
 	}
-	return ref, nil
 }
 
 type followCommand struct {
@@ -62,6 +64,9 @@ func (c followCommand) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !course.Confirmed {
+		remarkOnDoubt(course.Whole.Number, ref)
 	}
 	return printFollow(course, c.JSON)
 }
@@ -155,6 +160,9 @@ func printFollow(course client.Follow, asJSON bool) error {
 		facts = append(facts, fmt.Sprint("edition ", whole.Number))
 	default:
 		facts = append(facts, fmt.Sprintf("edition %d; edition %d is whole as %s", course.Coming.Number, whole.Number, whole.Key))
+	}
+	if !course.Confirmed && course.State == client.FollowWhole {
+		facts = append(facts, "unconfirmed")
 	}
 	facts = append(facts, humanize.Bytes(uint64(course.Disk))+" on disk")
 	if course.TakenDown > 0 {

@@ -164,7 +164,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self memb
 	courses := files.NewCourses(names.Config{
 		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Disk: vfs.SmallFiles{FS: data, Dir: "editions"}, Follower: follower,
 	})
-	courses.Private, courses.Scratch = c.Private, data
+	courses.Private, courses.Scratch, courses.Library.Kept = c.Private, data, follower.RootOf
 	courses.Catalogue = catalogue.Start(ctx, courses.Names())
 	files.Register(server, courses)
 	search.Register(server, courses)

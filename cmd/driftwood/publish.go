@@ -133,7 +133,7 @@ func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, sel
 	switch {
 	case err != nil: // it may be new, or its record lost: the node will decide
 		return nil, nil
-	case edition.Publisher != self && edition.SharedWith != self:
+	case !edition.InDoubt && edition.Publisher != self && edition.SharedWith != self:
 		return nil, fmt.Errorf("%w by the node %s: publish through that node, have it share the course with this one, choose another name, or use --name %s@%s",
 			client.ErrConflict, edition.Publisher, edition.Name, self)
 	}

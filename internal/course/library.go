@@ -32,6 +32,9 @@ const (
 // Library reads published trees. It checks every blob against its key, and every manifest against
 // what its parent says of it, so that the root's key vouches for each byte and each size.
 type Library struct {
+	// Kept, if it is set, turns the sha256sum of a file that is whole on this machine into its key, with no need of hints.
+	Kept func(blob.Key) blob.Key
+
 	store     Store
 	roots     *memo.Table[blob.Key, manifest.Entry]
 	folders   *memo.Table[blob.Key, listing]

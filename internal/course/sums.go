@@ -71,6 +71,9 @@ func parseHint(sum blob.Key, text []byte) (manifest.Entry, bool) {
 
 // Open returns what a key stands for: its Root, or else the file that has it as its sha256sum.
 func (l *Library) Open(ctx context.Context, key blob.Key) (manifest.Entry, error) {
+	if l.Kept != nil {
+		key = l.Kept(key)
+	}
 	// A manifest's key is the true sum of its text, and must not come to stand for that.
 	return l.blobOrProof(ctx, key, l.Root, func(file provenFile) bool { return !file.likeManifest })
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/disk/pinned"
 )
 
@@ -48,7 +49,10 @@ func (h *housekeeper) serveCampus() {
 }
 
 // Follows implements follows.Host.
-func (n *Node) Follows(folder *pinned.Folder) { n.followed.Store(folder) }
+func (n *Node) Follows(folder *pinned.Folder, ban func([]blob.Key)) {
+	n.followed.Store(folder)
+	n.banFollowed.Store(&ban)
+}
 
 // ReadFollowed implements follows.Host.
 func (n *Node) ReadFollowed(bytes int64) { n.counts.origins.machine.Add(bytes) }

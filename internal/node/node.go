@@ -85,13 +85,14 @@ type Node struct {
 	loop      *loop
 	chores    *host.Timer
 
-	stopping context.Context
-	stop     context.CancelCauseFunc
-	workers  sync.WaitGroup
-	close    func() error
-	refused  chan error
-	counts   counts
-	followed atomic.Pointer[pinned.Folder]
+	stopping    context.Context
+	stop        context.CancelCauseFunc
+	workers     sync.WaitGroup
+	close       func() error
+	refused     chan error
+	counts      counts
+	followed    atomic.Pointer[pinned.Folder]
+	banFollowed atomic.Pointer[func([]blob.Key)]
 
 	moved       chan struct{}
 	askToReopen func()

@@ -82,6 +82,9 @@ func (h orderHost) Ban(keys []blob.Key) {
 		h.shelf.Ban(key)
 		h.bannedStubs[key.Stub()] = true
 	}
+	if ban := h.banFollowed.Load(); ban != nil {
+		(*ban)(slices.Clone(keys))
+	}
 	h.sockets.bulk.Withdraw(func(key blob.Key, _ ring.ID) bool { return slices.Contains(keys, key) })
 }
 

@@ -49,41 +49,21 @@ func (c *Catalogue) Search(ctx context.Context, q Query) (Results, error) {
 		return Results{}, fmt.Errorf("%w: a search takes up to %d bytes, and gives 1 to %d courses", client.ErrInvalid, maxQuery, MaxResults)
 	}
 	q.Text = strings.TrimSpace(q.Text)
-	ref, isLink := names.InLink(q.Text)
-	ref, _, _ = strings.Cut(ref, "/")
-	name, err := names.Parse(ref)
+	q.Skip = max(q.Skip, 0)
+	ref, err := names.ParseRef(q.Text)
 	switch {
-	case err == nil && (isLink || name.Qualified):
-		return c.lookUp(ctx, name), nil
-	case err != nil || q.Hurry:
-		return c.search(ctx, q), nil
+	case ref.HasName() && (ref.IsLink || ref.Name.Qualified):
+		exact := c.lookUp(ctx, ref.Name)
+		exact.Cards = exact.Cards[min(q.Skip, len(exact.Cards)):]
+		return exact, nil
+	case err != nil || !ref.HasName() || q.Hurry:
+		return c.search(ctx, q, func() Results { return Results{} }), nil
 	}
-	return c.searchBeside(ctx, q, name), nil
-}
-
-// searchBeside searches while it looks a name up. It waits for the name only if the results leave a doubt about that.
-func (c *Catalogue) searchBeside(ctx context.Context, q Query, name names.Name) Results {
-	looking, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	named, began := make(chan Results, 1), time.Now()
-	go func() { named <- c.lookUp(looking, name) }()
-	found := c.search(ctx, q)
-	namesakes := slices.DeleteFunc(slices.Clone(found.Cards), func(c Card) bool { return c.Name.Title != name.Title })
-	isPlainWord := !strings.ContainsAny(name.Title, "0123456789._-")
-	if len(namesakes) == 1 || isPlainWord && found.Total > 0 {
-		time.AfterFunc(glance-time.Since(began), giveUp)
-	}
-	return found.after(<-named, q.Limit)
-}
-
-// after puts the course that a name leads to before the other results.
-func (r Results) after(exact Results, limit int) Results {
-	for _, card := range exact.Cards {
-		others := slices.DeleteFunc(slices.Clone(r.Cards), func(c Card) bool { return c.Name == card.Name })
-		r.Total += 1 + len(others) - len(r.Cards)
-		r.Cards = slices.Insert(others[:min(len(others), limit-1)], 0, card)
-	}
-	return r
+	looking, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	named := make(chan Results, 1)
+	go func() { named <- c.lookUp(looking, ref.Name) }()
+	return c.search(ctx, q, func() Results { return <-named }), nil
 }
 
 func (c *Catalogue) lookUp(ctx context.Context, name names.Name) Results {
@@ -112,7 +92,8 @@ func (c *Catalogue) lookUp(ctx context.Context, name names.Name) Results {
 	return r
 }
 
-func (c *Catalogue) search(ctx context.Context, q Query) Results {
+// search puts the course that the text names, if any, before those that match it.
+func (c *Catalogue) search(ctx context.Context, q Query, named func() Results) Results {
 	short, long := glance/2, longestWait
 	if q.Hurry {
 		short, long = 0, glance
@@ -124,9 +105,14 @@ func (c *Catalogue) search(ctx context.Context, q Query) Results {
 		return Results{Freshness: Incomplete}
 	}
 
-	r.Total = len(hits)
+	exact := named()
+	for _, card := range exact.Cards {
+		hits = slices.DeleteFunc(hits, func(h hit) bool { return h.author == card.Name.Publisher && cardOf(drawers, h).Name == card.Name })
+	}
+	r.Total, r.Freshness = exact.Total+len(hits), cmp.Or(r.Freshness, exact.Freshness)
+	r.Cards = exact.Cards[min(q.Skip, exact.Total):]
 	hasAllTakedowns := true
-	for _, h := range hits[min(max(q.Skip, 0), len(hits)):] {
+	for _, h := range hits[min(max(q.Skip-exact.Total, 0), len(hits)):] {
 		if len(r.Cards) == q.Limit {
 			break
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
 )
 
@@ -114,4 +115,33 @@ func FuzzVolume(f *testing.F) {
 			cardOf(c.drawers(), h)
 		}
 	})
+}
+
+func TestTheCourseThatAWordNamesIsFoundOnceOnASlowNetwork(t *testing.T) {
+	for _, isUnlisted := range []bool{false, true} {
+		inWorld(t, func(w world) {
+			ann, student := w.member(), w.member()
+			w.change(ann)(ann.names.Revise(w.Context(), names.Name{Title: "algebra"}, names.Revision{Key: new(randomKey()), Unlisted: &isUnlisted}))
+			want := []string{"algebra"}
+			for i := range 4 {
+				want = append(want, w.publish(w.member(), fmt.Sprint("other-", i), "Algebra").Name.Title)
+			}
+			w.search(student, "")
+			w.Before(func(coursetest.Call) error {
+				time.Sleep(2 * glance)
+				return nil
+			})
+			var got []string
+			for skip := 0; skip <= 6; skip += 2 {
+				page, _ := student.Search(w.Context(), Query{Text: "algebra", Limit: 2, Skip: skip})
+				if got = append(got, namesOf(page)...); page.Total != len(want) {
+					w.Errorf("from %d on it counts %d", skip, page.Total)
+				}
+			}
+			if slices.Sort(got[1:]); !slices.Equal(got, want) {
+				w.Errorf("unlisted %v: the pages have %v", isUnlisted, got)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }

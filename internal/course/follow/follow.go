@@ -5,6 +5,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -60,7 +61,7 @@ func (f *Follower) Start(ctx context.Context, config Config, shelves []Shelf) {
 func (f *Follower) Wait() { f.running.Wait() }
 
 func (f *Follower) add(shelf Shelf, state saved) *followed {
-	c := &followed{Config: f.config, shelf: shelf, saved: state, state: client.FollowFetching, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	c := &followed{Config: f.config, shelf: shelf, saved: state, confirmed: state.Wanted.confirmed, state: client.FollowFetching, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	if state.Whole.exists() && state.Whole.is(state.Wanted) {
 		c.state = client.FollowWhole
 	}
@@ -162,6 +163,30 @@ func (f *Follower) Open(ctx context.Context, key blob.Key) (io.ReadSeekCloser, e
 		}
 	}
 	return nil, nil
+}
+
+// RootOf returns the key of the file that is followed by this sha256sum, and any other key as it is.
+func (f *Follower) RootOf(key blob.Key) blob.Key {
+	if c := f.named(key.String()); c != nil {
+		return cmp.Or(c.snapshot().Whole.Key, key)
+	}
+	return key
+}
+
+// Ban erases blobs that have just been taken down, whatever their courses' rounds are waiting for. It does not block.
+func (f *Follower) Ban(keys []blob.Key) {
+	for _, c := range f.all() {
+		go func() {
+			isAffected := c.describe().State == client.FollowFetching // one may be on its way
+			for _, key := range keys {
+				isAffected = isAffected || c.shelf.Has(key)
+				_ = c.shelf.Delete(key) // or else the recount finds it
+			}
+			if isAffected {
+				c.request(recount)
+			}
+		}()
+	}
 }
 
 // Kept implements names.Follower.

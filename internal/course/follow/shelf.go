@@ -30,6 +30,7 @@ type Shelf interface {
 	Open(context.Context, blob.Key) (io.ReadSeekCloser, error)
 	// Put may run beside the puts of other keys.
 	Put(blob.Key, []byte) error
+	// Delete may run beside anything.
 	Delete(blob.Key) error
 
 	// Abandon ends the shelf for good, and Erase then frees its room.

@@ -23,6 +23,9 @@ type edition struct {
 func (e edition) exists() bool          { return e.Key != blob.Key{} }
 func (e edition) is(other edition) bool { return e.Key == other.Key && e.Number == other.Number }
 
+// isKey reports whether it is followed by a key, which never leads elsewhere.
+func (e edition) isKey() bool { return e.exists() && e.Record == nil }
+
 func (e edition) describe() *client.FollowedEdition {
 	if !e.exists() {
 		return nil
@@ -42,7 +45,7 @@ func newSaved(wanted edition) saved {
 	return saved{Wanted: wanted, Asked: time.Now(), Scrubbed: time.Now()}
 }
 
-// load takes a damaged state for an empty one. The shelf's name and its blobs are enough to go on from.
+// load takes a state that is damaged or unreadable for an empty one, and each round tries again. The shelf's name and its blobs are enough to go on from.
 func load(shelf Shelf) (s saved) {
 	if text, err := shelf.State(); err != nil || json.Unmarshal(text, &s) != nil {
 		return saved{}
@@ -77,6 +80,7 @@ type followed struct {
 
 	mu         sync.Mutex
 	saved      saved
+	confirmed  bool  // the last lookup has proved that Wanted is the newest
 	requested  chore // of the next round
 	state      client.FollowState
 	problem    error // while it is stalled
@@ -106,13 +110,14 @@ func (c *followed) request(work chore) {
 
 func (c *followed) askAgain(found edition) {
 	c.want(found)
-	c.change(func() { c.saved.Asked = time.Now() })
-	c.request(scrub)
+	c.change(func() { c.saved.Asked, c.saved.Scrubbed = time.Now(), time.Time{} }) // so that rounds scrub until one has got through
+	c.request(recount)
 }
 
 // want aims at an edition. Only a quorum can lead back to an older one, as after the takedown of a record.
 func (c *followed) want(found edition) {
 	c.change(func() {
+		c.confirmed = found.confirmed
 		if found.confirmed || found.Number >= c.saved.Wanted.Number {
 			c.saved.Wanted = found
 		}
@@ -128,6 +133,7 @@ func (c *followed) describe() client.Follow {
 	f := client.Follow{
 		Ref: c.shelf.Name(), Title: c.saved.Wanted.Title, State: c.state, Whole: c.saved.Whole.describe(),
 		Size: c.size, Have: c.have, Disk: c.shelf.Used(), TakenDown: c.takenDown,
+		Confirmed: c.confirmed || c.saved.Wanted.isKey(),
 	}
 	if !c.saved.Wanted.is(c.saved.Whole) {
 		f.Coming = c.saved.Wanted.describe()

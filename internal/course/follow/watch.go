@@ -77,6 +77,11 @@ func (c *followed) finish(err error) {
 
 // round looks for a new edition and for holes in the shelf, and fetches what is lacking.
 func (c *followed) round(ctx context.Context, work chore) error {
+	if !c.snapshot().Wanted.exists() {
+		if state := load(c.shelf); state.Wanted.exists() {
+			c.change(func() { c.saved = state })
+		}
+	}
 	unfound := c.lookUp(ctx)
 	if unfound != nil && !c.snapshot().Wanted.exists() { // with no network, what is whole stays so
 		return unfound
@@ -96,12 +101,14 @@ func (c *followed) round(ctx context.Context, work chore) error {
 }
 
 func (c *followed) lookUp(ctx context.Context) error {
-	if wanted := c.snapshot().Wanted; wanted.exists() && wanted.Record == nil { // a key never leads elsewhere
+	if c.snapshot().Wanted.isKey() {
 		return nil
 	}
 	_, found, err := c.find(ctx, c.shelf.Name())
 	if err == nil {
 		c.want(found)
+	} else {
+		c.change(func() { c.confirmed = false })
 	}
 	return err
 }

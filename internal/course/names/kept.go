@@ -20,7 +20,7 @@ type Kept struct {
 type Follower interface {
 	// Kept returns a course's whole edition, or the zero Kept.
 	Kept(Name) Kept
-	// Heard tells of the newest edition that a reader's lookup has found.
+	// Heard tells of an edition that a reader's lookup has found, or that this node has published.
 	Heard(Edition)
 }
 

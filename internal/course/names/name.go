@@ -2,7 +2,6 @@ package names
 
 import (
 	"fmt"
-	"net/url"
 	"regexp"
 	"strings"
 
@@ -42,39 +41,3 @@ func (n Name) String() string {
 }
 
 func (n Name) by(publisher ring.ID) Name { return Name{n.Title, publisher, true} }
-
-// linkPattern matches the addresses of a course at a node or a public site: in the page, and under each gateway.
-var linkPattern = regexp.MustCompile(`^(?:[^#\s]*#/course|\W?(?i:https?://[^/]+|[^/]+:\d+)/(?:v1/)?(?:courses|files|dav|s3))/([^?#>]+)`)
-
-// afterLink is what a sentence may put right after a link. No key ends so, and hardly a name.
-const afterLink = `.,;:!)]"'”’»`
-
-// InLink returns the KEY-OR-NAME[/PATH] that a pasted link leads to. Any other text is returned as it is.
-func InLink(text string) (ref string, isLink bool) {
-	match := linkPattern.FindStringSubmatch(unwrapped(strings.TrimSpace(text)))
-	if match == nil {
-		return text, false
-	}
-	ref = match[1]
-	if !strings.Contains(strings.TrimSuffix(strings.TrimRight(ref, afterLink), "/"), "/") { // a file's name may end in anything
-		ref = strings.TrimRight(ref, afterLink)
-	}
-	plain, err := url.PathUnescape(ref)
-	if err != nil {
-		return ref, true
-	}
-	return plain, true
-}
-
-// unwrapped returns the link in the query of one that a mail filter has put in its place.
-func unwrapped(link string) string {
-	_, query, _ := strings.Cut(link, "?")
-	for field := range strings.SplitSeq(query, "&") {
-		_, value, _ := strings.Cut(field, "=")
-		inner, _ := url.QueryUnescape(value)
-		if strings.HasPrefix(inner, "http") && linkPattern.MatchString(inner) {
-			return inner
-		}
-	}
-	return link
-}

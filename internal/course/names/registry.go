@@ -92,10 +92,10 @@ func (g *Registry) stillStanding(ctx context.Context, r record) record {
 	return r
 }
 
-// advance remembers r unless the slot has a newer record, and returns the newer of the two.
-func (g *Registry) advance(ctx context.Context, slot string, r record) (record, error) {
+// advance remembers that r was served unless a newer record has been, and returns the newer of the two.
+func (g *Registry) advance(ctx context.Context, r record) (record, error) {
 	own := r.proof()
-	proof, err := g.memory.update(ctx, slot, func(held []byte) []byte {
+	proof, err := g.memory.update(ctx, servedSlot(r.Name), func(held []byte) []byte {
 		if bytes.Equal(held, own) {
 			return held
 		}

@@ -224,7 +224,11 @@ func (g *Registry) serve(ctx context.Context, asked Name, r record) (record, err
 	if err := g.rememberOwner(ctx, asked, r); err != nil {
 		return record{}, err
 	}
-	return g.advance(ctx, servedSlot(r.Name), r)
+	r, err := g.advance(ctx, r)
+	if !r.IsWithdrawal() { // the name now leads there even with no network
+		g.Follower.Heard(r.Edition)
+	}
+	return r, err
 }
 
 // rememberOwner remembers whose course a bare title has led to.

@@ -31,12 +31,12 @@ type Set struct {
 	mu    sync.Mutex
 	sizes map[blob.Key]int64
 	used  int64
-	aside map[blob.Key]bool // files that could not be read. They may be sound, so they stay until they are replaced
+	aside map[blob.Key]int64 // the sizes of files that could not be read. They may be sound, so they stay until they are replaced
 }
 
 func (f *Folder) set(dir string) *Set {
 
-	return &Set{aside: map[blob.Key]bool{}, folder: f, dir: path.Join(top, dir), sizes: map[blob.Key]int64{}}
+	return &Set{aside: map[blob.Key]int64{}, folder: f, dir: path.Join(top, dir), sizes: map[blob.Key]int64{}}
 }
 
 // Name is the one that it was created with.
@@ -116,7 +116,7 @@ func (s *Set) load(key blob.Key, into *spool.Spool) (*spool.Body, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unindex(key)
-	s.aside[key] = true
+	s.aside[key] = size
 	return nil, err
 }
 
@@ -169,9 +169,15 @@ func (s *Set) Put(key blob.Key, body []byte) error {
 	return nil
 }
 
-// Delete drops a blob, if it is there.
+// Delete drops a blob, if it is there or was set aside. It may run beside any other call.
 func (s *Set) Delete(key blob.Key) error {
-	size, ok := s.size(key)
+	s.mu.Lock()
+	size, ok := s.sizes[key]
+	if !ok {
+		size, ok = s.aside[key]
+		delete(s.aside, key)
+	}
+	s.mu.Unlock()
 	if !ok {
 		return nil
 	}

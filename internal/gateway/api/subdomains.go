@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"path"
 	"strings"
 
 	"driftwood/client"
@@ -38,6 +39,11 @@ func (s *Server) ReachesSubdomains(r *http.Request) bool {
 
 // route returns the calls that a request may be for, and the pattern of the one that it is for, unless it is not admitted.
 func (s *Server) route(r *http.Request) (_ *http.ServeMux, pattern string, _ error) {
+	// A ServeMux would redirect such a path to a shorter one, and the client would then change something else.
+	if asked := r.URL.EscapedPath(); r.Method != http.MethodGet && r.Method != http.MethodHead &&
+		strings.HasPrefix(asked, "/v1/") && path.Clean(asked) != strings.TrimSuffix(asked, "/") {
+		return nil, "", Errorf(client.ErrInvalid, `a step of %.100s is empty, "." or "..": is a name missing?`, asked)
+	}
 	if s.subdomains == nil || s.isPublic() || Subdomain(r) == "" {
 		_, pattern = s.mux.Handler(r)
 		return s.mux, pattern, s.admit(r, s.pages[pattern])

@@ -18,8 +18,8 @@ import (
 // Host is the node.
 type Host interface {
 	api.Node
-	// Follows is told where the courses are, since a lab machine lends them to its campus.
-	Follows(*pinned.Folder)
+	// Follows is told where the courses are, since a lab machine lends them to its campus, and whom to tell of takedowns.
+	Follows(folder *pinned.Folder, ban func([]blob.Key))
 	// ReadFollowed counts a get that they have answered.
 	ReadFollowed(bytes int64)
 }
@@ -30,7 +30,7 @@ func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.F
 	if err != nil {
 		return fmt.Errorf("cannot open the followed courses: %w", err)
 	}
-	node.Follows(folder)
+	node.Follows(folder, follower.Ban)
 	var shelves []follow.Shelf
 	for _, set := range sets {
 		shelves = append(shelves, set)

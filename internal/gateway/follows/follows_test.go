@@ -15,6 +15,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/disk/vfs"
@@ -325,4 +326,91 @@ func TestOnlyTheNodesUserFollowsOrSeesWhatIsFollowed(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnEditionThatTheFollowerItselfPublishesIsFetchedAtOnce(t *testing.T) {
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
+		first := l.publish(l.lecture("a", "old"))
+		l.follow("algebra")
+		l.after(time.Hour, client.FollowWhole, 1)
+		if _, err := l.names.Publish(t.Context(), first.Name, l.network.AddFolder("", l.lecture("a", "new")).Key); err != nil {
+			t.Fatal(err)
+		}
+		l.after(time.Millisecond, client.FollowWhole, 2)
+		l.goOffline()
+		l.reads("algebra/lecture", "anew", "false")
+	})
+}
+
+func TestAFileThatIsFollowedByItsSumOpensByItOffline(t *testing.T) {
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, disk *vfs.Mem) {
+		file := l.lecture("data", "set")
+		if err := course.PostHint(t.Context(), l.network, file); err != nil {
+			t.Fatal(err)
+		}
+		l.follow(file.Sum.String())
+		time.Sleep(time.Minute)
+		l.goOffline()
+		l.restart(disk)
+		l.reads(file.Sum.String(), "dataset", "")
+	})
+}
+
+func TestFollowingSaysWhetherItsEditionIsConfirmed(t *testing.T) {
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
+		l.publish(l.lecture("a", "b"))
+		for _, isOnline := range []bool{true, false, true} {
+			if l.network.Before(nil); !isOnline {
+				l.goOffline()
+			}
+			l.follow("algebra")
+			if got := l.after(time.Second, client.FollowWhole, 1); got.Confirmed != isOnline {
+				t.Errorf("online %v, but confirmed %v", isOnline, got.Confirmed)
+			}
+		}
+	})
+}
+
+func TestAStateThatCouldNotBeReadAtTheStartIsReadAgain(t *testing.T) {
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, disk *vfs.Mem) {
+		l.publish(l.lecture("a", "b"))
+		l.follow("algebra")
+		l.after(time.Second, client.FollowWhole, 1)
+		l.goOffline()
+		disk.Inject(vfs.FailEvery(vfs.OpRead))
+		l.restart(disk)
+		time.Sleep(time.Second)
+		disk.Inject(nil)
+		l.after(time.Minute, client.FollowWhole, 1)
+		l.reads("algebra/lecture", "ab", "false")
+	})
+}
+
+func TestATakedownErasesAFollowedFileAtOnce(t *testing.T) {
+	for _, wasUnreadable := range []bool{false, true} {
+		onALaptop(t, 1<<20, func(t *testing.T, l *laptop, disk *vfs.Mem) {
+			file := l.network.AddSmallFile("clip", "unlawful")
+			l.publish(file)
+			l.follow("algebra")
+			l.after(time.Hour, client.FollowWhole, 1)
+			if wasUnreadable {
+				l.goOffline()
+				disk.Inject(func(op vfs.Op, name string) error {
+					if op == vfs.OpRead && strings.Contains(name, file.Key.String()) {
+						return errors.New("a bad sector")
+					}
+					return nil
+				})
+				l.follower.Open(t.Context(), file.Key)
+			}
+			l.network.TakeDown(file.Key)
+			l.follower.Ban([]blob.Key{file.Key})
+			if synctest.Wait(); l.fileOf("unlawful") != "" {
+				t.Errorf("it is still there; unreadable %v", wasUnreadable)
+			}
+			if got := l.after(time.Minute, client.FollowWhole, 1); got.TakenDown != 1 {
+				t.Errorf("it is %+v", got)
+			}
+		})
+	}
 }

@@ -34,6 +34,7 @@ type laptop struct {
 
 	disk     vfs.FS
 	follower *follow.Follower
+	names    *names.Registry
 	server   *api.Server
 	stop     func()
 }
@@ -55,6 +56,7 @@ func (l *laptop) restart(disk vfs.FS) {
 	node := follows.Before(memoryNode{network: l.network}, l.follower)
 	store := throughNode{l.network, files.InProcess(node, nil)}
 	courses := files.NewCourses(names.Config{Store: store, Node: l.network, Self: l.lecturer.Self, Disk: l.editions, Follower: l.follower})
+	l.names, courses.Library.Kept = courses.Names(), l.follower.RootOf
 	l.server = api.New(node, token)
 	files.Register(l.server, courses)
 	follows.Register(l.server, l.follower)
@@ -155,5 +157,5 @@ func timeSteps(b *testing.B, count int) {
 	step("erase", l.stop)
 }
 
-func (memoryNode) Follows(*pinned.Folder) {}
-func (memoryNode) ReadFollowed(int64)     {}
+func (memoryNode) Follows(*pinned.Folder, func([]blob.Key)) {}
+func (memoryNode) ReadFollowed(int64)                       {}

@@ -3,12 +3,13 @@ package search
 
 import (
 	"cmp"
+	"context"
 	"net/http"
+	"path"
 	"strconv"
 	"strings"
 
 	"driftwood/client"
-	"driftwood/internal/blob"
 	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
@@ -42,20 +43,31 @@ func (g gateway) search(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	opens, err := g.addressIn(r.Context(), asked.Get("q"))
+	if err != nil {
+		return err
+	}
 	return api.WriteJSON(w, http.StatusOK, client.Courses{
 		Courses: Describe(found.Cards), Total: found.Total, Complete: found.Freshness == catalogue.Complete, Updating: found.Freshness == catalogue.Updating,
-		Opens: addressIn(asked.Get("q")),
+		Opens: opens,
 	})
 }
 
 // addressIn returns the KEY-OR-NAME[/PATH] that a text stands for, or "" if it may be mere words.
-func addressIn(text string) string {
-	address, isLink := names.InLink(strings.TrimSpace(text))
-	ref, _, _ := strings.Cut(address, "/")
-	if _, err := blob.ParseKey(ref); err == nil || isLink {
-		return address
+func (g gateway) addressIn(ctx context.Context, text string) (string, error) {
+	ref, err := names.ParseRef(strings.TrimSpace(text))
+	switch {
+	case err != nil, ref.HasName() && !ref.IsLink:
+		return "", nil
+	case ref.Edition == "":
+		return path.Join(ref.Top, ref.Path), nil
 	}
-	return ""
+	newest, err := g.Names().Resolve(ctx, ref.Name)
+	if err != nil {
+		return "", err
+	}
+	pinned, err := g.Names().Edition(ctx, newest, ref.Edition)
+	return path.Join(pinned.Key.String(), ref.Path), err
 }
 
 func (g gateway) editions(w http.ResponseWriter, r *http.Request) error {

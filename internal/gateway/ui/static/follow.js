@@ -25,7 +25,8 @@ function summary(course) {
   if (course.state === 'fetching') return `Fetching ${what}${progress}`;
   if (course.state === 'whole') {
     const but = course.taken_down ? `, but for ${plural(course.taken_down, 'item')} taken down` : '';
-    return `Whole on this machine${but} · ${bytes(course.disk).replace(' ', '\u00a0')}`;
+    const doubt = course.confirmed ? '' : ', though a newer edition may be out of reach';
+    return `Whole on this machine${but}${doubt} · ${bytes(course.disk).replace(' ', '\u00a0')}`;
   }
   const reasons = {
     404: `Some of ${what} was never published${progress}`,

@@ -1,0 +1,83 @@
+package names
+
+import (
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+)
+
+// A Ref is KEY-OR-NAME[/PATH], as somebody has typed it or pasted it in a link.
+type Ref struct {
+	Top     string   // the key or the name, as it was given
+	Key     blob.Key // unless it has a Name
+	Name    Name
+	Path    string // with no empty steps
+	Edition string // the ID to which a link pins the Name, if any
+	IsLink  bool
+}
+
+// HasName reports whether it goes by a course's name.
+func (r Ref) HasName() bool { return r.Name != Name{} }
+
+// ParseRef honours all of a text, or refuses it.
+func ParseRef(text string) (r Ref, err error) {
+	address, query, isLink := inLink(text)
+	top, path, _ := strings.Cut(address, "/")
+	steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
+	if slices.Contains(steps, "..") {
+		return Ref{}, fmt.Errorf(`%w: %q: give the path without ".."`, client.ErrInvalid, address)
+	}
+	r = Ref{Top: strings.TrimSpace(top), Path: strings.Join(steps, "/"), IsLink: isLink}
+	if key, err := blob.ParseKey(r.Top); err == nil {
+		r.Key = key
+		return r, nil
+	}
+	if r.Name, err = Parse(r.Top); err != nil {
+		return Ref{}, err
+	}
+	if r.Edition = query.Get("edition"); query.Has("edition") && !IsID(r.Edition) {
+		return Ref{}, fmt.Errorf("%w: %.40q in that link is no edition's ID: want its number, '-' and the first 12 digits of its key", client.ErrInvalid, r.Edition)
+	}
+	return r, nil
+}
+
+// linkPattern matches the addresses of a course at a node or a public site: in the page, and under each gateway.
+var linkPattern = regexp.MustCompile(`^(?:[^#\s]*#/course|\W?(?i:https?://[^/]+|[^/]+:\d+)/(?:v1/)?(?:courses|files|dav|s3))/([^?#>]+)(?:\?([^#>]*))?`)
+
+// afterLink is what a sentence may put right after a link. No key ends so, and hardly a name.
+const afterLink = `.,;:!)]"'”’»`
+
+// inLink returns the KEY-OR-NAME[/PATH] that a pasted link leads to, and its query. Any other text is returned as it is.
+func inLink(text string) (address string, query url.Values, isLink bool) {
+	match := linkPattern.FindStringSubmatch(unwrapped(strings.TrimSpace(text)))
+	if match == nil {
+		return text, nil, false
+	}
+	address = match[1]
+	if !strings.Contains(strings.TrimSuffix(strings.TrimRight(address, afterLink), "/"), "/") { // a file's name may end in anything
+		address = strings.TrimRight(address, afterLink)
+	}
+	if plain, err := url.PathUnescape(address); err == nil {
+		address = plain
+	}
+	query, _ = url.ParseQuery(strings.TrimRight(match[2], afterLink)) // a node, too, reads the fields that it can
+	return address, query, true
+}
+
+// unwrapped returns the link in the query of one that a mail filter has put in its place.
+func unwrapped(link string) string {
+	_, query, _ := strings.Cut(link, "?")
+	for field := range strings.SplitSeq(query, "&") {
+		_, value, _ := strings.Cut(field, "=")
+		inner, _ := url.QueryUnescape(value)
+		if strings.HasPrefix(inner, "http") && linkPattern.MatchString(inner) {
+			return inner
+		}
+	}
+	return link
+}
