@@ -20,7 +20,7 @@ var (
 	ErrGapAfterWriteOff error = &gapError{"the key lies in a gap that a write-off has left", ErrGap}
 	// ErrGapAfterReboots lasts until the operator vouches that no disk was restored.
 	ErrGapAfterReboots error = &gapError{"the key lies in a gap that lasts until `driftwood authority vouch`", ErrGap}
-	// ErrLost is an ErrRetryLater for a blob whose known holders all say that they no longer have it. Putting it again mends it.
+	// ErrLost is an ErrRetryLater for a blob whose known holders all say that they no longer have it, or were written off. Putting it again mends it.
 	ErrLost = fmt.Errorf("%w: the blob is lost", ErrRetryLater)
 	// ErrTooLarge means that a blob is over 64 MiB, or a note over its limit.
 	ErrTooLarge = errors.New("too large")

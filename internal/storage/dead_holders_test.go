@@ -69,3 +69,37 @@ func TestARecordOutlastsOneMoreCrashAsHoldersDieOneByOne(t *testing.T) {
 		}
 	}
 }
+
+func TestABlobIsLostOnceItsSilentHoldersAreWrittenOff(t *testing.T) {
+	for _, ranSince := range []bool{false, true} {
+		key := blob.KeyOf(nil)
+		b, reader, holders := grownBench(key)
+		writeOff := func() {
+			for _, h := range b.hosts {
+				for _, holder := range holders {
+					h.WriteOff(b.now, holder.self.ID, h.env.Wall(b.now))
+				}
+			}
+			b.run(time.Minute)
+		}
+		get := func() error {
+			return answerTo(b, func(now peer.Time, done func(peer.Time, error)) {
+				reader.Blobs.Get(now, key, func(now peer.Time, got blobs.Got) { done(now, got.Err) })
+			})
+		}
+		if ranSince { // as after a restore
+			writeOff()
+		}
+		b.silence(holders...)
+		for _, holder := range holders {
+			holder.role.Keeper = false
+		}
+		b.run(time.Minute)
+		if err := get(); err == nil || err == env.ErrLost {
+			t.Errorf("with holders that are only silent, and an earlier write-off %v: %v", ranSince, err)
+		}
+		if writeOff(); get() != env.ErrLost {
+			t.Errorf("with holders that are written off: %v", get())
+		}
+	}
+}

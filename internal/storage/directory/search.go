@@ -81,6 +81,17 @@ func (d *Directory) NoteAddress(now peer.Time, at peer.Contact) {
 	}
 }
 
+// SeenAt is when a member was last in the view or heard, or zero.
+func (d *Directory) SeenAt(now peer.Time, id ring.ID) peer.Time {
+	if _, inView := d.InView(id); inView {
+		return now
+	}
+	if w := d.whereabouts[id]; w != nil {
+		return w.seenAt
+	}
+	return 0
+}
+
 // LeftAt is when a member last left the view, or zero.
 func (d *Directory) LeftAt(id ring.ID) peer.Time {
 	if w := d.whereabouts[id]; w != nil {

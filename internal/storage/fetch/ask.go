@@ -21,6 +21,7 @@ type asking struct {
 	leads     []Referral  // hold it by another's word, and have yet to be asked
 	answered  []ring.ID
 	named     []ring.ID // as holders, by a key's record
+	awaited   []ring.ID // those of them that somebody has not given up
 	referrals int       // all the leads that there have been
 	unplaced  []ring.ID // holders that were named without an address
 	placed    bool      // one was named with an address
@@ -74,9 +75,9 @@ func (f *Fetch) Denied() bool {
 	return len(f.answered) > 0 && len(f.named) == 0 || slices.ContainsFunc(f.named, func(id ring.ID) bool { return slices.Contains(f.answered, id) })
 }
 
-// Disowned reports whether all the holders that the key's record names have answered, and nobody has the body.
+// Disowned reports whether all the holders that the key's record names have answered or been given up, and nobody has the body.
 func (f *Fetch) Disowned() bool {
-	return f.Recorded() && !f.exists && !slices.ContainsFunc(f.named, func(id ring.ID) bool { return !slices.Contains(f.answered, id) })
+	return f.Recorded() && !f.exists && !slices.ContainsFunc(f.awaited, func(id ring.ID) bool { return !slices.Contains(f.answered, id) })
 }
 
 // Missing reports whether nobody knows an address of any holder that the record names. It may be old, or forged.
@@ -150,6 +151,9 @@ func (f *Fetch) Follow(holders []Referral) {
 		known := slices.Contains(f.named, holder.ID)
 		if !known && len(f.named) < maxReferrals {
 			f.named = append(f.named, holder.ID)
+		}
+		if !holder.GivenUp && slices.Contains(f.named, holder.ID) && !slices.Contains(f.awaited, holder.ID) {
+			f.awaited = append(f.awaited, holder.ID)
 		}
 		if holder.Addr.IsValid() {
 			f.unplaced = slices.DeleteFunc(f.unplaced, func(id ring.ID) bool { return id == holder.ID })

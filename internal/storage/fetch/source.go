@@ -131,9 +131,15 @@ func (n *Fetcher) complete(now peer.Time, key blob.Key, a Answer) Answer {
 func (n *Fetcher) Holders(now peer.Time, record keyindex.Record) (list []Referral) {
 	for _, id := range record.Holders() {
 		addr, gone := n.Directory.Address(now, id)
-		list = append(list, Referral{Contact: peer.Contact{ID: id, Addr: addr}, Gone: gone})
+		list = append(list, Referral{Contact: peer.Contact{ID: id, Addr: addr}, Gone: gone, GivenUp: n.isGivenUp(now, id)})
 	}
 	return list
+}
+
+func (n *Fetcher) isGivenUp(now peer.Time, id ring.ID) bool {
+	date, isWrittenOff := n.Index.Orders.Gone[id]
+	seenAt := n.Directory.SeenAt(now, id) // the dead stay in a view for a while
+	return isWrittenOff && (seenAt == 0 || seenAt < now && n.Wall(seenAt).Add(-2*budget.Settle).UnixMilli() < date)
 }
 
 // Question asks for a body.
@@ -195,8 +201,9 @@ func ReadSize(r *wire.Reader) int64 {
 // Referral is a node that may have a body. Its address may be missing.
 type Referral struct {
 	peer.Contact
-	Pass Pass
-	Gone bool // it has probably left that address
+	Pass    Pass
+	Gone    bool // it has probably left that address
+	GivenUp bool // it was written off, and has not been seen since
 }
 
 // Referrals is a list of them in a message.
@@ -208,14 +215,14 @@ func (m Referrals) Write(w *wire.Writer) {
 		w.U64(uint64(to.ID))
 		w.Addr(to.Addr)
 		w.Uvarint(uint64(to.Pass))
-		w.Flags(to.Gone)
+		w.Flags(to.Gone, to.GivenUp)
 	}
 }
 
 func (m *Referrals) Read(r *wire.Reader) {
 	for range r.Count(inventory.MaxOthers + 1) {
 		to := Referral{Contact: peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, Pass: Pass(r.Uvarint())}
-		if r.Flags(&to.Gone); to.ID != 0 {
+		if r.Flags(&to.Gone, &to.GivenUp); to.ID != 0 {
 			*m = append(*m, to)
 		}
 	}
