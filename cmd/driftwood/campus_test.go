@@ -6,6 +6,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -44,4 +45,30 @@ func TestALabMachineServesItsCampusTheCoursesThatItFollows(t *testing.T) {
 		return nil
 	})
 	f.expect(0, "1.0 MiB from this campus", "status", "--api", student.API)
+}
+
+func TestACampusThatIsCutOffOpensByNameWhatItsLabMachineFollows(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "opens by its key, but not by its name")
+	f := newFaculty(t, 3)
+	edition := f.publish(coursetest.Tree{"notes": []byte("week 1")})
+	lab, student := f.addToAnnex(t, "follower", true), f.addToAnnex(t, "student", false)
+	f.expect(0, "whole", "follow", "algebra", "--api", lab.API)
+	for _, node := range f.Nodes() {
+		if node != lab && node != student {
+			f.Kill(node)
+		}
+	}
+	f.restart(lab) // so that it has only what is on its disk
+	open := func(ref string) error {
+		answer, err := student.Client.Do(t.Context(), "GET", "/files/"+ref+"/notes", nil)
+		if err != nil {
+			return err
+		}
+		return answer.Body.Close()
+	}
+	localtest.Eventually(t, func() error { return open(edition.Key) })
+	if err := open("algebra"); err != nil {
+		t.Error("the course opens by its key, but not by its name:", err)
+	}
 }
