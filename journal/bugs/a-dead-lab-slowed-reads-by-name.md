@@ -4,7 +4,7 @@
 
 **Cause.** Each listing waits 400 ms for a lab that has left the view, in case a cut has just healed. A shared course took two listings, one after the other.
 
-**Fix.** A node lists the editions of the assistant that it remembers beside the owner's.
+**Fix.** A node lists the editions of the assistant that it remembers beside the owner's. The medians fell to 0.69 and 1.43 seconds (measured once, on a busy machine).
 
 **What stays.** A listing still waits those 400 ms, for twelve hours. A shorter wait would miss a distant lab that went on beyond a cut.
 

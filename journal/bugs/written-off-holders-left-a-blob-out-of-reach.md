@@ -10,3 +10,5 @@ The order alone would not do: machines that were restored are written off and go
 **Cost.** None on the wire. Keepers forget whom they have seen when they restart, so if all of them do, they take a silent machine that was ever written off for gone.
 
 **Test.** `TestABlobIsLostOnceItsSilentHoldersAreWrittenOff` in `internal/storage`.
+
+**A bug in the fix.** It first asked `Wall` for a moment in the past. The bench's clock allows that, but a real node's always gives the present, so only a run on real processes showed that the lecturer was still locked out.

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/wire"
 )
 
@@ -138,8 +139,9 @@ func (n *Fetcher) Holders(now peer.Time, record keyindex.Record) (list []Referra
 
 func (n *Fetcher) isGivenUp(now peer.Time, id ring.ID) bool {
 	date, isWrittenOff := n.Index.Orders.Gone[id]
-	seenAt := n.Directory.SeenAt(now, id) // the dead stay in a view for a while
-	return isWrittenOff && (seenAt == 0 || seenAt < now && n.Wall(seenAt).Add(-2*budget.Settle).UnixMilli() < date)
+	seenAt := n.Directory.SeenAt(now, id)
+	aliveAt := n.Wall(now).Add(seenAt - now - 2*budget.Settle) // the dead stay in a view for a while
+	return n.Index.Orders.Revoked[id] || isWrittenOff && (seenAt == 0 || seenAt < now && placement.IsGivenUp(aliveAt, time.UnixMilli(date)))
 }
 
 // Question asks for a body.
@@ -203,7 +205,7 @@ type Referral struct {
 	peer.Contact
 	Pass    Pass
 	Gone    bool // it has probably left that address
-	GivenUp bool // it was written off, and has not been seen since
+	GivenUp bool // it was revoked, or was written off and has not been seen since
 }
 
 // Referrals is a list of them in a message.
