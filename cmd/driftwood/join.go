@@ -15,8 +15,8 @@ type joinCommand struct {
 	// NoStart leaves the node to a service; there is no gain to measure. It is off so that one command has a student's node running.
 	// Turn it on in scripts, and where a service runs the node (journal/bugs/h5-debian-service.md).
 	NoStart bool `help:"Only get the credential, and do not run the node."`
-	// Replace lets a member join again, as with more rights; there is no gain to measure. It is off because the old key, and with it the names of its
-	// courses, is lost. Turn it on for a new invitation, and restart the node (journal/bugs/renewal-overwrites-a-credential.md).
+	// Replace lets a member join again, as with more rights; there is no gain to measure. It is off because the names of its courses stay with
+	// the old key. Turn it on for a new invitation, and restart the node (journal/bugs/renewal-overwrites-a-credential.md).
 	Replace bool `help:"Give up this machine's present membership for the new one."`
 }
 
@@ -42,6 +42,13 @@ func (c joinCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if old, err := os.ReadFile(path); err == nil { // it may be the only key to some courses
+		kept := path + ".before-" + credential.ID.String()
+		if err := keyfile.Create(kept, old); err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, "The old credential is kept in", kept)
+	}
 	if err := keyfile.Save(path, credential); err != nil {
 		return err
 	}
@@ -60,7 +67,7 @@ func (c joinCommand) Run(ctx context.Context) error {
 // checkPlace finds out, before the token is spent, whether the credential could be kept.
 func (c joinCommand) checkPlace(path string) error {
 	if _, err := os.Stat(path); err == nil && !c.Replace {
-		return fmt.Errorf("this machine has joined already (%s): run `driftwood node`, or add --replace to become a new member", path)
+		return fmt.Errorf("this machine has joined already (%s): run `driftwood node`, which also renews a credential that has expired, or add --replace to become a new member, who cannot publish the courses of this one", path)
 	}
 	if err := keyfile.Replace(path+".trial", nil); err != nil {
 		return fmt.Errorf("cannot keep a credential: %w (put that right, or name another folder in %s)", err, folders.HomeVariable)

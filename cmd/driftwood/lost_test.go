@@ -117,3 +117,19 @@ func TestCheckNamesAFileThatLostAPartToAnothersTakedown(t *testing.T) {
 	l.await(exitFailed, []string{"part taken down     lecture"}, "check", "innocent")
 	l.await(0, []string{"sound"}, "check", "pirated")
 }
+
+func TestAListOfTakedownsMayComeFromWindowsButNamesNoCourseByABlankLine(t *testing.T) {
+	t.Parallel()
+	l, folder := startLabs(t, 3, 3), t.TempDir()
+	for _, name := range []string{"ebb", "flood", "neap"} {
+		os.WriteFile(filepath.Join(folder, name), []byte(name), 0o666)
+	}
+	root, takedown := strings.TrimSpace(l.run("publish", folder).Stdout), []string{"authority", "takedown", l.AuthorityDir()}
+	if result := l.run(append(takedown, root+"/ebb", root+"/")...); result.Code != exitUsage {
+		t.Fatalf("with a blank line: %+v", result)
+	}
+	l.await(0, []string{""}, append(takedown, "\ufeff"+root+"/ebb\r", "\r", strings.ToUpper(client.KeyOf([]byte("flood")))+"\r")...)
+	for name, code := range map[string]int{"ebb": exitRefused, "flood": exitRefused, "neap": 0} {
+		l.await(code, []string{""}, "where", client.KeyOf([]byte(name)))
+	}
+}

@@ -103,6 +103,18 @@ func TestJoiningByToken(t *testing.T) {
 	m.Put(m.Nodes()[slices.IndexFunc(m.Nodes(), func(n *localnet.Node) bool { return n != student })], []byte("week 2"))
 }
 
+func TestJoiningAgainKeepsTheOldKey(t *testing.T) {
+	m := members{localtest.Start(t, 1), t}
+	server, _ := m.serveAuthority()
+	old, _ := m.enrolled(server)
+	token := m.expect(0, "dw1_", "authority", "invite", m.AuthorityDir(), "--campus", "north", "--server", server)
+	m.expect(0, "Joined", "join", token, "--no-start", "--replace")
+	files, _ := filepath.Glob(folders.Default().Credential() + "*")
+	if !slices.ContainsFunc(files, func(file string) bool { kept, _ := keyfile.Load(file); return kept.ID == old.ID }) {
+		t.Errorf("it is in none of %v", files)
+	}
+}
+
 // enrolled joins by token, and returns a way to run the node with no --join until it is ready.
 func (m members) enrolled(server string) (c member.Credential, run func()) {
 	m.Setenv(folders.HomeVariable, m.TempDir())

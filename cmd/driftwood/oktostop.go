@@ -90,8 +90,7 @@ func (c okToStopCommand) ask(ctx context.Context, outage client.Outage) (client.
 		for verdict.IsReading(ruling) {
 			ruling, err = c.client().OkToStop(ctx, outage)
 		}
-		willDo := c.Waves && verdict.SoonSafe(ruling)
-		if ruling.Safety == client.Unknown && !willDo {
+		if ruling.Safety == client.Unknown || c.Waves && verdict.IsPassing(ruling) {
 			err = doubt
 		}
 		return ruling, err
@@ -124,19 +123,37 @@ func errorOf(ruling client.Ruling) error {
 	return errCannotTell
 }
 
+// listKeepers waits for the labs that may be booting, and tells of those that do not come.
+func (c okToStopCommand) listKeepers(ctx context.Context) ([]client.Peer, error) {
+	var absent int64
+	keepers, err := client.Retry(ctx, c.Retry, func() ([]client.Peer, error) {
+		health, unwell := c.client().Health(ctx)
+		keepers, err := c.client().Keepers(ctx)
+		absent = -int64(len(keepers))
+		for _, campus := range health.Campuses {
+			absent += campus.Keepers + campus.Down + campus.Closed
+		}
+		if err = cmp.Or(err, unwell); err == nil && absent > 0 {
+			err = errCannotTell
+		}
+		return keepers, err
+	})
+	if err == errCannotTell {
+		_, err = fmt.Fprintf(os.Stderr, "driftwood: the plan leaves out the lab machines that are down or closed (%d in all): see `driftwood health`\n", absent)
+	}
+	return keepers, err
+}
+
+// settlingTime is how long machines that have just rebooted may take to get their votes back, and to calm down.
+const settlingTime = 90 * time.Second
+
 func (c okToStopCommand) planWaves(ctx context.Context) error {
-	keepers, err := client.Retry(ctx, c.Retry, func() ([]client.Peer, error) { return c.client().Keepers(ctx) })
+	keepers, err := c.listKeepers(ctx)
 	if err != nil {
 		return err
 	}
-	ask := func(outage client.Outage) (client.Ruling, error) { return c.ask(ctx, outage) }
-	waves, ruling, err := verdict.Waves(keepers, ask)
-	// Machines that are just back count as gone until the others have their addresses, so a campus is split only on a second look.
-	if slices.ContainsFunc(waves, func(w verdict.Wave) bool { return !w.Whole }) && pause(ctx, lookAgainAfter) == nil {
-		if later, _, _ := verdict.Waves(keepers, ask); len(later) > 0 && len(later) < len(waves) {
-			waves = later
-		}
-	}
+	c.Retry = max(c.Retry, settlingTime)
+	waves, ruling, err := verdict.Waves(keepers, func(outage client.Outage) (client.Ruling, error) { return c.ask(ctx, outage) })
 	switch {
 	case err != nil:
 		return err

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -85,4 +87,21 @@ func TestOkToStopSaysWhenPutsWillWait(t *testing.T) {
 	l := startLabs(t, 3, 3)
 	l.await(0, []string{"It is safe", "Puts will be refused"}, "ok-to-stop", "--campus=campus-1\r")
 	l.await(exitRetryLater, []string{"there are campus-0, campus-1, campus-2"}, "ok-to-stop", "--campus=Campus-1", "--retry=0")
+}
+
+func TestAPlanTellsOfTheLabsThatItLeavesOutAndOfAFullDisk(t *testing.T) {
+	t.Parallel()
+	l := startLabs(t, 6, 3)
+	l.Kill(l.onCampus("campus-2")[0])
+	l.await(0, []string{"leaves out", "(1 in all)"}, "ok-to-stop", "--waves", "--retry=0")
+
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	defer full.Close()
+	plan := exec.Command(string(l.Program), "ok-to-stop", "--waves", "--retry=0", "--api", l.reader.API)
+	if plan.Stdout = full; plan.Run() == nil {
+		t.Error("the plan is lost, and the command succeeds")
+	}
 }

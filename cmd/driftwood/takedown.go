@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +46,7 @@ func (c takedownCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.Sources = fromList(c.Sources)
 	plans, err := c.planAll(ctx, issuer)
 	if err != nil {
 		return err
@@ -66,6 +68,20 @@ func (c takedownCommand) Run(ctx context.Context) error {
 		return c.reportOrder(status, member.TakedownOf(plans[0].Key))
 	}
 	return c.reportOrder(status, writ.Order)
+}
+
+// fromList undoes what Windows does to a list of sources: its byte order mark, its line ends, and sums in capitals.
+func fromList(lines []string) (sources []string) {
+	for _, line := range lines {
+		source := strings.Trim(line, "\ufeff\r")
+		if key, err := blob.ParseKey(strings.ToLower(strings.TrimSpace(source))); err == nil {
+			source = key.String()
+		}
+		if line != "\r" || len(lines) == 1 {
+			sources = append(sources, source)
+		}
+	}
+	return sources
 }
 
 // explain tells the operator what goes besides the files, and what stays.
@@ -162,7 +178,7 @@ func checkUnchanged(ctx context.Context, store course.Store, network member.Netw
 
 // planAfresh falls back on a bare key alone: it can be taken down though nobody has it, or can reach it.
 func (c takedownCommand) planAfresh(ctx context.Context, store course.Store, named string, from source) (takedown.Plan, error) {
-	isBareKey := from.edition == nil && from.path == ""
+	isBareKey := named == from.key.String() // "KEY/" is what a script makes of a blank line
 	planFor := takedown.Alone
 	if c.EraseParts {
 		planFor = takedown.For

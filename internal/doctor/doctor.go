@@ -60,7 +60,7 @@ const (
 
 // concerns maps a node's troubles to the checks that they overrule.
 var concerns = map[string]string{
-	"refused": "credential", "cloned": "credential", "rights": "credential", "clock": "clock", "disk": "disk", "full": "disk",
+	"refused": "credential", "cloned": "credential", "rights": "credential", "unrenewed": "credential", "clock": "clock", "disk": "disk", "full": "disk",
 	"unreachable": "reachability", "alone": "ring", "unfounded": "ring", "doubt": "quorum", "vouch": "reboots",
 }
 
@@ -105,6 +105,8 @@ func checkCredential(path string, now time.Time) Finding {
 	switch {
 	case err != nil:
 		return finding(check, Bad, "%v", err)
+	case c.Expires.Passed(now) && c.Authority != "":
+		return finding(check, Bad, "it expired at %v: keep it, since the node renews it once %s answers, and tell the network's operator if that lasts", c.Expires, c.Authority)
 	case c.Expires.Passed(now):
 		return finding(check, Bad, "it expired at %v: if the clock is right, ask the network's operator for a new one", c.Expires)
 	case c.Expires.Passed(now.Add(expiryNotice)):

@@ -23,7 +23,7 @@ func (r Refusal) Error() string {
 	case Foreign:
 		return "the peers belong to another network than this credential: check the addresses to join, or get a credential from their authority"
 	case Expired:
-		return "the peers say that this credential has expired: get a new one from the authority"
+		return "the peers say that this credential has expired: keep it, since one that came from a token renews itself, and run `driftwood doctor`"
 	case Revoked:
 		return "the peers say that the authority has revoked this credential: ask the network's operator for a new one"
 	default:

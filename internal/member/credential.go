@@ -1,12 +1,15 @@
 package member
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/pem"
 	"errors"
 	"net/netip"
+	"regexp"
 	"strconv"
+	"time"
 
 	"driftwood/internal/wire"
 )
@@ -82,9 +85,21 @@ func (c Credential) Marshal() []byte {
 	}})
 }
 
+// IsOverdue reports whether a credential that renews itself, and now ends at expires, has missed a tenth of its time for that.
+func (c Credential) IsOverdue(expires Expiry, now time.Time) bool {
+	window := max(0, c.Expires.Time().Sub(c.RenewAfter.Time()))
+	return c.Authority != "" && expires.Passed(now.Add(window-window/10))
+}
+
+// lineEnd takes in the indentation and the blank lines that mail and notes add.
+var lineEnd = regexp.MustCompile(`[\s\p{Zs}]*[\r\n][\s\p{Zs}]*`)
+
 // ParseCredential reads what Marshal wrote, and checks all but its expiry.
 func ParseCredential(text []byte) (c Credential, err error) {
-	block, _ := pem.Decode(text)
+	block, _ := pem.Decode(lineEnd.ReplaceAll(bytes.TrimSpace(text), []byte("\n")))
+	if block == nil && bytes.Contains(text, []byte(credentialType)) {
+		return Credential{}, errors.New("it is cut short or damaged")
+	}
 	if block == nil || block.Type != credentialType {
 		return Credential{}, errors.New("it is not a credential that this version of Driftwood can read")
 	}

@@ -23,6 +23,15 @@ func TestACredentialSurvivesItsFile(t *testing.T) {
 	}
 }
 
+func TestACredentialSurvivesBeingPasted(t *testing.T) {
+	want := NewIssuer().Issue(terms)
+	for _, end := range []string{"\n  ", "\n\n", "\r", "\r\r\n", " \n\u00a0"} {
+		if got, err := ParseCredential(bytes.ReplaceAll(append([]byte("\n"), want.Marshal()...), []byte("\n"), []byte(end))); !reflect.DeepEqual(got, want) {
+			t.Errorf("with lines that end in %q: %v", end, err)
+		}
+	}
+}
+
 func TestAnAlteredCredentialIsRefused(t *testing.T) {
 	for name, alter := range map[string]func(*Credential){
 		"id":      func(c *Credential) { c.ID++ },

@@ -163,6 +163,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if used, limit := n.shelf.Space(); n.core.Overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")
 	}
+	if expires := n.core.Link.Credential.Expires; n.config.Credential.IsOverdue(expires, time.Now()) && now-n.started > joinPatience {
+		add("unrenewed", "this node's credential ends at %v, and has not been renewed: keep it, and check that `driftwood authority serve` runs at %s", expires, n.config.Credential.Authority)
+	}
 	if n.config.AlwaysOn && !n.config.Credential.MayStore {
 		add("rights", "this always-on node may not store, so it keeps no copies: ask the network's operator for a credential that may (`authority invite --store`)")
 	}

@@ -9,6 +9,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/host/timetable"
+	"driftwood/internal/known"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -191,5 +192,21 @@ func TestALabIsClosedOnlyInTheHoursThatItWasTold(t *testing.T) {
 		if down, closed := absentIn(b.health()); down != c.down || closed != c.closed {
 			t.Errorf("%s (%s): %d down, %d closed", name, text, down, closed)
 		}
+	}
+}
+
+func TestWhatARefusedPutLeftIsNeverCountedAsLost(t *testing.T) {
+	known.Issue(t, "was never acknowledged")
+	b := newBench()
+	b.restartWith(0, 0)
+	each(b.hosts[1:], func(h *host) { h.used = 1 << 30 })
+	var refusal error
+	b.hosts[1].Blobs.Put(b.now, firstBlob, 1, false, func(_ peer.Time, _ []ring.ID, err error) { refusal = err })
+	if b.run(2 * time.Minute); refusal == nil || !b.hosts[0].store[firstBlob] {
+		t.Fatalf("the put has ended with %v", refusal)
+	}
+	b.hosts[0].wipe()
+	if b.run(time.Minute); b.health().Blobs.Lost > 0 {
+		t.Error("a blob is lost that was never acknowledged")
 	}
 }

@@ -25,14 +25,13 @@ func (w Wave) Outage() (outage client.Outage) {
 	return outage
 }
 
-// SoonSafe reports whether nothing stands in an outage's way that will not pass by itself. That will do for a plan, since each wave is asked about again.
-func SoonSafe(ruling client.Ruling) bool {
-	lasts := func(f client.Finding) bool { return f.Code != early && f.Code != unsettled }
-	return ruling.Safety == client.Safe || !slices.ContainsFunc(ruling.Findings, lasts)
+// IsPassing reports whether a ruling was made while votes or copies change hands. It may then turn either way, so no plan can rest on it.
+func IsPassing(ruling client.Ruling) bool {
+	return slices.ContainsFunc(ruling.Findings, func(f client.Finding) bool { return f.Code == early || f.Code == unsettled })
 }
 
 // Waves gives each campus one, and halves those that will not be safe. The keepers are in ring order, and the halves take them by turns, since neighbours share most.
-// It ends at a ruling that no halving can help, and returns that.
+// It ends at a ruling that no halving can help, and returns that. ask is to wait for a while if a ruling IsPassing.
 func Waves(keepers []client.Peer, ask func(client.Outage) (client.Ruling, error)) ([]Wave, client.Ruling, error) {
 	labs := map[string][]client.Peer{}
 	for _, k := range keepers {
@@ -43,6 +42,10 @@ func Waves(keepers []client.Peer, ask func(client.Outage) (client.Ruling, error)
 	var untried []Wave
 	for _, campus := range slices.Sorted(maps.Keys(labs)) {
 		untried = append(untried, Wave{campus, true, labs[campus]})
+		// Only a machine that is just back knows that it is. To the other campuses it is gone until it has its votes.
+		if ruling, err := ask(client.Outage{Campus: campus}); err != nil || IsPassing(ruling) {
+			return nil, ruling, err
+		}
 	}
 	waves := []Wave{}
 	for len(untried) > 0 {
@@ -53,7 +56,7 @@ func Waves(keepers []client.Peer, ask func(client.Outage) (client.Ruling, error)
 			ruling, err = ask(wave.Outage())
 		}
 		switch {
-		case err == nil && SoonSafe(ruling):
+		case err == nil && ruling.Safety == client.Safe:
 			waves = append(waves, wave)
 		case err == nil && ruling.Safety == client.Unsafe && (wave.Whole || len(wave.Machines) > 1):
 			untried = append(wave.halves(), untried...)

@@ -27,7 +27,7 @@ func Load(path string) (member.Credential, error) {
 	}
 	credential, err := member.ParseCredential(text)
 	if err != nil {
-		return member.Credential{}, fmt.Errorf("cannot use %s: %w: %s", path, err, remedy)
+		return member.Credential{}, fmt.Errorf("cannot use %s: %w: restore it if you can, since a new one cannot publish its courses; or else move it aside, and %s", path, err, remedy)
 	}
 	return credential, nil
 }
@@ -64,7 +64,7 @@ func Vacate(path string, network member.Network) error {
 			return os.Rename(path, path+"."+old.ID.String())
 		}
 	}
-	return fmt.Errorf("%s exists, and may be a node's only identity: name another file, or remove it first", path)
+	return fmt.Errorf("%s exists, and may be a node's only identity: name another file, or move it aside first", path)
 }
 
 // Replace writes a file, in place of whatever was at path.

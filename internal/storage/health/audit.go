@@ -45,16 +45,16 @@ type audit struct {
 	blobs     Blobs
 	naming    *Losses // if set, it names those that it finds, and ends where it would have to estimate
 	halted    bool
-	unaudited int64              // partitions
-	missed    []partners.Missed  // on its seats
-	awaited   map[ring.ID]bool   // all the labs that anybody misses
-	unfit     map[ring.ID]Groups // the labs that answer, but do not keep, with their troubles
-	refused   bool               // by a holder, so the counts mean nothing
+	unaudited int64                 // partitions
+	missed    []partners.Missed     // on its seats
+	awaited   map[ring.ID]bool      // all the labs that anybody misses
+	spoken    map[ring.ID]statement // what each lab has said of itself
+	refused   bool                  // by a holder, so the counts mean nothing
 }
 
 func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
 	a := &audit{Service: s, seats: seats, until: now + auditTime, rounds: maxRounds, holds: map[ring.ID]bool{}, named: map[ring.ID]bool{}}
-	a.awaited, a.unfit = map[ring.ID]bool{}, map[ring.ID]Groups{}
+	a.awaited, a.spoken = map[ring.ID]bool{}, map[ring.ID]statement{}
 	a.noteMissed(s.missedOn(now, ring.Whole))
 	for _, k := range s.Overlay.Keepers().From(s.Self.ID, peer.WindowSize) {
 		a.invite(k.Contact)
@@ -172,8 +172,8 @@ func (a *audit) ask(now peer.Time, holders []peer.Contact, q inquiry, heard func
 	one := rpc.Countdown(now, len(holders), done)
 	for _, to := range holders {
 		rpc.Call(a.Calls, now, to, rpc.Tally, q, func(now peer.Time, m statement, reply rpc.Reply) {
-			if m.unfit {
-				a.unfit[to.ID] = m.troubles
+			if m.isLab {
+				a.spoken[to.ID] = statement{handedOver: m.handedOver, troubles: m.troubles}
 			}
 			if reply.OK && !m.unreadable {
 				a.holds[to.ID], a.refused = a.holds[to.ID] || m.holds, a.refused || m.refused

@@ -120,15 +120,17 @@ func (s *Service) describe(now peer.Time, a *audit) Sum {
 	}
 	sum.Troubles = s.troubles(machine.Troubles)
 	for _, m := range a.missed {
-		troubles, unfit := a.unfit[m.ID]
-		if !a.isSilent(m.ID) && !unfit {
+		said, isLab := a.spoken[m.ID]
+		if isLab {
+			m.Closed = said.handedOver
+		} else if !a.isSilent(m.ID) {
 			continue
 		}
 		campus := Campus{ID: m.Campus, Name: machine.Campuses[m.Campus], Closed: 1}
-		if !m.Closed || unfit {
+		if !m.Closed {
 			campus.Closed, campus.Down = 0, Group{Count: 1, Some: []ring.ID{m.ID}}
 		}
-		sum.add(Sum{Campuses: []Campus{campus}, Troubles: troubles})
+		sum.add(Sum{Campuses: []Campus{campus}, Troubles: said.troubles})
 	}
 	return sum
 }

@@ -66,16 +66,16 @@ func (t *tally) add(other tally) {
 
 // A statement is the answer to an inquiry.
 type statement struct {
-	refused    bool // the caller has asked too much
-	holds      bool // any copy on the arc
-	unreadable bool // its copies do not count, so it refuses to list them
-	unfit      bool // it is a lab that should keep, and cannot
-	tallies    []tally
-	tags       []uint64
-	fellows    []peer.Contact
-	missed     []partners.Missed
-	away       []uint64 // the tags of the copies on a volume that seems not to be mounted
-	troubles   Groups   // if it is unfit
+	refused           bool // the caller has asked too much
+	holds             bool // any copy on the arc
+	unreadable        bool // its copies do not count, so it refuses to list them
+	isLab, handedOver bool
+	tallies           []tally
+	tags              []uint64
+	fellows           []peer.Contact
+	missed            []partners.Missed
+	away              []uint64 // the tags of the copies on a volume that seems not to be mounted
+	troubles          Groups   // if it is a lab, and no keeper
 }
 
 // tagOf is a key's short name, which does not give the key away.
@@ -88,8 +88,8 @@ func tagOf(key blob.Key) (tag uint64) {
 
 func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
 	role := s.Role.Current()
-	m := statement{unfit: role.Stable && !role.Keeper && (!s.Role.HandedOver() || !s.Role.CopiesCount()), unreadable: !s.Role.CopiesCount()}
-	if m.unfit {
+	m := statement{isLab: role.Stable, handedOver: s.Role.HandedOver(), unreadable: !s.Role.CopiesCount()}
+	if m.isLab && !role.Keeper {
 		m.troubles = s.troubles(s.Machine(now).Troubles)
 	}
 	copies := s.Inventory.Count(q.arc)
@@ -170,7 +170,7 @@ func (q *inquiry) Read(r *wire.Reader) {
 }
 
 func (m statement) Write(w *wire.Writer) {
-	w.Flags(m.refused, m.holds, m.unreadable, m.unfit)
+	w.Flags(m.refused, m.holds, m.unreadable, m.isLab, m.handedOver)
 	w.Uvarint(uint64(len(m.tallies)))
 	for _, t := range m.tallies {
 		writeNumbers(w, &t.One, &t.Two, &t.More, &t.Unsure)
@@ -195,7 +195,7 @@ func (m statement) Write(w *wire.Writer) {
 
 func (m *statement) Read(r *wire.Reader) {
 	const maxParts = 16
-	r.Flags(&m.refused, &m.holds, &m.unreadable, &m.unfit)
+	r.Flags(&m.refused, &m.holds, &m.unreadable, &m.isLab, &m.handedOver)
 	m.tallies = make([]tally, r.Count(maxParts))
 	for i := range m.tallies {
 		t := &m.tallies[i]

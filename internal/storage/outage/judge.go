@@ -62,11 +62,19 @@ func (s *Service) serveStop(now peer.Time, from peer.Identity, plan Plan, respon
 	}
 	one := rpc.Countdown(now, len(witnesses), h.judge)
 	for _, witness := range witnesses {
-		if !witness.Addr.IsValid() && s.Budget.Grant(now, from.ID, budget.Scans, rpc.LookupCalls*budget.ScansPerCall) {
-			s.Directory.Seek(now, witness.ID, func(now peer.Time, at peer.Contact) { h.muster(now, at, one) })
-		} else {
-			h.muster(now, witness, one)
-		}
+		h.muster(now, witness, func(now peer.Time) {
+			if h.runs(witness.ID) || !s.Budget.Grant(now, from.ID, budget.Scans, rpc.LookupCalls*budget.ScansPerCall) {
+				one(now)
+				return
+			}
+			s.Overlay.Search(now, witness.ID, func(now peer.Time, found peer.Found) { // it may be just back, at an address that the view lacks
+				if found.OK && found.Owner.ID == witness.ID {
+					h.muster(now, found.Owner.Contact, one)
+				} else {
+					one(now)
+				}
+			})
+		})
 	}
 }
 
