@@ -23,5 +23,5 @@ The leader could call the proposal's own members, and believe it once enough of 
 
 **Test.** `TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut` replays the seed. [Cheaper messages](../decisions/less-to-say.md) have since dealt it anew, and it passes with no fix, so only that commit shows the bug.
 
-Storm 55000352 has the same symptom at ac540078: 724 partitions are in doubt, five more minutes change nothing, and a vouch ends it in 3 s. That its cause is the same was not confirmed. `TestOnlyAGapWaitsForAVouchOnceEveryMachineIsBack` replays it.
+Storm 55000352 has the same symptom at ac540078: 724 partitions are in doubt, five more minutes change nothing, and a vouch ends it in 3 s. That its cause is the same was not confirmed. `TestOnlyAGapWaitsForAVouchOnceEveryMachineIsBack` replays it, and has passed with no fix since [readers hail all homes at once](students-of-a-dead-campus.md).
 Storm 54000878 left 1,268 partitions in doubt at aa0f7947, and was not traced either.

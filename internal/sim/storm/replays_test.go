@@ -1,10 +1,6 @@
 package storm
 
-import (
-	"testing"
-
-	"driftwood/internal/known"
-)
+import "testing"
 
 // These tests replay storms that have shown an open bug. A change of protocol deals a seed anew,
 // so that one passes proves no fix: look for the cause that the journal entry gives.
@@ -31,7 +27,6 @@ func TestALaptopThatRebootsJustAfterAWriteOffHasItsVotesInTime(t *testing.T) {
 
 // See journal/bugs/a-doubt-kept-a-proposal-from-being-outbid.md.
 func TestOnlyAGapWaitsForAVouchOnceEveryMachineIsBack(t *testing.T) {
-	known.Issue(t, `leads \d+ partitions in doubt, and 0 that refuse puts`)
 	t.Parallel()
 	replay(t, 55000352)
 }

@@ -49,6 +49,7 @@ type Campus struct {
 	halls    halls
 	notices  notices
 	shunned  map[ring.ID]shunning
+	deserted bool                          // all the homes of some key were silent, and no machine of the campus has answered since
 	probes   map[ring.ID][]func(peer.Time) // under way, with who waits for each
 }
 

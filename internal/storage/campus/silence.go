@@ -14,6 +14,8 @@ const (
 	usualPatience = 200 * time.Millisecond
 	// fullPatience is for one that is known to be there, as when it is this node's own Wi-Fi that queues.
 	fullPatience = time.Second
+	// After maxSolitaryWait a reader hails all of a key's homes at once, for lastPatience. So a dead campus takes under half of a get's two seconds.
+	maxSolitaryWait, lastPatience = 300 * time.Millisecond, 400 * time.Millisecond
 	// A silent machine is passed over until the roster will have struck it off, and a liar for much longer.
 	silentFor, liarFor = 3 * time.Second, 10 * time.Minute
 	// maxShunned is more than fail within those times on any campus.
@@ -54,6 +56,7 @@ func (c *Campus) noteSilent(now peer.Time, id ring.ID) {
 }
 
 func (c *Campus) noteHeard(id ring.ID) {
+	c.deserted = false
 	if !c.shunned[id].liar {
 		delete(c.shunned, id)
 	}
@@ -68,15 +71,37 @@ func (c *Campus) probe(now peer.Time, machines []peer.Contact, done func(peer.Ti
 		}
 	}
 	for _, to := range machines {
-		if c.probes[to.ID] == nil {
-			c.hail(now, to)
-		}
-		c.probes[to.ID] = append(c.probes[to.ID], settle)
+		c.hail(now, to, c.patience(now)/2, settle)
 	}
 }
 
-func (c *Campus) hail(now peer.Time, to peer.Contact) {
-	rpc.CallNear(c.Calls, now, to, rpc.Hail, c.patience(now)/2, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
+// findAny passes on the first of some homes to answer, which will name a better one if there is any. If none answers, the get crosses.
+func (v *Visit) findAny(now peer.Time, homes []peer.Contact, found func(peer.Time, peer.Contact)) {
+	isCurrent, left, patience := v.beginCall(), len(homes), v.patience(now)
+	if !v.deserted {
+		patience = max(patience, lastPatience)
+	}
+	for _, home := range homes {
+		v.hail(now, home, patience, func(now peer.Time) {
+			switch left--; {
+			case !isCurrent():
+			case !v.shuns(now, home.ID):
+				v.found = home.ID
+				found(now, home)
+			case left == 0:
+				v.deserted, v.triedHolder = true, true
+				v.cross(now)
+			}
+		})
+	}
+}
+
+// hail calls settle once a machine has answered, or has been shunned for its silence.
+func (c *Campus) hail(now peer.Time, to peer.Contact, patience time.Duration, settle func(peer.Time)) {
+	if c.probes[to.ID] = append(c.probes[to.ID], settle); len(c.probes[to.ID]) > 1 {
+		return
+	}
+	rpc.CallNear(c.Calls, now, to, rpc.Hail, patience, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
 		if reply.OK {
 			c.noteHeard(to.ID)
 		} else {

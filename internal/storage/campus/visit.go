@@ -36,6 +36,7 @@ type Visit struct {
 	setbacks    int
 	late, bad   []ring.ID // as in a want
 	retried     ring.ID   // the last machine that was asked although it had been late
+	found       ring.ID   // the home that answered findAny
 	forgiven    bool      // a home has taken back its offer, and was asked again
 	triedHolder bool
 	missed      bool
@@ -210,26 +211,38 @@ func (v *Visit) want(as part, pass fetch.Pass) want {
 }
 
 // askHome asks the best home that is left, or before those a holder on the campus, which needs no home.
+// Silent machines are waited for one at a time only until that has taken maxSolitaryWait, however many there are.
 func (v *Visit) askHome(now peer.Time, crawling bool) {
-	to, ok := v.holder(now)
-	v.triedHolder = v.triedHolder || ok
-	w := v.want(asHolder, v.passToShare(v.key))
-	if !ok {
-		to, ok = v.bestHome(now)
-		w = v.want(asHome, w.pass)
-	}
-	w.crawling = crawling
-	if ok {
+	ask := func(now peer.Time, to peer.Contact, as part) {
+		w := v.want(as, v.passToShare(v.key))
+		w.crawling = crawling
 		v.call(now, to, w)
-	} else {
+	}
+	if holder, ok := v.holder(now); ok {
+		v.triedHolder = true
+		ask(now, holder, asHolder)
+		return
+	}
+	homes := v.homesLeft(now)
+	manySilent := v.deserted || time.Duration(len(v.late))*v.patience(now) > maxSolitaryWait
+	switch {
+	case len(homes) == 0:
 		v.cross(now)
+	case !manySilent:
+		ask(now, homes[0], asHome)
+	case v.seated && slices.Contains(homes, v.home):
+		ask(now, v.home, asHome)
+	case slices.Contains(homes, v.Self.Contact): // as a home it probes all the better ones at once
+		ask(now, v.Self.Contact, asHome)
+	default:
+		v.findAny(now, homes, func(now peer.Time, home peer.Contact) { ask(now, home, asHome) })
 	}
 }
 
 // holder is a lab machine of the campus that is likely to have a durable copy. Only one is tried.
 func (v *Visit) holder(now peer.Time) (peer.Contact, bool) {
 	keepers, known := placement.PreferenceList(v.Overlay.Keepers(), partition.Of(v.key))
-	if !known || v.setbacks > 0 || v.errand != 0 {
+	if !known || v.deserted || v.setbacks > 0 || v.errand != 0 {
 		return peer.Contact{}, false
 	}
 	for _, k := range v.holders(v.key, keepers) {
@@ -240,34 +253,20 @@ func (v *Visit) holder(now peer.Time) (peer.Contact, bool) {
 	return peer.Contact{}, false
 }
 
-// bestHome tries a laptop after two silent lab machines, since that probes all the rest at once.
-func (v *Visit) bestHome(now peer.Time) (peer.Contact, bool) {
-	var left []peer.Info
-	silentLabs := 0
+// homesLeft lists those that may be of use, the best first. It notes the silent ones before them as late.
+func (v *Visit) homesLeft(now peer.Time) (left []peer.Contact) {
 	for _, home := range v.Overlay.Homes(v.key.Position()) {
 		switch {
 		case slices.Contains(v.bad, home.ID), home.ID == v.Self.ID && !v.lends():
 		case v.knowsLiar(now, home.ID):
 			v.bad = append(v.bad, home.ID)
 		case !v.shuns(now, home.ID):
-			left = append(left, home)
-		case len(left) == 0:
-			if !slices.Contains(v.late, home.ID) {
-				v.late = append(v.late, home.ID)
-			}
-			if home.Stable {
-				silentLabs++
-			}
+			left = append(left, home.Contact)
+		case len(left) == 0 && !slices.Contains(v.late, home.ID):
+			v.late = append(v.late, home.ID)
 		}
 	}
-	if len(left) == 0 {
-		return peer.Contact{}, false
-	}
-	best := left[0]
-	if laptop := slices.IndexFunc(left, func(home peer.Info) bool { return !home.Stable }); silentLabs >= 2 && laptop >= 0 {
-		best = left[laptop]
-	}
-	return best.Contact, true
+	return left
 }
 
 func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
@@ -319,9 +318,9 @@ func (v *Visit) confide(now peer.Time, to peer.Contact, w want, heard func(peer.
 	})
 }
 
-// patienceWith is full where the fault may be this node's own: the machine was late but is there, or many were.
+// patienceWith is full where the fault may be this node's own: the machine was late but is there, or has answered where others were late.
 func (v *Visit) patienceWith(now peer.Time, id ring.ID) time.Duration {
-	if slices.Contains(v.late, id) || len(v.late) > 2 {
+	if slices.Contains(v.late, id) || id == v.found {
 		return fullPatience
 	}
 	return v.patience(now)
