@@ -16,6 +16,7 @@ import (
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 )
 
@@ -191,6 +192,22 @@ func TestABodyWithNoOtherSourceOutlastsOneReadThatHangs(t *testing.T) {
 	}
 	defer body.Close()
 	defer sick.config.Disk.(*vfs.Mem).Hang(func(op vfs.Op) bool { return op == vfs.OpRead && !hung.Swap(true) })()
+	if got, err := new(bytes.Buffer).ReadFrom(body); err != nil {
+		t.Errorf("the body is cut short, after %d bytes: %v", got, err)
+	}
+}
+
+func TestABodyWithNoOtherSourceIsWholeOrRefusedThoughItsDiskHangs(t *testing.T) {
+	known.Issue(t, "the body is cut short")
+	f, data := newFleet(t).grow(3), randomBlob(9<<20) // which lies in a file
+	f.put(f.nodes[0], data)
+	sick := f.nodes[1]
+	body, err := sick.Local(t.Context(), blob.KeyOf(data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer body.Close()
+	defer sick.config.Disk.(*vfs.Mem).Hang(func(vfs.Op) bool { return true })()
 	if got, err := new(bytes.Buffer).ReadFrom(body); err != nil {
 		t.Errorf("the body is cut short, after %d bytes: %v", got, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -103,6 +104,13 @@ func fullOrders(keys []blob.Key) (all []member.Order) {
 func TestThousandsOfSeparateTakedownsReachEveryNodeInTheEnd(t *testing.T) {
 	t.Parallel()
 	amidTakedowns(0).awaitCount(t, len(backlog()))
+}
+
+func TestThousandsOfSeparateTakedownsReachEveryNodeInSeconds(t *testing.T) {
+	known.Issue(t, "seconds after the last takedown")
+	if f := amidTakedowns(0); slices.Min(f.counts()) < f.nodes[0].Len() {
+		t.Errorf("15 seconds after the last takedown the nodes have %v of them", f.counts())
+	}
 }
 
 func TestNoNodeServesAKeyWhileThousandsOfSeparateTakedownsSpread(t *testing.T) {

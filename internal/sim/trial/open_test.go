@@ -19,10 +19,15 @@ import (
 // search plays a situation on one seed after another, and fails at the first complaint.
 func search(t *testing.T, play func(*fleet) error) {
 	t.Helper()
+	searchSeeds(t, 16, play)
+}
+
+// searchSeeds is for a bug that so few seeds show that sixteen might all miss it.
+func searchSeeds(t *testing.T, seeds uint64, play func(*fleet) error) {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("it simulates minutes")
 	}
-	const seeds = 16
 	for seed := uint64(1); seed <= seeds; seed++ {
 		var complaint error
 		trial := Trial{play: func(f *fleet) {
@@ -198,18 +203,17 @@ func TestAnOverloadedNodeAnswersWithinTenSeconds(t *testing.T) {
 	})
 }
 
-// A get in some thousands is late, and so on some deals none is.
+// A get in some thousands is late, which is about one seed in twenty.
 func TestAnOverloadedNodeOnASmallerHostAnswersWithinTenSeconds(t *testing.T) {
 	t.Parallel()
-	const smaller, most = 0.00167, 15.5 // cores for each node, and seconds
-	var misses []known.Miss
-	search(t, func(f *fleet) error {
+	known.Issue(t, `a get is answered after`)
+	const smaller = 0.00167 // cores for each node
+	searchSeeds(t, 256, func(f *fleet) error {
 		if longest := f.floodWithLectures(smaller); longest > lectureLimit {
-			misses = append(misses, known.Miss{What: fmt.Sprint("the last answer of seed ", f.Seed), Figure: longest.Seconds(), Bound: most})
+			return fmt.Errorf("a get is answered after %v", longest)
 		}
 		return nil
 	})
-	known.Bounded(t, "known issue", false, misses)
 }
 
 // lectureLimit is ten seconds and the time on the wire.

@@ -7,8 +7,26 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
+
+func TestRepairKeepsUpInAnOverload(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `has had \d copies of blob \w+ in reach for`)
+	search(t, func(f *fleet) error {
+		s := f.strain()
+		s.stored = s.Stock(4000, s.blobSize)
+		defer s.calm((*strained).processors, true)()
+		s.repeat(2*phaseTime, 8*getsPerNode*float64(s.Nodes), func() { s.get(s.Pick((*whole.Machine).Running)) })
+		s.Run(15 * time.Second)
+		for _, m := range slices.Clone(s.stored[0].Holders()[:2]) {
+			m.Destroy()
+		}
+		s.Run(whole.RepairTime + 10*time.Second) // which the world judges
+		return nil
+	})
+}
 
 // An ordeal sums up some overloads in which machines were lost.
 type ordeal struct {
@@ -21,8 +39,7 @@ type ordeal struct {
 }
 
 // The hosts get nine times the gets that they were sized for, and spend over half of their time on idling and on refusals.
-// All the rest would not make the copies within a minute. So this judges the order of the work and the shares.
-func TestRepairKeepsUpInAnOverload(t *testing.T) {
+func TestRepairHasItsShareAndItsOrderInAnOverload(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates minutes")
 	}

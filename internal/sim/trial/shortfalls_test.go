@@ -54,8 +54,7 @@ func upkeepOver(b bounds) shortfall {
 var shortfalls = map[string][]shortfall{
 	"half":            {upkeepOver(assembled)},
 	"health":          {upkeepOver(assembled)},
-	"outages":         {upkeepOver(assembled.and(bounds{"a patch night": 6500}))},
-	"searches":        {upkeepOver(assembled)},
+	"outages":         {upkeepOver(assembled)},
 	"hostile":         {upkeepOver(assembled)},
 	"upkeep":          {upkeepOver(assembled)},
 	"crowd":           {upkeepOver(assembled)},

@@ -42,11 +42,27 @@ func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 			t.Parallel()
 			for _, v := range missedOn(t, trial, 1) {
 				expects := func(s shortfall) bool { return s.covers(v) && v.value <= s.bounds[v.phase] }
-				if !slices.ContainsFunc(shortfalls[trial.Name], expects) {
+				if !slices.ContainsFunc(shortfalls[trial.Name], expects) && !isPatchNightUpkeep(v) {
 					t.Error(v.line)
 				}
 			}
 		})
+	}
+}
+
+// isPatchNightUpkeep picks the verdict that the next test judges.
+func isPatchNightUpkeep(v verdict) bool { return v.of == upkeepRate && v.phase == "a patch night" }
+
+func TestUpkeepStaysUnderItsLimitOnAPatchNight(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `a node takes \d+ B/s`)
+	outages := All[slices.IndexFunc(All, func(trial Trial) bool { return trial.Name == "outages" })]
+	for seed := uint64(1); seed <= 8; seed++ {
+		for _, v := range missedOn(t, outages, seed) {
+			if isPatchNightUpkeep(v) {
+				t.Fatalf("seed %d: a node takes %.0f B/s", seed, v.value)
+			}
+		}
 	}
 }
 

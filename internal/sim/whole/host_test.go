@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/core"
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
 )
 
@@ -127,12 +128,42 @@ func TestAWriteOffSpreadsByTheOrdersOwnGossipAndOutlivesARestart(t *testing.T) {
 // coresForGets is what read takes if each body needs a transfer. It is fixed, so that cheaper gets do not shrink the host.
 const coresForGets = 0.36
 
+// A sizing reads for a while, and returns the cores that a test takes the gets to need.
+type sizing func(*World, *Host, *Blob) float64
+
+func fixedSize(w *World, _ *Host, b *Blob) float64 {
+	read(w, b)
+	return coresForGets
+}
+
+// measuredSize is under a hundredth of a core a node.
+func measuredSize(w *World, host *Host, b *Blob) float64 {
+	before := host.Work
+	read(w, b)
+	return (host.Work - before).Seconds() / 15
+}
+
 func TestGetsStayInTimeBesideARepairThatWouldFillTheHost(t *testing.T) {
+	readBesideRepair(t, fixedSize)
+}
+
+func TestProofsOfAbsenceGiveWayToGets(t *testing.T) { readBesideProofs(t, fixedSize) }
+
+func TestTinyGetsStayInTimeBesideARepair(t *testing.T) {
+	known.Issue(t, "gets were in time")
+	readBesideRepair(t, measuredSize)
+}
+
+func TestTinyGetsStayInTimeBesideProofs(t *testing.T) {
+	known.Issue(t, "gets were in time")
+	readBesideProofs(t, measuredSize)
+}
+
+func readBesideRepair(t *testing.T, size sizing) {
 	w, host, b := hosted(t)
 	w.Stock(20_000, 1000)
 	w.Run(time.Minute)
-	read(w, b)
-	host.Cores = 2 * coresForGets
+	host.Cores = 2 * size(w, host, b)
 	lost := w.Select(func(m *Machine) bool { return !m.Has(b) })[:8]
 	for _, m := range lost {
 		m.Destroy()
@@ -143,10 +174,9 @@ func TestGetsStayInTimeBesideARepairThatWouldFillTheHost(t *testing.T) {
 	}
 }
 
-func TestProofsOfAbsenceGiveWayToGets(t *testing.T) {
+func readBesideProofs(t *testing.T, size sizing) {
 	w, host, b := hosted(t)
-	read(w, b)
-	host.Cores = 1.5 * coresForGets
+	host.Cores = 1.5 * size(w, host, b)
 	w.Poisson(100, func() { w.Pick((*Machine).Running).Get(w.NewBlob(0), func(Answer) {}) })
 	w.Run(10 * time.Second)
 	if all, inTime, _ := read(w, b); inTime < all*99/100 {

@@ -150,6 +150,26 @@ func TestABlobAtRiskHasItsShareOfALinkThatHasJustBecomeSlow(t *testing.T) {
 	demandShares(t, "uplink that has become slow", "downlink that has become slow")
 }
 
+func TestALastCopyHasItsShareOfALinkBesideTCP(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "a last copy has")
+	for _, buffer := range []time.Duration{50 * ms, 200 * ms} {
+		n := newNetwork(1)
+		reader, source := n.add(8*slowRate, 0), n.add(lab, 40*ms)
+		reader.down.depth = buffer
+		tcp := &cubic{from: n.add(lab, 40*ms), to: reader, window: 10, cutAt: n.now}
+		tcp.send()
+		n.runFor(20 * time.Second)
+		tcp.bytes = 0
+		var repair flow
+		repair.add(reader, source, traffic.LastCopy)
+		n.runFor(20 * time.Second)
+		if share := repair.bytes() / (repair.bytes() + float64(tcp.bytes)); share < 0.4 {
+			t.Errorf("behind a buffer of %v, a last copy has %.2f of the link", buffer, share)
+		}
+	}
+}
+
 func TestALastCopyGoesAheadOfManyThirdOnes(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"upload limit", "download limit"} {
