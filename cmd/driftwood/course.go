@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -141,10 +142,11 @@ func (c courseEditionsCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(list)
 	}
+	out := bufio.NewWriter(os.Stdout)
 	for _, e := range list.Editions {
-		fmt.Printf("%-4d  %s  by %s  %s\n", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
+		fmt.Fprintf(out, "%-4d  %s  by %s  %s\n", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
 	}
-	return nil
+	return out.Flush()
 }
 
 type courseDescribeCommand struct {

@@ -60,6 +60,9 @@ func TestALecturerLooksAfterACourseAndAStudentFindsIt(t *testing.T) {
 	if listed := at(student, "course", "editions", "tides-101"); strings.Contains(listed, answers) || strings.Count(listed, "\n") != 1 {
 		t.Errorf("the editions are:\n%s", listed)
 	}
+	if exec.Command("sh", "-c", `"$@" >/dev/full`, "sh", string(program), "course", "editions", "tides-101", "--api", student.API).Run() == nil {
+		t.Error("the editions were listed to a full disk")
+	}
 	if _, err := student.Client.Do(t.Context(), "GET", "/files/tides-101/notes.txt?edition=2-"+answers[:12], nil); client.StatusOf(err) != 410 {
 		t.Errorf("the withdrawn edition gives %v", err)
 	}
@@ -143,6 +146,20 @@ func TestAnEditionInDoubtDoesNotSayThatANameIsAnothers(t *testing.T) {
 		_, err := publishCommand{Name: "algebra"}.ownEdition(t.Context(), client.New(node.URL), "the assistant")
 		if errors.Is(err, client.ErrConflict) == inDoubt {
 			t.Errorf("in doubt %v: %v", inDoubt, err)
+		}
+	}
+}
+
+func TestANumberWithLeadingZerosIsDecimal(t *testing.T) {
+	for text, want := range map[string]uint32{"010": 10, "09": 9, "0x10": 0, "4294967296": 0} {
+		var got uint32
+		if line, err := newParser().Parse([]string{"course", "withdraw", "algebra", "--edition", text}); err == nil {
+			got = line.Selected().Target.Interface().(courseWithdrawCommand).Edition
+		} else if want != 0 {
+			t.Error(err)
+		}
+		if got != want {
+			t.Errorf("%s is edition %d", text, got)
 		}
 	}
 }

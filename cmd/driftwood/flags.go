@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -48,6 +49,20 @@ func mapPasted(line *kong.DecodeContext, target reflect.Value) error {
 		return errors.New("it is not one line of UTF-8: copy it again, or save its file as UTF-8")
 	}
 	target.SetString(text)
+	return nil
+}
+
+// mapDecimal reads a count or a number. Left to itself, kong would take 010 for 8.
+func mapDecimal(line *kong.DecodeContext, target reflect.Value) error {
+	token, err := line.Scan.PopValue("number")
+	if err != nil {
+		return err
+	}
+	number, err := strconv.ParseUint(token.String(), 10, 32)
+	if err != nil {
+		return fmt.Errorf("want a whole number from 0 to %d, not %q", uint32(math.MaxUint32), token)
+	}
+	target.Set(reflect.ValueOf(number).Convert(target.Type()))
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
 	"runtime/debug"
 	"syscall"
 	"unicode/utf8"
@@ -65,6 +66,8 @@ func newParser() *kong.Kong {
 		kong.NamedMapper("path", kong.MapperFunc(mapPath)),
 		kong.NamedMapper("filled", kong.MapperFunc(mapFilled)),
 		kong.NamedMapper("pasted", kong.MapperFunc(mapPasted)),
+		kong.KindMapper(reflect.Int, kong.MapperFunc(mapDecimal)),
+		kong.KindMapper(reflect.Uint32, kong.MapperFunc(mapDecimal)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true, NoExpandSubcommands: true, WrapUpperBound: 100}),
 		kong.ExplicitGroups([]kong.Group{
 			{Key: "courses", Title: "Files and courses:"},
