@@ -55,7 +55,7 @@ func (c fetchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	bar := &fetchProgress{progressBar: newProgressBar("fetch"), notices: map[fetch.Notice][]string{}}
-	options := fetch.Options{Receipts: fetch.UserReceipts(), Edition: from.edition, KeepRemoved: c.KeepRemoved}
+	options := fetch.Options{Receipts: fetch.UserReceipts(), Edition: from.edition, KeepRemoved: c.KeepRemoved, Patience: c.Retry}
 	if from.edition != nil {
 		options.Course = from.edition.Name + "@" + from.edition.Publisher
 	}

@@ -67,6 +67,10 @@ func save(path string, data []byte) error {
 		return err
 	}
 	defer os.Remove(partial.Name())
+	if old != nil {
+		copyOwner(old, partial)
+		_ = partial.Chmod(mode.Perm()) // which the umask has narrowed; some disks have no modes
+	}
 	_, err = partial.Write(data)
 	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
 		return err

@@ -6,6 +6,6 @@
 
 **Fix.** The name is first taken by creating it exclusively.
 
-**Cost.** A fetch that is killed at that moment leaves an empty `NAME.~N~`. An editor that saves in the instant between the check and the rename can still lose that save.
+**Cost.** A fetch that is killed at that moment leaves an empty `NAME.~N~`. An editor that saves in the instant between the check and the rename could still lose that save, [until later](fetch-lost-a-save-as-it-renamed.md).
 
 **Test.** `TestFetchesAtOnceLoseNoFileOfTheUsers`. It is a race, so it tries 500 times.

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"time"
 
 	"driftwood/internal/blob"
@@ -112,17 +110,6 @@ func (d *download) setDateAndMode() {
 	d.allowRunning(d.partial, d.entry)
 }
 
-// takePlace gives its name to a file whose bytes are safe.
-func (d *download) takePlace() error {
-	d.naming.Lock()
-	defer d.naming.Unlock()
-	if err := d.keepUsersFile(d.path, d.entry.Sum); err != nil {
-		return err
-	}
-	d.ledger.note(written{d.path, d.entry.Sum})
-	return d.blameName(d.root.Rename(d.partial, d.path), d.partial)
-}
-
 // mark is the fraction of a second in the date of a fetched file. It follows from the bytes, so a later fetch can tell with no
 // record that nobody has changed them. It counts in the 100 ns that Windows keeps, and is never zero.
 func mark(sum blob.Key) time.Duration {
@@ -152,77 +139,6 @@ func (j *job) folder(path string) error {
 	}
 	j.noteIfEmpty(path)
 	return nil
-}
-
-// clearForFolder takes away a file that this edition lacks, since a folder needs its name.
-func (j *job) clearForFolder(path string) error {
-	info, err := j.existing(path)
-	if err := cmp.Or(err, j.checkMayChange(path)); err != nil || info == nil {
-		return err
-	}
-	if j.prunes && j.isAsFetched(path, info, blob.KeyOf(nil)) {
-		return j.root.Remove(path)
-	}
-	return j.setAside(path, false)
-}
-
-// isFolderInTree reports whether a file of a tree is to take the place of a folder, as in a new edition.
-func (j *job) isFolderInTree(path string) bool {
-	info, err := j.root.Lstat(path)
-	return err == nil && info.IsDir() && j.isTree
-}
-
-// keepUsersFile moves aside what is at path, unless nothing would be lost with it. sum is that of the bytes to come.
-func (j *job) keepUsersFile(path string, sum blob.Key) error {
-	isFolder := j.isFolderInTree(path)
-	if isFolder && j.prunes && j.dissolve(path) {
-		return nil
-	}
-	if !isFolder {
-		if info, err := j.existing(path); info == nil || info.Size() == 0 || j.isAsFetched(path, info, sum) {
-			return err
-		}
-	}
-	return j.setAside(path, isFolder)
-}
-
-// setAside moves what is at path to the first free NAME.~N~.
-func (j *job) setAside(path string, isFolder bool) error {
-	folder, name := filepath.Split(path)
-	name = strings.ToValidUTF8(name[:min(len(name), 240)], "") // with room for the number
-	for n := 1; ; n++ {
-		aside := fmt.Sprintf("%s%s.~%d~", folder, name, n)
-		switch err := j.moveToFreeName(path, aside, isFolder); {
-		case errors.Is(err, fs.ErrExist):
-		case errors.Is(err, fs.ErrNotExist): // another fetch has moved it
-			return nil
-		case err != nil:
-			return err
-		default:
-			j.notify(Kept, aside)
-			return nil
-		}
-	}
-}
-
-// moveToFreeName fails with fs.ErrExist if the name is taken. A file's rename would replace what another fetch
-// has just put there, so the name is first made this one's own.
-func (j *job) moveToFreeName(path, name string, isFolder bool) error {
-	if isFolder {
-		if _, err := j.root.Lstat(name); err == nil {
-			return fs.ErrExist
-		}
-		return j.root.Rename(path, name)
-	}
-	claim, err := j.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	claim.Close()
-	if err = j.root.Rename(path, name); err != nil {
-		_ = j.root.Remove(name)
-	}
-	return err
 }
 
 // allowRunning gives a program the right to run that its bytes, being on the disk already, may lack.

@@ -32,3 +32,6 @@ func syncFolder(root *os.Root, path string) error {
 func isNameError(err error) bool {
 	return errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EILSEQ) || errors.Is(err, unix.ENAMETOOLONG)
 }
+
+// openLock opens the folder itself, whose lock holds against other logins too.
+func openLock(root *os.Root) (*os.File, error) { return root.Open(".") }

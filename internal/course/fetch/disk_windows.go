@@ -3,6 +3,7 @@ package fetch
 import (
 	"errors"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/windows"
 )
@@ -16,4 +17,13 @@ func hasOtherNames(os.FileInfo) bool   { return false }
 
 func isNameError(err error) bool {
 	return errors.Is(err, windows.ERROR_INVALID_NAME) || errors.Is(err, windows.ERROR_FILENAME_EXCED_RANGE)
+}
+
+// openLock opens a file that stands for the folder, which cannot be locked itself.
+func openLock(root *os.Root) (*os.File, error) {
+	name, err := copyName(root.Name())
+	if err != nil {
+		return nil, err
+	}
+	return os.OpenFile(filepath.Join(os.TempDir(), "driftwood-"+name+".lock"), os.O_RDWR|os.O_CREATE, 0o600)
 }

@@ -7,6 +7,7 @@ package fetch
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,6 +71,8 @@ type Options struct {
 	Edition *client.Edition
 	// KeepRemoved leaves what this edition lacks to a later fetch.
 	KeepRemoved bool
+	// Patience is how long to wait for another fetch into the same folder.
+	Patience time.Duration
 }
 
 // Key copies what is at path under key, which may also be a file's sha256sum. It goes to dest; but a
@@ -84,6 +87,10 @@ func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest 
 		return Result{}, err
 	}
 	folder, name := place(entry, dest)
+	from := sourceOf(options.Course, key, path)
+	if info, err := os.Stat(dest); err == nil && info.IsDir() != entry.IsFolder() && (entry.IsFolder() || options.Receipts.isCopyOf(from, dest)) {
+		return Result{}, fmt.Errorf("%q is in the way, since a file has become a folder or a folder a file: move it, or fetch to another place", dest)
+	}
 	if err := os.MkdirAll(folder, 0o777); err != nil {
 		return Result{}, err
 	}
@@ -97,7 +104,7 @@ func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest 
 	j.mayBeStale = options.Edition != nil && options.Receipts.mayBeStale(*options.Edition)
 	progress.Begin(entry.Size)
 	if entry.IsFolder() {
-		err = j.tree(entry, sourceOf(options.Course, key, path), options)
+		err = j.tree(entry, from, options)
 	} else {
 		err = j.oneFile(name, entry)
 	}
@@ -122,6 +129,7 @@ type job struct {
 	ledger     *ledger
 	names      *nameIndex
 	leftOut    sync.Map     // the paths that are not fetched
+	goneFiles  sync.Map     // the paths of the files that were taken down
 	missing    atomic.Int64 // how many of them for their names
 	wereEmpty  sync.Map     // the folders whose files may begin without names
 	began      time.Time

@@ -158,6 +158,7 @@ func (d *download) release(err error) error {
 	}
 	switch {
 	case d.gone.Load():
+		d.goneFiles.Store(d.path, true)
 		d.notify(TakenDown, d.path)
 		if !d.isUnnamed() {
 			err = errors.Join(err, d.root.Remove(d.partial))

@@ -30,12 +30,13 @@ func (j *job) prune() error {
 		byPath[w.path] = append(byPath[w.path], w)
 	}
 	for _, path := range innermostFirst(byPath) {
+		_, isGone := j.goneFiles.Load(path) // so what is there is another edition's
 		switch spelled, inEdition := j.names.find(path); {
 		case j.isLeftOut(spelled), inEdition && spelled != path:
 			for _, w := range byPath[path] {
 				j.ledger.note(written{spelled, w.sum})
 			}
-		case !inEdition:
+		case !inEdition, isGone:
 			if err := j.remove(path, byPath[path]); err != nil {
 				return err
 			}
@@ -126,7 +127,7 @@ func (j *job) remove(path string, versions []written) error {
 	if err := j.checkMayChange(path); err != nil {
 		return err
 	}
-	if err := j.root.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := j.discard(path, info); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("cannot remove what this edition lacks: %w", err)
 	}
 	j.notify(Removed, path)

@@ -1,9 +1,11 @@
 package fetch_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/fetch"
+	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/publish"
 )
 
@@ -158,18 +161,56 @@ func TestNothingIsRemovedThroughALink(t *testing.T) {
 	r.has("saved/a=1 b=2")
 }
 
-func TestWhatTwoFetchesAtOnceWroteIsClearedUpLater(t *testing.T) {
-	r := newReader(t)
-	r.write("notes", "mine")
-	r.store.Before(func(call coursetest.Call) error {
-		if call.Method == "Get" && call.Key == blob.KeyOf([]byte("slow")) {
-			r.fetch("b=2", "")
+func TestTwoFetchesIntoOneFolderTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t)
+		r.write("notes", "mine")
+		r.store.Before(func(call coursetest.Call) error {
+			if call.Method == "Get" && call.Key == blob.KeyOf([]byte("slow")) {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		})
+		var first sync.WaitGroup
+		first.Go(func() { r.fetch("a=slow old=1", "") })
+		time.Sleep(time.Second)
+		if _, err := r.try("a=2 b=2"); !errors.Is(err, client.ErrRetryLater) {
+			t.Error("one that may not wait:", err)
 		}
-		return nil
+		patient := *r
+		patient.options.Patience = time.Hour
+		patient.fetch("a=2 b=2", "removed old")
+		first.Wait()
+		r.has("a=2 b=2 notes=mine")
+		r.fetch("c=3", "removed a, removed b")
+		r.has("c=3 notes=mine")
 	})
-	r.fetch("a=slow", "")
-	r.fetch("c=3", "removed a, removed b")
-	r.has("c=3 notes=mine")
+}
+
+func TestAnOldFileDoesNotStandInForOneThatWasTakenDown(t *testing.T) {
+	r := newReader(t)
+	r.fetch("notes=0 sheet=1", "")
+	second := r.store.AddFolder("", r.store.AddSmallFile("notes", "0"), r.store.AddSmallFile("sheet", "2"))
+	r.store.TakeDown(blob.KeyOf([]byte("2")))
+	if _, err := fetch.Key(t.Context(), course.NewLibrary(r.store), second.Key, "", r.dest, &notices{}, r.options); err != nil {
+		t.Fatal(err)
+	}
+	r.has("notes=0")
+}
+
+func TestAFileIsNotPutIntoTheFolderThatItUsedToBe(t *testing.T) {
+	r := newReader(t)
+	get := func(data manifest.Entry) error {
+		_, err := fetch.Key(t.Context(), course.NewLibrary(r.store), r.store.AddFolder("", data).Key, "data", r.dest, &notices{}, r.options)
+		return err
+	}
+	if err := get(r.store.AddFolder("data", r.store.AddSmallFile("a", "1"))); err != nil {
+		t.Fatal(err)
+	}
+	if err := get(r.store.AddSmallFile("data", "2")); err == nil || !strings.Contains(err.Error(), "in the way") {
+		t.Error(err)
+	}
+	r.has("a=1")
 }
 
 func TestAFewFilesThatAreLaidOverACourseRemoveNoneOfIt(t *testing.T) {

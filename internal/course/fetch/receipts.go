@@ -118,17 +118,36 @@ type ledger struct {
 	log     *os.File // the receipt of own, which grows as the fetch goes, in case it is interrupted
 }
 
+// copyName is the same by whichever path a copy's folder is reached.
+func copyName(dest string) (string, error) {
+	dest, err := filepath.Abs(dest)
+	if err == nil {
+		dest, err = filepath.EvalSymlinks(dest)
+	}
+	return hashName(dest), err
+}
+
+// isCopyOf reports whether the folder dest still has something that a fetch of that source wrote.
+func (r Receipts) isCopyOf(from source, dest string) bool {
+	name, err := copyName(dest)
+	if r == "" || err != nil {
+		return false
+	}
+	for w := range readReceipt(filepath.Join(string(r), name, string(from))) {
+		if exists(os.DirFS(dest), w.path) {
+			return true
+		}
+	}
+	return false
+}
+
 // open reads the receipts of the copy in root.
 func (r Receipts) open(root *os.Root, own source) (*ledger, error) {
-	dest, err := filepath.Abs(root.Name())
+	name, err := copyName(root.Name())
 	if err != nil {
 		return nil, err
 	}
-	dest, err = filepath.EvalSymlinks(dest)
-	if err != nil {
-		return nil, err
-	}
-	l := &ledger{folder: filepath.Join(string(r), hashName(dest)), own: own, earlier: map[source]receipt{}, current: receipt{}}
+	l := &ledger{folder: filepath.Join(string(r), name), own: own, earlier: map[source]receipt{}, current: receipt{}}
 	present, err := fs.ReadDir(root.FS(), ".")
 	if err == nil && len(present) == 0 { // any receipts are of a copy that is gone
 		err = os.RemoveAll(l.folder)
@@ -207,13 +226,7 @@ func (l *ledger) settle(replaced []source) error {
 	}
 	l.close()
 	own := l.pathOf(l.own)
-	saved := readReceipt(own)
-	for w := range saved {
-		if !l.earlier[l.own][w] { // another fetch may have written it meanwhile
-			l.current[w] = true
-		}
-	}
-	if len(l.current) == 0 || !maps.Equal(saved, l.current) {
+	if len(l.current) == 0 || !maps.Equal(readReceipt(own), l.current) {
 		if err := l.current.save(own); err != nil {
 			return err
 		}

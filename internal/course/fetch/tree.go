@@ -14,6 +14,11 @@ import (
 
 // tree fetches a folder into the job's root.
 func (j *job) tree(top manifest.Entry, from source, options Options) error {
+	unlock, err := lockCopy(j.ctx, j.root, options.Patience)
+	if err != nil {
+		return j.window.Close(err)
+	}
+	defer unlock()
 	j.isTree, j.prunes = true, !options.KeepRemoved
 	if options.Receipts != "" {
 		opened, err := options.Receipts.open(j.root, from)
@@ -26,7 +31,7 @@ func (j *job) tree(top manifest.Entry, from source, options Options) error {
 	}
 	var folders []string
 	gone := func(path string) { j.leaveOut(TakenDown, filepath.FromSlash(path)) }
-	err := j.library.WalkAround(j.ctx, top, gone, func(path string, entry manifest.Entry) error {
+	err = j.library.WalkAround(j.ctx, top, gone, func(path string, entry manifest.Entry) error {
 		path = filepath.FromSlash(path)
 		if entry.IsFolder() {
 			folders = append(folders, path)
@@ -47,7 +52,10 @@ func (j *job) tree(top manifest.Entry, from source, options Options) error {
 	var syncs errgroup.Group
 	syncs.SetLimit(foldersAtOnce)
 	for _, folder := range folders {
-		syncs.Go(func() error { return syncFolder(j.root, folder) })
+		syncs.Go(func() error {
+			j.sweep(folder)
+			return syncFolder(j.root, folder)
+		})
 	}
 	return syncs.Wait()
 }

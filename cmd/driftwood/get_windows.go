@@ -1,0 +1,6 @@
+package main
+
+import "os"
+
+// copyOwner leaves that to the folder's access list.
+func copyOwner(os.FileInfo, *os.File) {}

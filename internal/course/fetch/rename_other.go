@@ -1,0 +1,12 @@
+//go:build !linux && !darwin
+
+package fetch
+
+import (
+	"errors"
+	"os"
+)
+
+const exchanging, notReplacing = 0, 1
+
+func renameAs(int, *os.Root, string, string) error { return errors.ErrUnsupported }
