@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"io"
 	"net/http"
 
@@ -59,7 +58,7 @@ func withJSON[Request, Answer any](answer func(context.Context, Request) (Answer
 	const maxRequest = 64 << 10
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var request Request
-		if err := json.NewDecoder(io.LimitReader(r.Body, maxRequest)).Decode(&request); err != nil {
+		if err := ReadJSON(http.MaxBytesReader(nil, r.Body, maxRequest), &request); err != nil {
 			return Errorf(client.ErrInvalid, "send up to %d bytes of JSON, as docs/reference/api.md has it: %w", maxRequest, err)
 		}
 		value, err := answer(r.Context(), request)

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
@@ -63,7 +62,7 @@ func RegisterOperator(s *Server, node Operated) {
 	s.Call("POST /v1/orders/lacking", func(w http.ResponseWriter, r *http.Request) error {
 		const maxNames = 16 << 20 // bytes, for more orders than a node holds
 		var asked client.OrderNames
-		if err := json.NewDecoder(newUpload(w, r, maxNames, errOrderTooLarge)).Decode(&asked); err != nil {
+		if err := ReadJSON(newUpload(w, r, maxNames, errOrderTooLarge), &asked); err != nil {
 			return Errorf(client.ErrInvalid, "these are no names of orders: %w", err)
 		}
 		lacking, err := node.Lacking(asked)

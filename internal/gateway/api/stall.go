@@ -118,3 +118,14 @@ func (c *impatientConn) CloseWrite() error {
 	}
 	return nil
 }
+
+// BreakOff ends a handler whose answer has no length, so that its client sees that it is not whole.
+// In HTTP/1.0, which nginx speaks by default, closing is the normal end, so the connection is reset.
+func BreakOff(r *http.Request) {
+	if conn, _ := r.Context().Value(connectionKey{}).(*connection); conn != nil && !r.ProtoAtLeast(1, 1) {
+		if tcp, ok := conn.Conn.(*impatientConn).Conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // it fails only if the client has left
+		}
+	}
+	panic(http.ErrAbortHandler)
+}

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"encoding/json"
-	"io"
 	"net/http"
 
 	"driftwood/client"
@@ -17,7 +15,7 @@ func (s *Server) verify(w http.ResponseWriter, r *http.Request) error {
 		return errManyKeys
 	}
 	var request client.Keys
-	if err := json.NewDecoder(io.LimitReader(r.Body, maxRequest)).Decode(&request); err != nil {
+	if err := ReadJSON(http.MaxBytesReader(nil, r.Body, maxRequest), &request); err != nil {
 		return Errorf(client.ErrInvalid, `send {"keys":[...]}: %w`, err)
 	}
 	if len(request.Keys) > client.MaxVerified {

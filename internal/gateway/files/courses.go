@@ -63,6 +63,8 @@ type Found struct {
 	manifest.Entry
 	Edition *names.Resolved
 	Local   io.ReaderAt // as in course.Reader
+	// DefaultType is served if its name gives no content type. Without it, its first bytes decide.
+	DefaultType string
 
 	asked names.Name
 	path  string
@@ -126,6 +128,22 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
 		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, edition.Number, path)
 	}
 	return Found{Entry: entry, Edition: &edition, asked: name, path: path}, err
+}
+
+// ErrNoPin is for the gateways whose clients could not carry ?edition= from a listing to its files.
+var ErrNoPin = fmt.Errorf("%w: ?edition= works only at /files/: put the edition's key in place of the course's name", client.ErrInvalid)
+
+// findAsked is Find in the edition that a request pins by ?edition=, if it does.
+func (c *Courses) findAsked(r *http.Request, ref, path string) (Found, error) {
+	pins := r.URL.Query()["edition"]
+	if _, notKey := blob.ParseKey(ref); pins != nil && (len(pins) > 1 || !names.IsID(pins[0]) || notKey == nil) {
+		return Found{}, fmt.Errorf("%w: ?edition= goes with a course's name, and wants one ID: the edition's number, a hyphen, and the first 12 digits of its key", client.ErrInvalid)
+	}
+	found, err := c.Find(r.Context(), ref, path)
+	if pins == nil || found.Edition == nil {
+		return found, err
+	}
+	return c.InEdition(r.Context(), found, pins[0], path)
 }
 
 // InEdition returns what is at path in one edition of the course that Find has led to. An earlier one is never confirmed.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -97,7 +96,7 @@ func (c *Courses) Change(change func(*http.Request, names.Name) (names.Resolved,
 
 func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, error) {
 	var asked client.Revision
-	err := json.NewDecoder(io.LimitReader(r.Body, maxRequest)).Decode(&asked)
+	err := api.ReadJSON(http.MaxBytesReader(nil, r.Body, maxRequest), &asked)
 	if err == nil && asked == (client.Revision{}) {
 		err = errors.New("it changes nothing")
 	}

@@ -21,9 +21,9 @@ var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
 <title>{{.Title}}</title>
 <style>body{font:1rem/1.6 system-ui;max-width:48rem;margin:2rem auto;padding:0 1rem;overflow-wrap:anywhere}table{width:100%}td+td{text-align:right;white-space:nowrap}</style>
 <h1>{{.Title}}</h1>
-{{if .ForPerson}}<p><a href="?zip">Download this folder as a zip</a></p>{{end}}
+{{if .ForPerson}}<p><a href="?zip{{with .Pin}}&edition={{.}}{{end}}">Download this folder as a zip</a></p>{{end}}
 <table>
-{{range .Entries}}<tr><td><a href="{{escape .Name}}{{if .IsFolder}}/{{end}}">{{.Name}}{{if .IsFolder}}/{{end}}</a><td>{{size .Size}}
+{{range .Entries}}<tr><td><a href="{{escape .Name}}{{if .IsFolder}}/{{end}}{{with $.Pin}}?edition={{.}}{{end}}">{{.Name}}{{if .IsFolder}}/{{end}}</a><td>{{size .Size}}
 {{end}}</table>
 `))
 
@@ -47,6 +47,6 @@ func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Fou
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
 	w.Header().Set("Cache-Control", "private, no-cache")
-	page := map[string]any{"Title": cmp.Or(folder.Name, r.PathValue("ref")), "Entries": entries, "ForPerson": api.IsShown(r)}
+	page := map[string]any{"Title": cmp.Or(folder.Name, r.PathValue("ref")), "Entries": entries, "ForPerson": api.IsShown(r), "Pin": r.URL.Query().Get("edition")}
 	_ = indexPage.Execute(w, page) // it fails only if the client has left
 }

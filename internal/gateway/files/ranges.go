@@ -59,20 +59,16 @@ func isPlayer(r *http.Request) bool {
 	return dest == "video" || dest == "audio" || r.Header.Get("Icy-MetaData") != ""
 }
 
-// serveByAddress is ServeFile for /files/, where a range from the first byte continues nothing.
+// serveByAddress is ServeUnjoined for /files/, which sends a client that will seek to an address that cannot change.
 func (c *Courses) serveByAddress(w http.ResponseWriter, r *http.Request, file Found) {
 	if c.serveView(w, r, file) {
 		return
 	}
-	_, fromStart := prefixAsked(r)
-	switch {
-	case !fromStart:
-		c.ServeUnjoined(w, r, file)
-	case isBlindRange(r, file) && c.needsEdition(r, file):
+	if _, fromStart := prefixAsked(r); fromStart && isBlindRange(r, file) && c.needsEdition(r, file) {
 		sendToEdition(w, r, file)
-	default:
-		c.ServeFile(w, r, file)
+		return
 	}
+	c.ServeUnjoined(w, r, file)
 }
 
 // needsEdition reports whether a client that begins a file is likely to seek in it, and could then be refused.

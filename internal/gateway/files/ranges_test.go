@@ -50,7 +50,7 @@ func TestARangeByNameMustSayWhichFileOnceThereWasAnother(t *testing.T) {
 		{[]string{"Range", "bytes=6-", "If-Match", "*"}, 428}, {[]string{"Range", "bytes=6-", "If-Match", old.Get("ETag")}, 412},
 		{[]string{"Range", "bytes=6-", "If-Range", old.Get("ETag")}, 200}, {[]string{"Range", "bytes=6-", "If-Range", old.Get("Last-Modified")}, 200},
 		{[]string{"Range", "bytes=6-", "If-Range", tag}, 206}, {[]string{"Range", "bytes=6-", "If-Match", tag}, 206},
-		{[]string{"Range", "bytes=0-3"}, 206}, {[]string{"Range", "bytes=0-"}, 206},
+		{[]string{"Range", "bytes=0-3"}, 428}, {[]string{"Range", "bytes=0-11"}, 206}, {[]string{"Range", "bytes=0-"}, 206},
 	} {
 		for _, path := range []string{"/files/c/index.html", "/files/c/"} {
 			if got := g.Do("GET", path, "", c.headers...); got.StatusCode != c.want {

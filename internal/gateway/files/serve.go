@@ -18,16 +18,12 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/course/names"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 )
 
 func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
-	found, err := c.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
-	if id := r.URL.Query().Get("edition"); found.Edition != nil && names.IsID(id) {
-		found, err = c.InEdition(r.Context(), found, id, r.PathValue("path"))
-	}
+	found, err := c.findAsked(r, r.PathValue("ref"), r.PathValue("path"))
 	switch {
 	case err != nil:
 		api.WriteError(w, err)
@@ -57,15 +53,19 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 	}), file.Entry)
 	reader.Until, reader.Steady, reader.Local = endOf(part), part == "", file.Local
 	defer reader.Close()
-	contentType, err := typeOf(r, file.Entry, reader)
+	contentType, err := typeOf(r, file, reader)
+	var isText bool
+	if err == nil && file.Edition != nil && r.Method == http.MethodGet { // another edition may have that other file here
+		isText, err = isManifestsText(file.Entry, reader)
+	}
 	if err != nil {
 		api.WriteError(w, err)
 		return
 	}
 	header := w.Header()
 	header.Set("Content-Type", contentType)
-	header.Set("ETag", `"`+file.Key.String()+`"`)                                                 // not Sum, which is only the manifest's word
-	if file.Edition != nil && r.Method == http.MethodGet && isManifestsText(file.Entry, reader) { // another edition may have that other file here
+	header.Set("ETag", `"`+file.Key.String()+`"`) // not Sum, which is only the manifest's word
+	if isText {
 		header.Set("ETag", `"`+file.Key.String()+`-text"`)
 	}
 	header.Set("Cache-Control", "private, max-age=31536000, immutable")
@@ -101,14 +101,14 @@ func endOf(part string) int64 {
 }
 
 // isManifestsText reports whether a file's own bytes are a manifest, so that its key also stands for another file.
-func isManifestsText(file manifest.Entry, r io.ReadSeeker) bool {
+func isManifestsText(file manifest.Entry, r io.ReadSeeker) (bool, error) {
 	if file.IsCut() {
-		return false
+		return false, nil
 	}
 	head := make([]byte, min(file.Size, 64))
 	_, _ = r.Seek(0, io.SeekStart)
 	_, err := io.ReadFull(r, head)
-	return err != nil || manifest.Is(head)
+	return manifest.Is(head), err
 }
 
 // notPlain is what some client or other misreads in a quoted file name.

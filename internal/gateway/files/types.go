@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"io"
 	"mime"
 	"net/http"
@@ -39,12 +40,12 @@ func withoutParameters(contentType string) string {
 
 // typeOf returns the content type with which to answer r, and leaves content at its start.
 // Text is given a charset only in an answer that carries the start of the file, so that no part is fetched for that alone.
-func typeOf(r *http.Request, file manifest.Entry, content io.ReadSeeker) (contentType string, err error) {
-	contentType = TypeByName(file.Name)
+func typeOf(r *http.Request, file Found, content io.ReadSeeker) (contentType string, err error) {
+	contentType = cmp.Or(TypeByName(file.Name), file.DefaultType)
 	if contentType == "" {
 		contentType, err = sniff(content)
 	}
-	if err != nil || !strings.HasPrefix(contentType, "text/") || !wantsStart(r, file) {
+	if err != nil || !strings.HasPrefix(contentType, "text/") || !wantsStart(r, file.Entry) {
 		return contentType, err
 	}
 	if charset := charsetOf(contentType, content); charset != "" {

@@ -117,7 +117,7 @@ func (c *Courses) serveStillPage(w http.ResponseWriter, r *http.Request, file Fo
 	}
 	reader := c.Library.NewReader(r.Context(), file.Entry)
 	defer reader.Close()
-	contentType, err := typeOf(r, file.Entry, reader)
+	contentType, err := typeOf(r, file, reader)
 	if err != nil || !hasScripts(reader) {
 		return false, cmp.Or(err, reader.Err())
 	}

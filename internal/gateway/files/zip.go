@@ -49,7 +49,7 @@ func (c *Courses) serveZip(w http.ResponseWriter, r *http.Request, folder Found)
 		err = z.write(api.WithStreaming(r.Context(), held.sent.Load), held)
 	}
 	if err != nil && held.sent.Load() {
-		panic(http.ErrAbortHandler) // it has no Content-Length, so only a broken connection shows that it is not whole
+		api.BreakOff(r) // it has no Content-Length, so only a broken connection shows that it is not whole
 	}
 	held.finish(err)
 }

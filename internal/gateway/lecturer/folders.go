@@ -1,13 +1,13 @@
 package lecturer
 
 import (
-	"encoding/json"
 	"io"
 	"mime"
 	"mime/multipart"
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"strings"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -22,7 +22,7 @@ const maxOffers, maxJoin = 32 << 20, 1 << 20
 // plan is a dry run of an upload: it says which of a folder's files to send.
 func (g gateway) plan(w http.ResponseWriter, r *http.Request) error {
 	var offers []publish.Offer
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOffers)).Decode(&offers); err != nil {
+	if err := api.ReadJSON(http.MaxBytesReader(w, r.Body, maxOffers), &offers); err != nil {
 		return api.Errorf(client.ErrInvalid, `want [{"path", "size"}], of %d bytes at most: %w`, maxOffers, err)
 	}
 	plan, err := publish.PlanUpload(r.Context(), offers)
@@ -50,7 +50,7 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer done()
-	form := multipart.NewReader(api.Upload(w, r), params["boundary"])
+	form := multipart.NewReader(io.MultiReader(api.Upload(w, r), strings.NewReader("\r\n"), cutShort{}), params["boundary"])
 	result, err := publish.Upload(ctx, g.Store, func() (string, io.Reader, error) {
 		part, err := form.NextRawPart()
 		if err != nil {
@@ -68,7 +68,7 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 // join makes one folder of several uploads. A browser cannot send very many files in one.
 func (g gateway) join(w http.ResponseWriter, r *http.Request) error {
 	var texts []string
-	err := json.NewDecoder(io.LimitReader(api.Upload(w, r), maxJoin)).Decode(&texts)
+	err := api.ReadJSON(http.MaxBytesReader(w, io.NopCloser(api.Upload(w, r)), maxJoin), &texts)
 	keys := make([]blob.Key, len(texts))
 	for i := 0; i < len(texts) && err == nil; i++ {
 		keys[i], err = blob.ParseKey(texts[i])
@@ -82,6 +82,11 @@ func (g gateway) join(w http.ResponseWriter, r *http.Request) error {
 	}
 	return api.WriteJSON(w, http.StatusCreated, files.Describe(result.Root))
 }
+
+// cutShort follows a form, so that only its closing boundary gives io.EOF. Package multipart also passes on the body's.
+type cutShort struct{}
+
+func (cutShort) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
 
 // formFile keeps a form that breaks off from passing for a short file.
 type formFile struct{ part io.Reader }

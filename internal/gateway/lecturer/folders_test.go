@@ -56,6 +56,20 @@ func TestAnUploadedFolderHasTheKeyThatTheCommandGivesIt(t *testing.T) {
 	}
 }
 
+func TestAFormIsWholeOnlyWithItsClosingBoundary(t *testing.T) {
+	g := filestest.Start(t, Register)
+	body, contentType := form("a", "1", "b", "2")
+	for length := range len(body) + 1 {
+		want := 400
+		if length == len(body) || length == len(body)-len("\r\n") {
+			want = 201
+		}
+		if got := g.Do("POST", "/v1/folders", body[:length], "Content-Type", contentType); got.StatusCode != want {
+			t.Fatalf("%q gave %s", body[:length], got.Text)
+		}
+	}
+}
+
 func TestABadUploadMakesNoFolder(t *testing.T) {
 	g := filestest.Start(t, Register)
 	for _, files := range [][]string{{"../a", ""}, {"/a", ""}, {"a", "", "a", ""}, {"a", "", "a/b", ""}, {"a/b", "", "a", ""}, {"a\x07", ""}, {strings.Repeat("a/", 70) + "a", ""}} {

@@ -69,6 +69,12 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 	if err == nil {
 		err = g.fill(r.Context(), p, bucket)
 	}
+	if key, isFolder := strings.CutSuffix(p.Prefix, "/"); err == nil && isFolder && p.KeyCount == 0 {
+		// rclone asks this of an object whose HEAD was refused, and takes an empty answer for a finished copy.
+		if object, absent := g.courses.Library.Descend(r.Context(), bucket.Entry, key); absent == nil {
+			err = g.courses.Library.CheckTakedown(r.Context(), object)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ func (g gateway) ServeHTTP(plain http.ResponseWriter, r *http.Request) {
 		err = api.Errorf(client.ErrForbidden, "a course is read-only: publish a new edition instead")
 	case r.PathValue("bucket") == "": // an empty list would have a client that syncs erase its copies
 		err = api.Errorf(client.ErrForbidden, "the courses cannot be listed: give a course's name or key as the bucket")
+	case r.URL.Query().Has("edition"):
+		err = files.ErrNoPin
 	case slices.ContainsFunc(otherCalls, r.URL.Query().Has):
 		writeXML(plain, http.StatusNotImplemented, refusal{Code: "NotImplemented", Message: "objects can only be listed, described and read"})
 	default:
@@ -88,6 +90,9 @@ func (g gateway) get(w http.ResponseWriter, r *http.Request, key string) error {
 		w.Header().Set("ETag", tagOf(found))
 		w.Header().Set("Content-Length", "0")
 		return nil
+	}
+	if r.Method == http.MethodHead { // it must not need the bytes: rclone takes an object whose HEAD fails for an empty folder
+		found.DefaultType = "application/octet-stream"
 	}
 	g.courses.ServeUnjoined(w, r, found)
 	return nil

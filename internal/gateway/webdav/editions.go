@@ -37,6 +37,9 @@ func editionFolder(folder files.Found) manifest.Folder {
 
 // find takes one step of a path for an edition's folder, unless the course has a real folder there.
 func (g gateway) find(r *http.Request) (files.Found, error) {
+	if r.URL.Query().Has("edition") {
+		return files.Found{}, files.ErrNoPin
+	}
 	ref, steps := r.PathValue("ref"), strings.Split(r.PathValue("path"), "/")
 	found, err := g.courses.Find(r.Context(), ref, r.PathValue("path"))
 	for i, step := range steps {
