@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
+	"driftwood/internal/known"
 )
 
 func TestScriptsRunOnlyWithConsentForThatCourse(t *testing.T) {
@@ -44,5 +45,27 @@ func TestScriptsRunOnlyWithConsentForThatCourse(t *testing.T) {
 				t.Error("scripts run", name)
 			}
 		}
+	}
+}
+
+// shown returns a page as a browser gets it, with no consent.
+func shown(t *testing.T, name, page string) string {
+	g := filestest.Start(t)
+	g.Publish("c", g.Store.AddSmallFile(name, page))
+	return strings.Join(strings.Fields(g.Do("GET", "/files/c/"+name, "", "Sec-Fetch-Dest", "document").Text), " ")
+}
+
+func TestAPageWithoutConsentNamesNoSiteToConnectToEarly(t *testing.T) {
+	const own = `<link rel=stylesheet href=a.css><iframe src="b.html"></iframe><a href="https://example.org/">more</a>`
+	got := shown(t, "a.html", `<LINK rel=preconnect href=//example.org>`+own+`<noscript><iframe src="https://example.org/"></iframe></noscript>`)
+	if got != `<LINK >`+own+`<noscript><iframe ></iframe></noscript>` {
+		t.Error(got)
+	}
+}
+
+func TestAPageCannotHideASiteToConnectToEarly(t *testing.T) {
+	known.Issue(t, "the browser is given")
+	if got := shown(t, "a.xhtml", `<link xmlns="http://www.w3.org/1999/xhtml" rel="preconnect" href="//example.org"/>`); strings.Contains(got, "example.org") {
+		t.Error("the browser is given", got)
 	}
 }

@@ -2,17 +2,12 @@ package files
 
 import (
 	"bytes"
-	"cmp"
-	"html/template"
 	"io"
 	"net/http"
-	"net/url"
 	"path"
 	"regexp"
 	"strconv"
 	"strings"
-
-	"golang.org/x/net/html"
 
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/room"
@@ -101,57 +96,4 @@ func (c *Courses) serveCaptions(w http.ResponseWriter, r *http.Request, file Fou
 	beginView(w.Header(), "text/vtt; charset=utf-8", int64(len(text)))
 	_, _ = w.Write(text) // a client that has left needs no answer
 	return true, nil
-}
-
-// scriptsNotice follows the end of a page, where browsers take it for the last part of the body.
-var scriptsNotice = template.Must(template.New("").Parse(`
-<p id="driftwood-notice" role="status" lang="en" style="all:initial;display:block;position:sticky;bottom:0;z-index:2147483647;padding:10px 16px;` +
-	`background:#fff3cd;color:#1d2a2e;font:15px/1.4 system-ui;text-align:center">This page has scripts, which are switched off, so parts of it may not work.
-<a href="{{.}}" target="_blank" style="all:unset;color:#0b5c56;text-decoration:underline;cursor:pointer;outline:revert">Allow them for this course</a></p>
-`))
-
-// serveStillPage adds a notice to a page whose scripts will not run.
-func (c *Courses) serveStillPage(w http.ResponseWriter, r *http.Request, file Found) (bool, error) {
-	if freedomOf(r) != noScripts || !api.IsShown(r) {
-		return false, nil
-	}
-	reader := c.Library.NewReader(r.Context(), file.Entry)
-	defer reader.Close()
-	contentType, err := typeOf(r, file, reader)
-	if err != nil || !hasScripts(reader) {
-		return false, cmp.Or(err, reader.Err())
-	}
-	var notice bytes.Buffer
-	_ = scriptsNotice.Execute(&notice, api.BaseURL(r)+"/#/course/"+placeOf(r, file)) // a buffer takes all
-	beginView(w.Header(), contentType, file.Size+int64(notice.Len()))
-	confine(w.Header(), r)
-	held := &heldStatus{ResponseWriter: w, call: r.Context()}
-	_, _ = reader.Seek(0, io.SeekStart)
-	_, _ = io.Copy(held, io.MultiReader(reader, &notice)) // the reader keeps its own failure
-	held.finish(reader.Err())
-	return true, nil
-}
-
-// hasScripts looks as far into a page as a text is converted. One that is longer has them, as a rule.
-func hasScripts(page io.Reader) bool {
-	head := &io.LimitedReader{R: page, N: maxConverted}
-	for tags := html.NewTokenizer(head); tags.Next() != html.ErrorToken; {
-		name, more := tags.TagName()
-		if string(name) == "script" {
-			return true
-		}
-		for more {
-			name, _, more = tags.TagAttr()
-			if bytes.HasPrefix(name, []byte("on")) {
-				return true
-			}
-		}
-	}
-	return head.N == 0
-}
-
-// placeOf is a file's ref and path, as the node's own page has them in its address.
-func placeOf(r *http.Request, file Found) string {
-	folder, _ := path.Split(r.PathValue("path"))
-	return (&url.URL{Path: r.PathValue("ref") + "/" + folder + file.Name}).EscapedPath()
 }

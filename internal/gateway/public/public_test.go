@@ -2,6 +2,7 @@ package public
 
 import (
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -183,5 +184,19 @@ func TestAnUnlistedSiteCannotEmbedForThoseAtItsAuthorsAddress(t *testing.T) {
 	known.Issue(t, "it is embedded")
 	if embedWithThePassForScripts(t, "192.0.2.1", "192.0.2.1") == 200 {
 		t.Error("it is embedded")
+	}
+}
+
+func TestACopyByS3KeepsToOneEdition(t *testing.T) {
+	known.Issue(t, "the next page is of another edition")
+	own, site := start(t, Config{})
+	own.Publish("data", own.Store.AddSmallFile("a", "1"), own.Store.AddSmallFile("b", "1"))
+	var page struct{ NextMarker string }
+	if err := xml.Unmarshal([]byte(site.Do("GET", "/s3/data?max-keys=1", "").Text), &page); err != nil {
+		t.Fatal(err)
+	}
+	own.Publish("data", own.Store.AddSmallFile("a", "2"), own.Store.AddSmallFile("c", "2"))
+	if strings.Contains(site.Do("GET", "/s3/data?marker="+page.NextMarker, "").Text, "<Key>c</Key>") {
+		t.Error("the next page is of another edition")
 	}
 }

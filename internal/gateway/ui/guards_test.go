@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"driftwood/internal/known"
 	"driftwood/internal/localnet/localtest"
 )
 
@@ -65,5 +67,24 @@ func TestThePublicSitesGuardsHoldInABrowser(t *testing.T) {
 	p.await("location.search == '?again'")
 	if value("document.documentElement.id") != "" {
 		t.Error("a script runs with no consent")
+	}
+}
+
+func TestThePageHeedsAnIgnoreFileThatIsALink(t *testing.T) {
+	t.Parallel()
+	need(t, "chromium")
+	known.Issue(t, "it would publish the solutions")
+	network, dir, shared := localtest.Start(t, 3), t.TempDir(), filepath.Join(t.TempDir(), "ignore")
+	write(t, filepath.Join(dir, "notes.txt"), "")
+	write(t, filepath.Join(dir, "solutions.txt"), "")
+	write(t, shared, "solutions.txt")
+	if err := os.Symlink(shared, filepath.Join(dir, ".driftwoodignore")); err != nil {
+		t.Fatal(err)
+	}
+	p := openPage(t, network.Nodes()[0].Client.URL("/#/teach"))
+	p.chooseFolder(dir)
+	if both, _ := p.eval("document.body.innerText.includes('2 files will be published')"); both == true {
+		p.awaitText("No .driftwoodignore was seen")
+		t.Error("it would publish the solutions")
 	}
 }

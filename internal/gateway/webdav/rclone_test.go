@@ -16,6 +16,7 @@ import (
 
 	"driftwood/internal/gateway/files/filestest"
 	"driftwood/internal/gateway/webdav"
+	"driftwood/internal/known"
 )
 
 const asOwnCloud = "--webdav-vendor=owncloud"
@@ -128,5 +129,16 @@ func TestRclonePrintsOneFileByItsPlainPath(t *testing.T) {
 	}
 	if got := rclone(t, "copy", g.Client.URL("/dav/c/week%201/"), t.TempDir()); got != "edition-1/news: exam at 10" {
 		t.Errorf("a copy afterwards has %q", got)
+	}
+}
+
+func TestRcloneWithItsDefaultsTellsTwoKeysApart(t *testing.T) {
+	known.Issue(t, `rclone has "news: exam at 10"`)
+	g, dest := filestest.Start(t, webdav.Register), t.TempDir()
+	for _, text := range []string{"exam at 10", "exam at 11"} {
+		from := g.Client.URL("/dav/" + g.Store.AddFolder("", g.Store.AddSmallFile("news", text)).Key.String())
+		if got := rclone(t, "sync", from, dest); !strings.HasSuffix(got, text) {
+			t.Fatalf("rclone has %q", got)
+		}
 	}
 }

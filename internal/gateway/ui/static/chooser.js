@@ -51,7 +51,7 @@ export class Chooser {
       const { label, files } = withoutTopFolder(await listing);
       const plan = await call('/v1/folders/plan', { method: 'POST', body: JSON.stringify(await offersOf(files)) });
       if (this.#latest !== listing) return;
-      show(this.#preview, preview(label, plan));
+      show(this.#preview, preview(label, plan, files.has(ignoreFile)));
       if (plan.files.length > 0) this.chosen = { label, files: plan.files.map(path => [path, files.get(path)]) };
       this.#onChoice(label);
     } catch (refusal) {
@@ -92,7 +92,7 @@ async function offersOf(files) {
   return offers;
 }
 
-function preview(label, plan) {
+function preview(label, plan, hasIgnoreFile) {
   const remarks = list => (list ?? []).map(({ path, why }) => `${path}: ${why}`);
   const fold = (summary, lines, open) => lines.length > 0 && html('details', { open }, html('summary', {}, summary),
     html('ul', { class: 'soft', tabindex: 0 }, lines.slice(0, namedAtMost).map(line => html('li', {}, line)),
@@ -101,6 +101,7 @@ function preview(label, plan) {
     plan.files.length === 0 && html('p', { class: 'problem' }, `${label} has nothing to publish.`),
     fold(html('strong', {}, `${plural(plan.files.length, 'file')} will be published`, plan.size > 0 && `, ${bytes(plan.size)} in all`), plan.files),
     fold(`${plural(plan.left_out?.length ?? 0, 'item')} left out`, remarks(plan.left_out)),
+    !hasIgnoreFile && html('p', { class: 'soft' }, `No ${ignoreFile} was seen. A browser cannot see one that is a link.`),
     fold('Check these lines, which have no effect', remarks(plan.unmatched), true),
     fold('Some students cannot save these unless you rename them', remarks(plan.unportable), true),
   ];
