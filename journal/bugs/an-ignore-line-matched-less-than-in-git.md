@@ -11,4 +11,4 @@ No library was found that does this: go-git's was rejected [before](../decisions
 
 **Cost.** 180 lines for one dependency. A UTF-16 file with an unmatched line in, say, Chinese must be saved as UTF-8. Every rule is now tried on every path; that was not measured.
 
-**Test.** `TestNothingIsPublishedThatGitLeavesOut` (`-ignore-seeds 300` passed against Git 2.39), and the others in `ignore_test.go`. No real disk that ignores case was tried.
+**Test.** `TestNothingIsPublishedThatGitLeavesOut` (`-ignore-seeds 300` passed against Git 2.39), and the others in `ignore_test.go`. Case was also tried by hand, on exFAT.

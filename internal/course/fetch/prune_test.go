@@ -239,3 +239,12 @@ func TestWhatStaysForWantOfAReceiptIsNamed(t *testing.T) {
 		r.has(edition + " a=1 old/c=2")
 	}
 }
+
+func TestWhatAKillLeftUnderAPassingNameGoesUnlessItIsTheUsers(t *testing.T) {
+	r := newReader(t)
+	r.fetch("a=1", "")
+	r.write(".driftwood-A.swap", "1")
+	r.write(".driftwood-B.swap", "answers")
+	r.fetch("a=2", "")
+	r.has("a=2 .driftwood-B.swap=answers")
+}

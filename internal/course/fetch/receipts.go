@@ -202,6 +202,18 @@ func (l *ledger) has(w written) bool {
 	return false
 }
 
+// hasBytes reports whether an earlier fetch wrote such a file under any name.
+func (l *ledger) hasBytes(sum blob.Key) bool {
+	for _, r := range l.earlier {
+		for w := range r {
+			if w.sum == sum {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // note is called before w gets its name, or on finding that an earlier fetch wrote it.
 func (l *ledger) note(w written) {
 	if l.log == nil {

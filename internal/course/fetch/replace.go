@@ -100,7 +100,7 @@ func (j *job) sweep(folder string) {
 		}
 		path := filepath.Join(folder, entry.Name())
 		if info, _ := j.existing(path); info != nil {
-			if sum, ok := j.sumOf(path, info); ok && hasMark(info, sum) {
+			if sum, ok := j.sumOf(path, info); ok && (hasMark(info, sum) || j.ledger.hasBytes(sum)) {
 				_ = j.root.Remove(path) // the next fetch tries again
 			}
 		}
