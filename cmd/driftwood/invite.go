@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"driftwood/internal/host"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/member/enrol"
@@ -116,7 +117,9 @@ func (c serveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w (stop what has that port, or choose another with --listen)", err)
 	}
-	server := enrol.Server{Authority: issuer, Now: time.Now, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	log := host.NewLog(os.Stderr)
+	defer log.Close()
+	server := enrol.Server{Authority: issuer, Now: time.Now, Log: slog.New(slog.NewTextHandler(log, nil))}
 	for _, addr := range c.Join {
 		server.Join = append(server.Join, netip.AddrPort(addr))
 	}

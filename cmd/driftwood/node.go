@@ -10,12 +10,14 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"path/filepath"
 
 	"driftwood/client"
 	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/follow"
 	"driftwood/internal/course/names"
 	"driftwood/internal/dev"
+	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -65,8 +67,8 @@ func (c nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Data == folders.Default().Data && folders.IsAnothers(c.Data) {
-		return fmt.Errorf("%s belongs to another account, which could not read what root writes there: run `systemctl start driftwood`, or choose another folder with --data", c.Data)
+	if isAnothers(c.Data) {
+		return fmt.Errorf("%s belongs to another account, which could not read what root writes there: run `systemctl start driftwood`, run the node as that account, or choose another folder with --data", c.Data)
 	}
 	listener, err := openAPIPorts(netip.AddrPort(c.API), config.Log)
 	if err != nil {
@@ -101,6 +103,18 @@ func (c nodeCommand) Run(ctx context.Context) error {
 	return err
 }
 
+// isAnothers reports whether this process is root's, and a data folder is that of another account's node.
+func isAnothers(data string) bool {
+	if data == folders.Default().Data {
+		return folders.IsAnothers(data)
+	} else if !folders.IsAnothers(filepath.Join(data, vfs.LockFile)) {
+		return false
+	}
+	probe, err := os.MkdirTemp(data, "") // some volumes give every file one owner, whoever makes it
+	defer os.Remove(probe)
+	return err == nil && !folders.IsAnothers(probe)
+}
+
 var errMoved = errors.New("the data folder must be opened again")
 
 // operate runs all that rests on one opening of the data folder. The ports outlast that.
@@ -114,7 +128,7 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 	}
 	server, courses, err := c.gateways(ctx, running, config.Credential, token)
 	if err != nil {
-		return err
+		config.Log.Error("starting without the followed courses: put that right, and restart the node", "err", err)
 	}
 	server.PublicURL = site.url()
 	stopSite := site.start(ctx, courses, config.Log)
@@ -155,6 +169,7 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 }
 
 // gateways puts together all that the node serves over HTTP, and follows courses until ctx ends.
+// An error only means that the courses which were followed before cannot be read.
 func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self member.Credential, token string) (*api.Server, *files.Courses, error) {
 	data, follower := running.Disk(), follow.New()
 	reader := follows.Before(running, follower)
@@ -162,7 +177,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self memb
 	api.RegisterOperator(server, running)
 	api.RegisterFleet(server, running)
 	courses := files.NewCourses(names.Config{
-		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Disk: vfs.SmallFiles{FS: data, Dir: "editions"}, Follower: follower,
+		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Disk: vfs.SmallFiles{FS: data, Dir: disk.EditionsDir}, Follower: follower,
 	})
 	courses.Private, courses.Scratch, courses.Library.Kept = c.Private, data, follower.RootOf
 	courses.Catalogue = catalogue.Start(ctx, courses.Names())

@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
@@ -63,7 +64,9 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 		}
 	}
 	lock, err := fsys.Lock()
-	if err != nil {
+	if errors.Is(err, syscall.EROFS) { // nobody can change it, and its copies can be served
+		return io.NopCloser(nil), nil
+	} else if err != nil {
 		return nil, err
 	}
 	if string(text) != formatText {
@@ -84,7 +87,7 @@ func CheckFormat(fsys vfs.FS) error {
 
 func readFormat(fsys vfs.FS) ([]byte, error) {
 	text, err := vfs.ReadFile(fsys, formatFile, blockSize)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if vfs.UnlessAbsent(err) != nil && !vfs.IsDamage(err) {
 		return nil, err
 	}
 	switch version := formatOf(string(text)); {

@@ -43,7 +43,7 @@ func CheckNotForeign(fsys vfs.FS) error {
 // replaceable reports whether a file or a directory is empty, or is plainly a node's.
 func replaceable(fsys vfs.FS, name string) bool {
 	empty := true
-	if fsys.List(name, func(string) { empty = false }) == nil {
+	if fsys.List(name, func(inside string) { empty = empty && inside == "lost+found" }) == nil {
 		return empty
 	}
 	head, err := vfs.ReadFile(fsys, name, blockSize)

@@ -3,6 +3,9 @@ package host
 import (
 	"bytes"
 	"io"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 )
 
@@ -15,6 +18,7 @@ type Log struct {
 
 // NewLog writes to out until Close.
 func NewLog(out io.Writer) *Log {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // or Go ends the process once the reader of its standard error has gone
 	l := &Log{make(chan []byte, 1000), make(chan struct{}), make(chan struct{})}
 	go func() {
 		defer close(l.ended)

@@ -37,7 +37,7 @@ func (f *folder) sizeCache(configured int64, isLab bool) error {
 // serveCampus has a lab machine give its campus the spare disk, and the courses that it follows.
 // What a laptop follows is its user's business.
 func (h *housekeeper) serveCampus() {
-	isLab := (h.config.AlwaysOn || h.memory.Uptime.Stable) && !h.config.Private
+	isLab := (h.config.AlwaysOn || h.memory.Uptime.Stable && h.config.Credential.MayStore) && !h.config.Private
 	var followed *pinned.Folder
 	if isLab {
 		followed = h.followed.Load()

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/member"
 )
 
 func TestOnlyALabMachinesCacheTakesTheSpareDisk(t *testing.T) {
@@ -75,4 +77,35 @@ type crowdedDisk struct {
 func (d *crowdedDisk) Free(dir string) (int64, error) {
 	free, err := d.FS.Free(dir)
 	return free - d.taken, err
+}
+
+func TestAMachineThatMayNotStoreIsNoLabHoweverSteady(t *testing.T) {
+	f := newFleet(t).grow(1)
+	config := f.config()
+	config.Credential, config.CacheSize = f.issuer.Issue(member.Terms{Campus: "north"}), SpareDisk
+	h := housekeeper{Node: f.start(config)}
+	h.memory.Uptime.Stable = true
+	if h.serveCampus(); h.folder.cache.Limit() != usualCache {
+		t.Errorf("its cache may take %d bytes", h.folder.cache.Limit())
+	}
+}
+
+func TestTheCacheGivesTheStoreItsInodes(t *testing.T) {
+	f := newFleet(t)
+	config := f.config()
+	folder, err := openFolder(config)
+	f.must(err)
+	w, _ := folder.spool.Create(0)
+	body, _ := w.Finish()
+	f.must(folder.cache.Add(body.Sum(), body))
+	inodes := 0
+	config.Disk.(*vfs.Mem).Inject(func(op vfs.Op, _ string) error {
+		if op == vfs.OpRemove {
+			inodes++
+		} else if op == "create" && inodes == 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	f.must(folder.store.Put(body.Sum(), body))
 }

@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 )
@@ -123,5 +124,39 @@ func TestADrainWaitsForOneFileOfSeveralThatWentTwoStartsAgo(t *testing.T) {
 	f.awaitRecordOf(n, journalFile, key)
 	if n = f.restart(f.cutPower(n)); !slices.Contains(n.folder.store.Vanished(), key) {
 		t.Error("a drain would not wait for it")
+	}
+}
+
+func TestADrainHandsOverAFileThatWasJustPutIntoTheStore(t *testing.T) {
+	f, data := newFleet(t).grow(4), randomBlob(100)
+	f.put(f.nodes[0], randomBlob(100))
+	leaver := f.nodes[3]
+	leaver.Drain()
+	drained := func() error { return demand(leaver.Status().Drained, "the drain does not end") }
+	f.eventually(drained)
+	vfs.WriteFile(leaver.config.Disk, "store/"+disk.CopyName(blob.KeyOf(data), 100), data)
+	if f.eventually(drained); f.copies(data) < 3 {
+		t.Errorf("it is drained, and the blob has %d copies", f.copies(data))
+	}
+}
+
+func TestADrainWaitsForLastCopiesThatAreAwayWithTheJournal(t *testing.T) {
+	known.Issue(t, "it is drained, with the last copy on its disk")
+	f, data := newLoneFleet(t).grow(4), randomBlob(100)
+	f.put(f.nodes[0], data)
+	f.awaitCopies(data, 4)
+	config := f.cutPower(f.nodes[3])
+	for _, n := range f.nodes {
+		n.config.Disk.Remove("store/" + disk.CopyName(blob.KeyOf(data), 100))
+	}
+	config.Disk = vfs.NewMem(1 << 40) // the bare mount point
+	leaver := f.restart(config)
+	f.grow(4)
+	leaver.Drain()
+	f.eventually(func() error {
+		return demand(leaver.Status().Drained || troubled(leaver, "vanished"), "the drain says nothing")
+	})
+	if leaver.Status().Drained {
+		t.Error("it is drained, with the last copy on its disk")
 	}
 }

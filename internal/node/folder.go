@@ -85,6 +85,11 @@ func (f *folder) check() error {
 	return err
 }
 
+// isBare asks the disk itself whether nothing would be lost with it, for the store may not yet know of a file or a mount.
+func (f *folder) isBare() bool {
+	return f.fs.Do(func() error { return errors.Join(f.fs.CheckPath(), f.store.CheckIndexed()) }) == nil && f.store.Empty()
+}
+
 // lost is the outcome of the latest check.
 func (f *folder) lost() error { return *f.failure.Load() }
 

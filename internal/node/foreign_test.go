@@ -75,3 +75,15 @@ func TestAFolderThatWasEmptiedUnderItsNodeIsStillItsOwn(t *testing.T) {
 		claim.Close()
 	}
 }
+
+func TestAFreshVolumeAtTheStoreIsTakenAndALinkIsNamed(t *testing.T) {
+	f := newFleet(t)
+	config := f.config()
+	config.Disk, config.DataDir = nil, t.TempDir()
+	store := filepath.Join(config.DataDir, "store")
+	f.must(os.MkdirAll(filepath.Join(store, "lost+found"), 0o700))
+	f.must(f.start(config).Close(), os.RemoveAll(store), os.Symlink(t.TempDir(), store))
+	if _, err := Start(config); !errors.Is(err, vfs.ErrLink) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 )
@@ -118,7 +117,6 @@ func TestFilesThatWereMissingAtAStartAreStillMissedOnceTheStoreHasFilledAgain(t 
 }
 
 func TestANodeStartsFromAFolderThatHasTurnedReadOnly(t *testing.T) {
-	known.Issue(t, "read-only file system")
 	f := newLoneFleet(t).grow(1)
 	config := f.cutPower(f.nodes[0])
 	config.Disk.(*vfs.Mem).Inject(func(op vfs.Op, _ string) error {

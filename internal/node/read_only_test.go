@@ -21,3 +21,17 @@ func TestLastCopiesAreRepairedFromAVolumeThatTakesNoWrite(t *testing.T) {
 	f.cutPower(f.nodes[1])
 	f.grow(5).awaitCopies(data, 4)
 }
+
+func TestABadSectorUnderADisposableFileStopsNoNode(t *testing.T) {
+	f := newFleet(t).grow(1)
+	for _, bad := range []string{"format", "orders", "cache", "spool"} {
+		config := f.cutPower(f.nodes[0])
+		config.Disk.(*vfs.Mem).Inject(func(op vfs.Op, name string) error {
+			if name == bad && slices.Contains([]vfs.Op{vfs.OpRead, "list", "truncate"}, op) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.restart(config)
+	}
+}

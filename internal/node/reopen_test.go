@@ -72,7 +72,14 @@ func TestANodeTakesAlongWhatItHadAndKnowsAnOldCopyOfItsFolder(t *testing.T) {
 	f.must(course.Put(blob.KeyOf(data), data), course.Save(nil), n.Disk().Mkdir("editions"), vfs.WriteFile(n.Disk(), "editions/a", data))
 
 	f.must(os.Rename(dir, dir+".away"), os.Rename(dir+".old", dir))
-	<-n.Moved()
+	f.eventually(func() error {
+		select {
+		case <-n.Moved():
+			return nil
+		default:
+			return errors.New("it does not ask to reopen")
+		}
+	})
 	n, err := n.Reopen(n.config)
 	f.must(err)
 	f.nodes = nil

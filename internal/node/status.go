@@ -51,6 +51,7 @@ func (n *Node) Status() (status client.Status) {
 			status.Warnings, status.Troubles = append(status.Warnings, t.advice), append(status.Troubles, t.code)
 		}
 	})
+	status.Drained = status.Drained && n.folder.isBare()
 	status.LastWriteOff = n.LastWriteOff()
 	n.loop.enter(func(peer.Time) { status.WriteOffs = n.core.Storage.Blobs.WriteOffs })
 	copies, bytes := n.folder.store.Usage()

@@ -10,6 +10,7 @@ import (
 	"path"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/time/rate"
 
@@ -59,10 +60,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Cache, error) {
 	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, entries: map[blob.Key]*list.Element{}, readers: map[blob.Key]int{}}
 	c.limit.Store(limits.Size)
 	c.turnover = rate.NewLimiter(turnoverRate, turnoverBurst)
-	if err := fsys.Mkdir(dir); err != nil {
-		return nil, err
-	}
-	return c, fsys.List(dir, func(name string) {
+	return c, vfs.ListAnyway(fsys, dir, func(name string) {
 		key, size, ok := disk.ParseCopyName(name)
 		if ok && c.entries[key] == nil && c.used+disk.Footprint(size) <= limits.Size {
 			c.index(entry{key, size})
@@ -131,6 +129,12 @@ func (c *Cache) Welcomes(size int64) bool {
 
 // Add keeps a copy of body at the cost of older ones, or returns disk.ErrFull if it cannot fit.
 func (c *Cache) Add(key blob.Key, body *spool.Body) error {
+	err := c.add(key, body)
+	c.Relieve(err)
+	return err
+}
+
+func (c *Cache) add(key blob.Key, body *spool.Body) error {
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	if _, ok := c.touch(key); ok {
@@ -193,6 +197,11 @@ func (c *Cache) Yield(bytes int64) error {
 	return c.trim(max(0, used-bytes), maxCopies)
 }
 
+// Relieve drops the oldest copies if a write has found the disk full, and reports whether it has. Inodes and quotas run out while bytes are free.
+func (c *Cache) Relieve(refusal error) bool {
+	return (errors.Is(refusal, syscall.ENOSPC) || errors.Is(refusal, syscall.EDQUOT)) && c.trim(0, maxTrimmed) == nil
+}
+
 // trim drops the oldest copies, but no more than most, until the rest fit a size.
 func (c *Cache) trim(size int64, most int) error {
 	for range most {
@@ -230,6 +239,7 @@ func (c *Cache) makeRoom(bytes int64) error {
 
 func (c *Cache) remove(e entry) error {
 	if err := vfs.RemoveIfThere(c.fs, e.fileName()); err != nil {
+		c.touch(e.key) // or it would stay the oldest, and no other copy would ever be dropped
 		return err
 	}
 	c.mu.Lock()

@@ -38,14 +38,14 @@ type Folder struct {
 	sets []*Set // that have not been erased. The slice is replaced, and never changed
 }
 
-// Open returns the sets in a data folder, and erases what is left of others.
+// Open returns the sets in a data folder, and erases what is left of others. After an error the folder has no sets.
 func Open(fsys vfs.FS) (f *Folder, sets []*Set, err error) {
 	f = &Folder{fs: vfs.Watch(fsys), bulk: fsys, limits: disk.Limits{Floor: floor}}
 	f.spool = spool.ForLoading(f.fs, readMemory)
 	var dirs []string
 	err = fsys.List(top, func(dir string) { dirs = append(dirs, dir) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, err
+		return f, nil, err
 	}
 	for _, dir := range dirs {
 		if strings.Index(dir, "-") != tagLength {

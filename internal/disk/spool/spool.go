@@ -68,11 +68,8 @@ type Spool struct {
 
 // Open clears away what an earlier process left.
 func Open(fsys vfs.FS, memory int64, limits disk.Limits) (*Spool, error) {
-	if err := fsys.Mkdir(dir); err != nil {
-		return nil, err
-	}
 	s := newSpool(fsys, memory, limits)
-	return s, fsys.List(dir, func(name string) {
+	return s, vfs.ListAnyway(fsys, dir, func(name string) {
 		if disk.IsSerial(name) {
 			_ = fsys.Remove(path.Join(dir, name))
 		}

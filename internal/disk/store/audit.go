@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -71,6 +72,19 @@ func (s *Store) compare() (unseen []blob.Key, strays map[blob.Key]int64, err err
 	return unseen, strays, err
 }
 
+// CheckIndexed returns nil if the folder has no copy that the store has yet to find, as one that was just put there by hand.
+// Otherwise an Audit is called for.
+func (s *Store) CheckIndexed() error {
+	_, strays, err := s.compare()
+	for key := range strays {
+		if !s.HasRemains(key) {
+			s.missed.Store(true)
+			return errors.New("the folder has files that have not been checked")
+		}
+	}
+	return vfs.UnlessAbsent(err)
+}
+
 // adopt sets a file that the index lacks aside, from where it may recover.
 func (s *Store) adopt(key blob.Key, size int64) {
 	defer s.lockName(key)()
@@ -105,12 +119,39 @@ func (s *Store) takeBackUnwanted() {
 // errShort keeps a file that somebody may still be copying in. It could be a blob's last copy.
 var errShort = errors.New("the file is shorter than its name says")
 
+// A respite keeps the audit away from a file that was slow to fail, as one on a bad sector is. Each such read stalls the whole disk.
+type respite struct {
+	length time.Duration
+	until  time.Time
+}
+
+// The first respite is respiteFactor times what the read took, and each further one at least twice the last.
+const respiteFactor, longestRespite = 20, 24 * time.Hour
+
+var errSpared = errors.New("the file is not to be read again yet")
+
+// spare is told of a read that has failed.
+func (s *Store) spare(key blob.Key, began time.Time) {
+	if took := time.Since(began); took >= vfs.Patience {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		length := min(max(respiteFactor*took, 2*s.slow[key].length), longestRespite)
+		s.slow[key] = respite{length, time.Now().Add(length)}
+	}
+}
+
 func (s *Store) recover(key blob.Key, size int64) bool {
 	defer s.lockName(key)()
 	if _, replaced := s.Size(key); replaced {
 		return false
 	}
+	s.mu.Lock()
+	began, sparedUntil := time.Now(), s.slow[key].until
+	s.mu.Unlock()
 	err := s.look(key, size, func(file vfs.File, size int64) error {
+		if began.Before(sparedUntil) {
+			return errors.Join(errSpared, file.Close())
+		}
 		if length, err := file.Size(); err != nil || length < size {
 			return errors.Join(err, errShort, file.Close())
 		}
@@ -122,6 +163,8 @@ func (s *Store) recover(key blob.Key, size int64) bool {
 		s.index(key, size, 0)
 	} else if errors.Is(err, spool.ErrCorrupt) {
 		_ = s.drop(key, err) // else the next start counts it, until it is read
+	} else {
+		s.spare(key, began)
 	}
 	return err == nil
 }
@@ -155,7 +198,7 @@ func (s *Store) Writable() bool { return !s.refusing.Load() }
 // Probe tries a small file on a disk that has refused a copy.
 func (s *Store) Probe() {
 	if !s.Writable() {
-		s.refusing.Store(s.tryFile(disk.Footprint(0)) != nil)
+		s.refusing.Store(s.insist(func() error { return s.tryFile(disk.Footprint(0)) }) != nil)
 	}
 }
 

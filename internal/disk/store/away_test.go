@@ -2,7 +2,10 @@ package store
 
 import (
 	"math/rand/v2"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
@@ -53,4 +56,35 @@ func TestAFileThatIsBeingPutBackIsLeftAloneAndThenSynced(t *testing.T) {
 			t.Fatalf("after a power cut: %v", err)
 		}
 	}
+}
+
+func TestAFileThatIsSlowToFailIsReadEverMoreRarely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := vfs.NewMem(1 << 30)
+		s, data := open(t, mem, roomy), body(1, 100)
+		if err := put(s, data); err != nil {
+			t.Fatal(err)
+		}
+		reads := 0
+		mem.Inject(func(op vfs.Op, _ string) error {
+			if op != vfs.OpRead {
+				return nil
+			}
+			reads++
+			time.Sleep(15 * time.Second)
+			return syscall.EIO
+		})
+		auditForAnHour := func() {
+			for range 180 {
+				time.Sleep(20 * time.Second)
+				s.Audit()
+			}
+		}
+		s.Check(blob.KeyOf(data))
+		auditForAnHour()
+		mem.Inject(nil)
+		if auditForAnHour(); reads > 6 || s.Check(blob.KeyOf(data)) != nil {
+			t.Errorf("%d reads in an hour; once mended: %v", reads, s.Check(blob.KeyOf(data)))
+		}
+	})
 }

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -31,6 +33,7 @@ var errGone = fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
 type Lodger interface {
 	Yieldable(free int64) int64
 	Yield(bytes int64) error
+	Relieve(refusal error) bool
 }
 
 // Store is safe for concurrent use.
@@ -58,8 +61,9 @@ type Store struct {
 	retaken  map[blob.Key]bool  // unwanted files that came back as copies. Each does so once, since it may never be deletable
 	vanished map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
 	stranded map[blob.Key]stranded
-	used     int64 // by copies, and by files that are stuck
-	reserved int64 // by Writers
+	slow     map[blob.Key]respite // of files that are set aside
+	used     int64                // by copies, and by files that are stuck
+	reserved int64                // by Writers
 	serial   uint64
 
 	removing atomic.Int32
@@ -72,7 +76,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	s := &Store{
 		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
 		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
-		stranded: map[blob.Key]stranded{},
+		stranded: map[blob.Key]stranded{}, slow: map[blob.Key]respite{},
 	}
 	s.committing.FS = fsys
 	if err := fsys.Mkdir(dir); err != nil {
@@ -86,7 +90,11 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 		}
 	})
 	// A process that was killed between rename and sync left a name that is visible but not durable.
-	if err := errors.Join(err, fsys.SyncDir("."), fsys.SyncDir(dir)); err != nil {
+	unsynced := errors.Join(fsys.SyncDir("."), fsys.SyncDir(dir))
+	if errors.Is(s.noteWrite(unsynced), syscall.EROFS) { // Probe syncs it before the store takes a copy
+		unsynced = nil
+	}
+	if err := errors.Join(err, unsynced); err != nil {
 		return nil, err
 	}
 	s.beneath = vfs.Watch(fsys).Hold(dir)
@@ -157,6 +165,17 @@ func (s *Store) makeRoom(bytes int64) error {
 	}
 	_ = s.Lodger.Yield(lacking) // what it could not free shows next
 	return s.limits.CheckFloor(s.fs, dir, bytes)
+}
+
+// insist tries a write again if the lodger can make room for it.
+func (s *Store) insist(write func() error) error {
+	err := write()
+	if err != nil && s.Lodger != nil {
+		if free, _ := s.fs.Free(dir); s.Lodger.Yieldable(free) > 0 && s.Lodger.Relieve(err) {
+			return write()
+		}
+	}
+	return err
 }
 
 // All yields each copy's key and size, in no order. The loop's body must not call the store.
@@ -241,12 +260,14 @@ func (s *Store) inspect(key blob.Key, c check) error {
 	if _, stored = s.Size(key); !stored {
 		return fs.ErrNotExist
 	}
+	began := time.Now()
 	switch err := s.look(key, size, c); {
 	case err == nil || spool.Passes(err):
 		return err
 	case errors.Is(err, spool.ErrCorrupt):
 		return errors.Join(err, s.drop(key, err))
 	default:
+		s.spare(key, began)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.sizes, key)
@@ -313,6 +334,7 @@ func (s *Store) stick(key blob.Key) {
 	}
 	delete(s.sizes, key)
 	delete(s.aside, key)
+	delete(s.slow, key)
 }
 
 // unlink deletes a file that is stuck. Its name is locked.
@@ -352,6 +374,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 	delete(s.aside, key)
 	s.unstick(key)
 	delete(s.vanished, key)
+	delete(s.slow, key)
 }
 
 func (s *Store) lockName(key blob.Key) (unlock func()) {

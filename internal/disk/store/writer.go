@@ -33,8 +33,10 @@ func (s *Store) Create(key blob.Key, size int64) (*Writer, error) {
 		return nil, err
 	}
 	if err = s.makeRoom(reserved); err == nil {
-		w.file, err = s.fs.Create(w.temp)
-		s.noteWrite(err)
+		err = s.noteWrite(s.insist(func() (err error) {
+			w.file, err = s.fs.Create(w.temp)
+			return err
+		}))
 	}
 	if err != nil {
 		s.release(w)

@@ -2,10 +2,12 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"driftwood/internal/host/fileid"
 	"driftwood/internal/host/filelock"
@@ -151,7 +153,11 @@ func (o osFS) SyncDir(dir string) error {
 
 func (o osFS) Mkdir(dir string) error {
 	mkdirApart(o.root, dir)
-	return o.root.MkdirAll(dir, 0o700)
+	err := o.root.MkdirAll(dir, 0o700)
+	if _, notLink := o.root.Readlink(dir); err != nil && notLink == nil {
+		return fmt.Errorf("%s: %w", dir, ErrLink)
+	}
+	return err
 }
 
 func (o osFS) Free(dir string) (int64, error) {
@@ -191,6 +197,11 @@ func (o osFS) List(dir string, visit func(string)) error {
 
 func (o osFS) Lock() (io.Closer, error) {
 	file, err := o.root.OpenFile(LockFile, os.O_RDWR|os.O_CREATE, 0o600)
+	if errors.Is(err, syscall.EROFS) {
+		if readOnly, failed := o.root.Open(LockFile); failed == nil {
+			file, err = readOnly, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -3,10 +3,12 @@
 package vfs
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
 	"path"
+	"syscall"
 
 	"driftwood/internal/host/fileid"
 	"driftwood/internal/host/filelock"
@@ -14,6 +16,9 @@ import (
 
 // ErrLocked means that another process has the folder.
 var ErrLocked = filelock.ErrLocked
+
+// ErrLink means that a directory is a symbolic link which leads out of the folder, or nowhere.
+var ErrLink = errors.New("it is a symbolic link, which a node does not follow: mount the other disk there, or move the whole data folder")
 
 // ErrMoved means that a folder's path no longer names the folder that was opened, so that no later start would find what is written to it.
 var ErrMoved = errors.New("the folder has been moved, deleted, unmounted or mounted over")
@@ -123,6 +128,22 @@ func CreateAnyway(fsys FS, name string) (File, error) {
 		return fsys.Create(name)
 	}
 	return file, err
+}
+
+// IsDamage reports whether an error says that the disk cannot give back what was written there.
+func IsDamage(err error) bool { return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) }
+
+// ListAnyway lists a directory of disposable files, which it makes if need be. A damaged one is renamed and made anew.
+// A node can do without it, so the only error is ErrLink, which the operator must hear of.
+func ListAnyway(fsys FS, dir string, visit func(name string)) error {
+	err := fsys.Mkdir(dir)
+	if errors.Is(err, ErrLink) {
+		return err
+	}
+	if IsDamage(fsys.List(dir, visit)) && fsys.Rename(dir, dir+".damaged-"+rand.Text()) == nil {
+		_ = fsys.Mkdir(dir) // or else CreateAnyway does
+	}
+	return nil
 }
 
 // RemoveIfThere removes a file that may be gone already.

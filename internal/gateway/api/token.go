@@ -7,13 +7,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"unicode"
 	"unicode/utf8"
 
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host/textfile"
 )
 
@@ -33,13 +34,13 @@ func monitorToken(token string) string {
 func LoadToken(dir string) (string, error) {
 	path := filepath.Join(dir, TokenFile)
 	text, err := textfile.Read(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if vfs.UnlessAbsent(err) != nil && !vfs.IsDamage(err) {
 		return "", fmt.Errorf("cannot read the API's token: %w", err)
 	}
 	token := strings.TrimSpace(string(text))
 	if token == "" || !utf8.ValidString(token) || strings.ContainsFunc(token, unicode.IsControl) { // as a power cut may leave it
 		token = rand.Text()
-		if err := os.WriteFile(path, []byte(token+"\n"), 0o600); err != nil {
+		if err := os.WriteFile(path, []byte(token+"\n"), 0o600); err != nil && !errors.Is(err, syscall.EROFS) {
 			return "", fmt.Errorf("cannot keep the API's token: %w", err)
 		}
 	}

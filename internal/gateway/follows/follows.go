@@ -24,11 +24,11 @@ type Host interface {
 	ReadFollowed(bytes int64)
 }
 
-// Start has follower keep its courses in fsys, until ctx ends.
+// Start has follower keep its courses in fsys, until ctx ends. After an error it runs all the same, without those that it had.
 func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.FS, store course.Store, registry *names.Registry) error {
 	folder, sets, err := pinned.Open(fsys)
 	if err != nil {
-		return fmt.Errorf("cannot open the followed courses: %w", err)
+		err = fmt.Errorf("cannot open the followed courses: %w", err)
 	}
 	node.Follows(folder, follower.Ban)
 	var shelves []follow.Shelf
@@ -37,7 +37,7 @@ func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.F
 	}
 	newShelf := func(name string) (follow.Shelf, error) { return folder.Create(name) }
 	follower.Start(ctx, follow.Config{Store: store, Names: registry, NewShelf: newShelf}, shelves)
-	return nil
+	return err
 }
 
 // Before returns a node whose gets try the followed courses first. So every gateway and command works with no network.
