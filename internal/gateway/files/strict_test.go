@@ -40,3 +40,11 @@ func TestJSONIsHonouredWholeOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestACaptionsTextStaysText(t *testing.T) {
+	g := filestest.Start(t)
+	g.Publish("c", g.Store.AddSmallFile("a.srt", "1\n00:00:01,000 --> 00:00:02,000\n<i>if</i> x<3 and a<b, <font color=red>List<T></font> --> 0\n"))
+	if got := g.Do("GET", "/files/c/a.srt?view", "").Text; got != "WEBVTT\n\n1\n00:00:01.000 --> 00:00:02.000\n<i>if</i> x&lt;3 and a&lt;b, <font color=red>List&lt;T></font> --&gt; 0\n" {
+		t.Error(got)
+	}
+}

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"html"
 	"io"
 	"net/http"
 	"path"
@@ -78,8 +79,18 @@ func beginView(header http.Header, contentType string, size int64) {
 	header.Set("Cache-Control", "private, no-cache")
 }
 
-// subRipTimes matches the line with a caption's times. WebVTT differs from SubRip only in its heading, and in a point for the comma.
+// subRipTimes matches the line with a caption's times. WebVTT has a point for the comma.
 var subRipTimes = regexp.MustCompile(`(\d+:\d\d:\d\d),(\d{3} *--> *\d+:\d\d:\d\d),`)
+
+// subRipMarks matches times and SubRip's tags, and else a "<" or an arrow, at which WebVTT would end a caption's text.
+var subRipMarks = regexp.MustCompile(`(?i):\d\d[,.]\d+[ \t]*-->|</?(?:[bius]|font)>|<font\s[^<>\n]*>|<|-->`)
+
+func escapeInCaption(mark []byte) []byte {
+	if text := string(mark); text == "<" || text == "-->" {
+		return []byte(html.EscapeString(text))
+	}
+	return mark
+}
 
 // serveCaptions answers with the one format and charset that browsers take.
 func (c *Courses) serveCaptions(w http.ResponseWriter, r *http.Request, file Found) (bool, error) {
@@ -91,6 +102,7 @@ func (c *Courses) serveCaptions(w http.ResponseWriter, r *http.Request, file Fou
 		return false, err
 	}
 	if !bytes.HasPrefix(text, []byte("WEBVTT")) {
+		text = subRipMarks.ReplaceAllFunc(text, escapeInCaption)
 		text = append([]byte("WEBVTT\n\n"), subRipTimes.ReplaceAll(text, []byte("$1.$2."))...)
 	}
 	beginView(w.Header(), "text/vtt; charset=utf-8", int64(len(text)))
