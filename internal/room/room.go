@@ -1,5 +1,7 @@
 // Package room bounds the memory that a node's clients can make it hold besides blobs, which the spool bounds:
 // manifests, listings and long requests.
+//
+// A request that has taken room never waits to take more: it is given more at once, or refused. So no two requests wait for each other.
 package room
 
 import (
@@ -18,8 +20,10 @@ const (
 	Limit = 32 << 20
 	// What is taken beyond large has a Limit to itself, so that one huge listing holds up no ordinary request.
 	large = 2 << 20
-	// slight is what any request may hold without asking.
+	// slight is what any request may hold without asking, and outside every Limit.
 	slight = 32 << 10
+	// spare lies beyond the Limit on small takes. It is only for requests that have room already, so that they can finish.
+	spare = Limit / 2
 	// The node's own user may hold this much, whatever other logins hold.
 	ownersShare = Limit / 4
 )
@@ -29,6 +33,7 @@ const (
 	lent = iota
 	takenSmall
 	takenLarge
+	takenSlight // which is shared with nobody
 	kinds
 )
 
@@ -104,7 +109,7 @@ func takenKind(bytes int64) int {
 	return takenSmall
 }
 
-// Borrow is Take for a moment.
+// Borrow is Take for a moment, in which the borrower asks for no more. So any request may wait for a loan.
 func Borrow(ctx context.Context, bytes int64) (giveBack func(), err error) {
 	return await(ctx, lent, bytes, due.Step(ctx))
 }
@@ -116,13 +121,12 @@ func await(ctx context.Context, kind int, bytes int64, patience time.Duration) (
 	}
 	isOwners := login.IsOwn(ctx)
 	for timeout := time.After(patience); ; {
-		freed := s.try(kind, bytes, isOwners)
+		giveBack, freed := s.try(kind, bytes, isOwners)
+		if giveBack != nil {
+			return giveBack, nil
+		}
 		if freed == nil {
-			return func() {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				s.add(kind, -bytes)
-			}, nil
+			return nil, errFull
 		}
 		select {
 		case <-freed:
@@ -134,19 +138,34 @@ func await(ctx context.Context, kind int, bytes int64, patience time.Duration) (
 	}
 }
 
-// try takes the bytes, or returns what to wait for.
-func (s *share) try(kind int, bytes int64, isOwners bool) <-chan struct{} {
+// try takes the bytes, or returns what to wait for. It does neither if the request must not wait.
+func (s *share) try(kind int, bytes int64, isOwners bool) (giveBack func(), freed <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.isOwners = isOwners // the same all through a request
-	if s.own[kind]+bytes <= slight || s.held[kind] < Limit || isOwners && s.owners[kind] < ownersShare {
+	if kind != lent && s.own[takenSlight]+bytes <= slight {
+		kind = takenSlight
+	}
+	hasRoom, limit := s.own[takenSmall]+s.own[takenLarge] > 0, int64(Limit)
+	if hasRoom && kind == takenSmall {
+		limit += spare
+	}
+	isSlight := kind == takenSlight || kind == lent && s.own[lent]+bytes <= slight
+	if isSlight || s.held[kind] < limit || isOwners && s.owners[kind] < ownersShare {
 		s.add(kind, bytes)
-		return nil
+		return func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.add(kind, -bytes)
+		}, nil
+	}
+	if hasRoom && kind != lent {
+		return nil, nil
 	}
 	if s.freed == nil {
 		s.freed = make(chan struct{})
 	}
-	return s.freed
+	return nil, s.freed
 }
 
 func (s *share) add(kind int, bytes int64) {

@@ -101,3 +101,31 @@ func TestAListThatWaitsForRoomIsNotKeptMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestThatHasRoomNeverWaitsForMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r Room
+		var class []context.Context
+		for range Limit / large {
+			ctx, _ := r.Enter(login.With(t.Context(), func() bool { return false }))
+			class = append(class, ctx)
+			if err := Take(ctx, large); err != nil {
+				t.Fatal(err)
+			}
+		}
+		began := time.Now()
+		for _, ctx := range class {
+			if err := Take(ctx, large/4); err != nil {
+				t.Fatal("it cannot finish:", err)
+			}
+		}
+		for Take(class[0], large) == nil || Take(class[0], Limit) == nil {
+		}
+		if err := Take(class[1], slight); err != nil {
+			t.Error("a slight take, with no room to spare:", err)
+		}
+		if Take(class[1], Limit) == nil || r.held[takenSmall] > 2*Limit || time.Since(began) > 0 {
+			t.Errorf("%v bytes are held, after %v", r.held, time.Since(began))
+		}
+	})
+}

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"driftwood/client"
@@ -22,17 +23,11 @@ func (c *Courses) serveMarkdown(w http.ResponseWriter, r *http.Request, file Fou
 	if err != nil {
 		return false, err
 	}
-	turn, cancel := context.WithTimeout(r.Context(), due.Step(r.Context()))
-	defer cancel()
-	if c.renders.Acquire(turn, 1) != nil {
-		return false, api.Errorf(client.ErrRetryLater, "this node is formatting too many texts at once: retry in a moment, or add ?raw")
-	}
-	page, err := markdown.Render(file.Name, text)
-	c.renders.Release(1)
-	if err != nil {
+	page, _, err := room.Keep(r.Context(), 1, func() ([]byte, error) { return c.render(r.Context(), file.Name, text) })
+	if errors.Is(err, markdown.ErrTooIntricate) {
 		return false, nil // it can still be read as text
 	}
-	if err := room.Take(r.Context(), int64(len(page))); err != nil {
+	if err != nil {
 		return false, err
 	}
 	// It keeps its origin, so that the node's own page can frame it. It runs nothing, whatever the sifting may have missed.
@@ -42,4 +37,14 @@ func (c *Courses) serveMarkdown(w http.ResponseWriter, r *http.Request, file Fou
 	beginView(w.Header(), "text/html; charset=utf-8", int64(len(page)))
 	_, _ = w.Write(page) // a client that has left needs no answer
 	return true, nil
+}
+
+func (c *Courses) render(ctx context.Context, title string, text []byte) ([]byte, error) {
+	turn, cancel := context.WithTimeout(ctx, due.Step(ctx))
+	defer cancel()
+	if c.renders.Acquire(turn, 1) != nil {
+		return nil, api.Errorf(client.ErrRetryLater, "this node is formatting too many texts at once: retry in a moment, or add ?raw")
+	}
+	defer c.renders.Release(1)
+	return markdown.Render(title, text)
 }

@@ -3,21 +3,22 @@ package files
 import (
 	"archive/zip"
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/room"
 )
@@ -25,26 +26,31 @@ import (
 const (
 	// A zip ends with a list of its entries, which is held until then. maxZipped of them take about 100 MB.
 	maxZipped, roomPerZipped = 250_000, 400
-	// The files that come next are got meanwhile: many small ones, or the first parts of a few large.
-	zipAhead, zipAheadBytes = 64, 2 * manifest.MaxPartSize
+	// usualPath is the part of roomPerZipped that is for the path. Longer ones need more room, up to maxPaths in all.
+	usualPath, maxPaths = 200, maxZipped * 200
+	// measureTime is for adding up the paths beforehand. Those that it does not reach take their room while the zip is written.
+	measureTime = time.Second
 	// leftOutList is the entry that names the others which were taken down. No course has a file of that name.
 	leftOutList = manifest.ReservedPrefix + "taken-down.txt"
 )
 
+var errHugeZip = api.Errorf(client.ErrTooLarge, "a zip has %d files at most, with %d MB of paths: download the folders inside one by one, or use `driftwood fetch`",
+	maxZipped, maxPaths/1_000_000)
+
 // serveZip answers with a folder and all beneath it. It compresses nothing, for lectures and slides are compressed already.
 func (c *Courses) serveZip(w http.ResponseWriter, r *http.Request, folder Found) {
 	held := &heldStatus{ResponseWriter: w, call: r.Context()}
-	if folder.Count > maxZipped {
-		held.finish(api.Errorf(client.ErrTooLarge, "a zip has %d files at most: download the folders inside one by one, or use `driftwood fetch`", maxZipped))
+	title, _, _ := strings.Cut(r.PathValue("ref"), "@")
+	z := &zipper{library: c.Library, folder: folder, name: cmp.Or(r.URL.Query().Get("filename"), folder.Name, title)}
+	if err := manifest.CheckName(z.name); err != nil {
+		held.finish(api.Errorf(client.ErrInvalid, "%.300q cannot be a folder's name: %w", z.name, err))
 		return
 	}
-	title, _, _ := strings.Cut(r.PathValue("ref"), "@")
-	z := &zipper{library: c.Library, folder: folder, name: cmp.Or(folder.Name, title), room: semaphore.NewWeighted(zipAheadBytes)}
 	folder.MarkConfirmed(w)
 	w.Header().Set("Content-Type", "application/zip")
 	w.Header().Set("Content-Disposition", attachment(z.name+".zip"))
 	w.Header().Set("Cache-Control", "no-store")
-	err := room.Take(r.Context(), folder.Count*roomPerZipped)
+	err := z.takeRoom(r.Context())
 	if err == nil && r.Method != http.MethodHead {
 		err = z.write(api.WithStreaming(r.Context(), held.sent.Load), held)
 	}
@@ -54,111 +60,118 @@ func (c *Courses) serveZip(w http.ResponseWriter, r *http.Request, folder Found)
 	held.finish(err)
 }
 
-// A zipper has one goroutine walk the folder and begin its files, and another write them in that order.
 type zipper struct {
-	library *course.Library
-	folder  Found
-	name    string
-	room    *semaphore.Weighted
-	leftOut []string
+	library  *course.Library
+	folder   Found
+	name     string
+	pathRoom int64 // the bytes of paths for which it has room
+	paths    int64 // and those that it holds
 }
 
-// A zipEntry may be written once ready is closed.
-type zipEntry struct {
-	manifest.Entry
-	path   string
-	reader *course.Reader // of a file
-	err    error
-	ready  chan struct{}
-}
-
-func (e *zipEntry) room() int64 { return min(e.Size, manifest.MaxPartSize) }
-
-func (z *zipper) write(ctx context.Context, w io.Writer) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	entries := make(chan *zipEntry, zipAhead)
-	var walker errgroup.Group
-	walker.Go(func() error { return z.walk(ctx, entries) })
-	archive := zip.NewWriter(bufio.NewWriterSize(w, 64<<10)) // which it takes for its own, and flushes
-	for entry := range entries {
-		<-entry.ready
-		if err == nil {
-			err = z.add(archive, entry)
-		}
-		if err != nil {
-			cancel()
-		}
-		if entry.reader != nil {
-			entry.reader.Close()
-			z.room.Release(entry.room())
-		}
+func (z *zipper) takeRoom(ctx context.Context) error {
+	if z.folder.Count > maxZipped {
+		return errHugeZip
 	}
-	if err := cmp.Or(err, walker.Wait()); err != nil {
+	giveBack, err := room.Hold(ctx, z.folder.Count*roomPerZipped)
+	if err != nil {
 		return err
 	}
-	return z.finish(archive)
+	z.pathRoom = z.folder.Count * usualPath
+	paths := z.measurePaths(ctx)
+	if paths > maxPaths {
+		return errHugeZip
+	}
+	if paths <= z.pathRoom {
+		return nil
+	}
+	giveBack() // so that it may wait
+	z.pathRoom = paths
+	return room.Take(ctx, z.folder.Count*(roomPerZipped-usualPath)+paths)
 }
 
-func (z *zipper) walk(ctx context.Context, entries chan<- *zipEntry) error {
-	defer close(entries)
-	atOnce := make(chan struct{})
-	close(atOnce)
-	gone := func(path string) { entries <- &zipEntry{path: path, err: client.ErrGone, ready: atOnce} }
-	return z.library.WalkAround(ctx, z.folder.Entry, gone, func(path string, entry manifest.Entry) error {
-		e := &zipEntry{Entry: entry, path: path, ready: atOnce}
-		if !entry.IsFolder() {
-			if err := z.room.Acquire(ctx, e.room()); err != nil {
-				return err
-			}
-			e.reader, e.ready = z.library.NewReader(ctx, entry), make(chan struct{})
-			e.reader.Steady = true
-			go func() {
-				defer close(e.ready)
-				_, _ = e.reader.Read(nil) // which gets its first part
-				e.err = e.reader.Err()
-			}()
+// measurePaths returns how many bytes the paths have at least.
+func (z *zipper) measurePaths(ctx context.Context) (paths int64) {
+	ctx, cancel := context.WithTimeout(ctx, due.Patience(ctx, measureTime))
+	defer cancel()
+	_ = z.library.WalkAround(ctx, z.folder.Entry, func(string) {}, func(name string, _ manifest.Entry) error { // write meets any failure again
+		if paths += z.pathSize(name); paths > maxPaths {
+			return errHugeZip
 		}
-		entries <- e
-		return nil
+		return ctx.Err()
 	})
+	return paths
+}
+
+func (z *zipper) pathSize(name string) int64 { return int64(len(z.name) + len(name)) }
+
+// holdPath accounts for a path that is kept until the zip ends.
+func (z *zipper) holdPath(ctx context.Context, name string) error {
+	if z.paths += z.pathSize(name); z.paths > maxPaths {
+		return errHugeZip
+	}
+	lacking := max(z.paths-z.pathRoom, 0)
+	z.pathRoom += lacking
+	return room.Take(ctx, lacking)
 }
 
 var zipModes = map[manifest.Kind]fs.FileMode{manifest.KindFolder: fs.ModeDir | 0o755, manifest.KindFile: 0o644, manifest.KindProgram: 0o755}
 
-func (z *zipper) add(archive *zip.Writer, e *zipEntry) error {
-	if errors.Is(e.err, client.ErrGone) {
-		z.leftOut = append(z.leftOut, e.path+"\n")
-		return nil
-	}
-	if e.err != nil {
-		return e.err
-	}
-	content, err := z.create(archive, e.path, zipModes[e.Kind])
-	if err == nil && e.reader != nil {
-		_, err = io.Copy(content, io.LimitReader(e.reader, e.Size)) // the limit spares a small file a large buffer
-	}
-	return err
-}
-
-func (z *zipper) create(archive *zip.Writer, name string, mode fs.FileMode) (io.Writer, error) {
-	header := &zip.FileHeader{Name: path.Join(z.name, name), Method: zip.Store, Modified: z.folder.Date()}
-	header.SetMode(mode)
-	if mode.IsDir() {
-		header.Name += "/"
-	}
-	return archive.CreateHeader(header)
-}
-
-func (z *zipper) finish(archive *zip.Writer) error {
-	if len(z.leftOut) > 0 {
-		list, err := z.create(archive, leftOutList, 0o644)
-		if err == nil {
-			_, err = io.WriteString(list, strings.Join(z.leftOut, ""))
-		}
-		if err != nil {
+func (z *zipper) write(ctx context.Context, w io.Writer) error {
+	archive := zip.NewWriter(bufio.NewWriterSize(w, 64<<10)) // which it takes for its own, and flushes
+	archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return plainBlocks{w}, nil })
+	add := func(name string, entry manifest.Entry, content io.Reader) error {
+		if err := z.holdPath(ctx, name); err != nil {
 			return err
 		}
+		header := &zip.FileHeader{Name: path.Join(z.name, name), Method: zip.Deflate, Modified: z.folder.Date()}
+		if header.SetMode(zipModes[entry.Kind]); entry.IsFolder() {
+			header.Name += "/"
+		}
+		file, err := archive.CreateHeader(header)
+		if err == nil && !entry.IsFolder() {
+			_, err = io.Copy(file, io.LimitReader(content, entry.Size)) // the limit spares a small file a large buffer
+		}
+		if err == nil && due.Patience(ctx, due.Limit) <= 0 { // the answer must begin, however little there is
+			err = archive.Flush()
+		}
+		return err
+	}
+	var leftOut bytes.Buffer
+	var unlisted error
+	err := z.library.ReadTree(ctx, z.folder.Entry, func(name string) {
+		if unlisted = cmp.Or(unlisted, z.holdPath(ctx, name)); unlisted == nil {
+			leftOut.WriteString(name + "\n")
+		}
+	}, add)
+	if err = cmp.Or(err, unlisted); err == nil && leftOut.Len() > 0 {
+		err = add(leftOutList, manifest.Entry{Kind: manifest.KindFile, Size: int64(leftOut.Len())}, &leftOut)
+	}
+	if err != nil {
+		return err
 	}
 	return archive.Close()
+}
+
+// plainBlocks writes Deflate's uncompressed blocks (RFC 1951, 3.2.4). Unlike a stored entry they show where they end, which
+// readers of a stream need, such as Java's. compress/flate would write the same, but takes most of a megabyte for each zip.
+type plainBlocks struct{ w io.Writer }
+
+func (b plainBlocks) Write(p []byte) (written int, _ error) {
+	for block := range slices.Chunk(p, math.MaxUint16) {
+		low, high := byte(len(block)), byte(len(block)>>8)
+		if _, err := b.w.Write([]byte{0, low, high, ^low, ^high}); err != nil {
+			return written, err
+		}
+		n, err := b.w.Write(block)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// Close writes the last block, which is empty.
+func (b plainBlocks) Close() error {
+	_, err := b.w.Write([]byte{1, 0, 0, 0xff, 0xff})
+	return err
 }

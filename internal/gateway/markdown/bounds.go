@@ -33,7 +33,13 @@ func convert(source []byte) (_ []byte, err error) {
 	}()
 	work := &boundedWork{Context: parser.NewContext(parser.WithIDs(anchors{})), until: time.Now().Add(maxTime), delimiters: 2 * bytes.Count(source, []byte(`\|`))}
 	document := dialect.Parser().Parse(boundedReader{text.NewReader(source), work}, parser.WithContext(work))
-	err = dialect.Renderer().Render(work, source, document)
+	if err := dialect.Renderer().Render(work, source, document); err != nil {
+		return nil, err
+	}
+	unsifted := work.html
+	work.html, work.until = bytes.Buffer{}, time.Now().Add(maxTime)
+	err = harmless.SanitizeReaderToWriter(&unsifted, work) // its escapes can make a page five times as long
+	work.check()
 	return work.html.Bytes(), err
 }
 

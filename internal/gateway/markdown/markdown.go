@@ -52,11 +52,11 @@ var pageTemplate = template.Must(template.New("").Parse(frame))
 // Render returns a whole page for a text in UTF-8.
 func Render(title string, text []byte) ([]byte, error) {
 	text = []byte(lineEnds.Replace(string(text)))
-	unsifted, err := convert(text[len(frontMatter.Find(text)):])
+	body, err := convert(text[len(frontMatter.Find(text)):])
 	if err != nil {
 		return nil, err
 	}
 	var page bytes.Buffer
-	err = pageTemplate.Execute(&page, map[string]any{"Title": title, "Body": template.HTML(harmless.SanitizeBytes(unsifted))})
+	err = pageTemplate.Execute(&page, map[string]any{"Title": title, "Body": template.HTML(body)})
 	return page.Bytes(), err
 }
