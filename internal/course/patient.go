@@ -1,6 +1,7 @@
 package course
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -88,7 +89,18 @@ func (p patient) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
 	return client.Retry(ctx, due.Patience(ctx, p.patience), func() ([]byte, error) { return p.store.ReadNote(ctx, key) })
 }
 
+// retry is for puts. It looks at the call's deadline after each try, since that moves with the call's other bytes.
 func (p patient) retry(ctx context.Context, attempt func() error) error {
-	_, err := client.Retry(ctx, due.Patience(ctx, p.patience), func() (struct{}, error) { return struct{}{}, attempt() })
-	return err
+	var late error
+	_, err := client.Retry(ctx, p.patience, func() (_ struct{}, err error) {
+		began := time.Now()
+		if err = attempt(); err == nil || time.Since(began) > due.Limit { // only bytes on the wire make a put that long
+			due.Moved(ctx, due.PutAgain)
+		}
+		if due.Patience(ctx, p.patience) <= 0 {
+			late, err = err, nil
+		}
+		return struct{}{}, err
+	})
+	return cmp.Or(err, late)
 }

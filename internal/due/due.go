@@ -4,7 +4,7 @@ package due
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -12,50 +12,80 @@ const (
 	// Limit keeps a call within the API's ten seconds. The rest is for an overloaded machine, where a call waits
 	// before it is read and again before it is answered.
 	Limit = 8 * time.Second
-	// leastStep lets a call go on whose earlier steps were slow, but succeeded.
+	// PutAgain is for how long after an upload last moved a put of it may be tried again. A put takes up to seven seconds to fail.
+	PutAgain = 2 * time.Second
+	// leastStep lets a call go on after its deadline, until one such step has failed.
 	leastStep = time.Second
 )
 
-// A deadline is nil once it has been met.
-type deadline = atomic.Pointer[time.Time]
+type call struct {
+	mu       sync.Mutex
+	deadline time.Time // zero once it has been met
+	isSpent  bool
+}
 
 type key struct{}
 
+// with does nothing outside a call.
+func with(ctx context.Context, do func(*call)) {
+	if c, _ := ctx.Value(key{}).(*call); c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		do(c)
+	}
+}
+
 // Start begins a call.
 func Start(ctx context.Context) context.Context {
-	ctx = context.WithValue(ctx, key{}, new(deadline))
-	Resume(ctx, Limit)
-	return ctx
+	return context.WithValue(ctx, key{}, &call{deadline: time.Now().Add(Limit)})
 }
 
 // Met lifts the call's deadline.
 func Met(ctx context.Context) {
-	if d, _ := ctx.Value(key{}).(*deadline); d != nil {
-		d.Store(nil)
-	}
+	with(ctx, func(c *call) { c.deadline, c.isSpent = time.Time{}, false })
+}
+
+// Moved notes that bytes of the call have just crossed the wire. If it has a deadline, that is now at least so far off.
+func Moved(ctx context.Context, left time.Duration) {
+	with(ctx, func(c *call) {
+		if at := time.Now().Add(left); !c.deadline.IsZero() && at.After(c.deadline) {
+			c.deadline, c.isSpent = at, false
+		}
+	})
 }
 
 // Resume gives a call a deadline again, that far from now.
 func Resume(ctx context.Context, left time.Duration) {
-	if d, _ := ctx.Value(key{}).(*deadline); d != nil {
-		d.Store(new(time.Now().Add(left)))
-	}
+	with(ctx, func(c *call) { c.deadline, c.isSpent = time.Now().Add(left), false })
+}
+
+// Failed notes that a step has failed. If that took time from beyond the deadline, later steps get none.
+func Failed(ctx context.Context) {
+	with(ctx, func(c *call) { c.isSpent = !c.deadline.IsZero() && time.Since(c.deadline) > leastStep/2 })
 }
 
 // Without is for work that a call starts, and that outlives it.
 func Without(ctx context.Context) context.Context {
-	return context.WithValue(ctx, key{}, (*deadline)(nil))
+	return context.WithValue(ctx, key{}, (*call)(nil))
 }
 
 // Patience is for how long a step may be tried again: at most for wanted.
 func Patience(ctx context.Context, wanted time.Duration) time.Duration {
-	if d, _ := ctx.Value(key{}).(*deadline); d != nil {
-		if at := d.Load(); at != nil {
-			return min(wanted, time.Until(*at))
+	with(ctx, func(c *call) {
+		if !c.deadline.IsZero() {
+			wanted = min(wanted, time.Until(c.deadline))
 		}
-	}
+	})
 	return wanted
 }
 
 // Step is how long one try of a step may take.
-func Step(ctx context.Context) time.Duration { return max(Patience(ctx, Limit), leastStep) }
+func Step(ctx context.Context) time.Duration {
+	step := max(Patience(ctx, Limit), leastStep)
+	with(ctx, func(c *call) {
+		if c.isSpent {
+			step = 0
+		}
+	})
+	return step
+}

@@ -8,6 +8,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/core"
+	"driftwood/internal/due"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/partition"
@@ -30,7 +31,7 @@ func (n *Node) Lookup(ctx context.Context, key blob.Key) (client.Route, error) {
 
 // Where implements api.Node.
 func (n *Node) Where(ctx context.Context, key blob.Key) (client.Placement, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Placement, error)) {
 		// Holders do not tell their roles, but the window has those of all that are still keepers.

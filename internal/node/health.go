@@ -9,6 +9,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/core"
+	"driftwood/internal/due"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/health"
 	"driftwood/internal/verdict"
@@ -25,7 +26,7 @@ func (n *Node) describeMachine(now peer.Time) health.Machine {
 
 // Health implements api.Fleet.
 func (n *Node) Health(ctx context.Context) (client.Health, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Health, error)) {
 		n.core.Storage.Health.Fleet(now, func(now peer.Time, sum health.Sum) { answer(n.judge(now, sum), nil) })

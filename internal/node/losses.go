@@ -6,6 +6,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/core"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -24,7 +25,7 @@ func (n *Node) Lost(ctx context.Context, query client.LossQuery) (client.Losses,
 	if badFirst != nil || badLast != nil || last < first {
 		return client.Losses{}, api.Errorf(client.ErrInvalid, "first and last must be 16 hex digits each, in that order")
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Losses, error)) {
 		if !n.core.Storage.Health.Warranted(now, n.config.Credential.ID, query.Warrant) { // as the keeper would find too

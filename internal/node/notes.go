@@ -8,6 +8,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/core"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
@@ -28,7 +29,7 @@ func (n *Node) Notes(ctx context.Context, from blob.Key) (keys []blob.Key, compl
 
 // List implements api.Lister.
 func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	if err := n.catchUp(ctx); err != nil { // the caller will judge the notes by the orders
 		return api.Page{}, err

@@ -6,10 +6,10 @@
 
 **Fix.** A body that ends within one part has a deadline again. Its put is tried again only in the first two seconds.
 
-**Cost.** A small upload no longer rides out trouble of over two seconds, so its client must send it again, as git-lfs does. The parts of a large one keep their 15 s, since one failure would waste all the others.
+**Cost.** A small upload no longer rides out trouble of over two seconds, so its client must send it again, as git-lfs does.
 
 **Test.** `TestASmallFileThatCannotBeStoredIsRefusedInTenSeconds`.
 
 A second check found a small file refused after 22 s behind a large one's parts. One whose length is given now has a window of its own (`TestASmallFileWaitsBehindNoLargeOne`).
 
-**Still open.** A large file is refused late, and so is a small one that first waited for its turn among eight others (`TestALargeFileThatCannotBeStoredIsRefusedInTenSeconds`).
+Large files have [an entry of their own](large-uploads-refused-late.md).

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,6 +43,7 @@ type Courses struct {
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted
+	stalled  atomic.Pointer[time.Time] // when an upload last ended for want of headway
 	renders  *semaphore.Weighted
 	window   course.SharedWindow
 }
@@ -119,7 +121,7 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	edition, err := client.Retry(ctx, due.Patience(ctx, patience), func() (names.Resolved, error) { return c.registry.Recent(ctx, name) })
+	edition, err := c.newest(ctx, name)
 	if err != nil {
 		return Found{}, err
 	}
@@ -128,6 +130,10 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
 		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, edition.Number, path)
 	}
 	return Found{Entry: entry, Edition: &edition, asked: name, path: path}, err
+}
+
+func (c *Courses) newest(ctx context.Context, name names.Name) (names.Resolved, error) {
+	return client.Retry(ctx, due.Patience(ctx, patience), func() (names.Resolved, error) { return c.registry.Recent(ctx, name) })
 }
 
 // ErrNoPin is for the gateways whose clients could not carry ?edition= from a listing to its files.
@@ -139,11 +145,18 @@ func (c *Courses) findAsked(r *http.Request, ref, path string) (Found, error) {
 	if _, notKey := blob.ParseKey(ref); pins != nil && (len(pins) > 1 || !names.IsID(pins[0]) || notKey == nil) {
 		return Found{}, fmt.Errorf("%w: ?edition= goes with a course's name, and wants one ID: the edition's number, a hyphen, and the first 12 digits of its key", client.ErrInvalid)
 	}
-	found, err := c.Find(r.Context(), ref, path)
-	if pins == nil || found.Edition == nil {
-		return found, err
+	if pins == nil {
+		return c.Find(r.Context(), ref, path)
 	}
-	return c.InEdition(r.Context(), found, pins[0], path)
+	name, err := names.Parse(ref)
+	if err != nil {
+		return Found{}, err
+	}
+	newest, err := c.newest(r.Context(), name)
+	if err != nil {
+		return Found{}, err
+	}
+	return c.InEdition(r.Context(), Found{Edition: &newest}, pins[0], path)
 }
 
 // InEdition returns what is at path in one edition of the course that Find has led to. An earlier one is never confirmed.

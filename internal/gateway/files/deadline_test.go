@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,7 +20,7 @@ import (
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
-	"driftwood/internal/known"
+	"driftwood/internal/gateway/files/filestest"
 )
 
 // cutOff is a node whose gets fail, after a while or when their time is up.
@@ -97,7 +98,6 @@ func TestASmallFileWaitsBehindNoLargeOne(t *testing.T) {
 }
 
 func TestALargeFileThatCannotBeStoredIsRefusedInTenSeconds(t *testing.T) {
-	known.Issue(t, "refused after (1|2).\\.")
 	if large, _ := uploadBehindALargeFile(t); large > 10*time.Second {
 		t.Errorf("it was refused after %.1f s", large.Seconds())
 	}
@@ -109,4 +109,68 @@ func askServer(server *api.Server, request *http.Request) (*httptest.ResponseRec
 	answer, began := httptest.NewRecorder(), time.Now()
 	server.ServeHTTP(answer, request)
 	return answer, time.Since(began)
+}
+
+func TestAFileThatWaitedForItsTurnIsRefusedInTenSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := cutOff{after: 7 * time.Second}
+		server := serverOf(files.InProcess(node, node))
+		var calls sync.WaitGroup
+		for range 9 {
+			calls.Go(func() {
+				unsized := io.MultiReader(strings.NewReader("small"))
+				if answer, took := askServer(server, httptest.NewRequest("POST", "http://localhost/v1/files", unsized)); took > 10*time.Second {
+					t.Errorf("%d after %v", answer.Code, took)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
+
+func TestALargeFileRidesOutAPutThatFailsWhileOthersSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := coursetest.NewStore()
+		var puts atomic.Int64
+		store.Before(func(call coursetest.Call) error {
+			if call.Method != "Put" {
+				return nil
+			}
+			if time.Sleep(6 * time.Second); puts.Add(1) > 1 {
+				return nil
+			}
+			time.Sleep(time.Second)
+			return client.ErrRetryLater
+		})
+		answer, _ := askServer(serverOf(store), httptest.NewRequest("POST", "http://localhost/v1/files", bytes.NewReader(coursetest.Random(1, 9<<20))))
+		if answer.Code != http.StatusCreated {
+			t.Error(answer.Code, answer.Body)
+		}
+	})
+}
+
+func TestStepsThatFailInTurnShareOneDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, ctx, began := files.InProcess(cutOff{after: time.Minute}, nil), due.Start(t.Context()), time.Now()
+		for range 5 {
+			_, _ = store.Get(ctx, blob.Key{}, 1)
+		}
+		if took := time.Since(began); took > 10*time.Second {
+			t.Error("they took", took)
+		}
+	})
+}
+
+func TestAPinnedEditionNeedsNothingOfTheNewest(t *testing.T) {
+	g := filestest.Start(t)
+	old, newest := g.Publish("c", g.Store.AddSmallFile("a", "old")), g.Publish("c", g.Store.AddFolder("a", g.Store.AddSmallFile("b", "new")))
+	g.Store.Before(func(call coursetest.Call) error {
+		if call.Method == "Get" && call.Key.String() != old.Key {
+			t.Errorf("it got %v, of edition %d", call.Key, newest.Number)
+		}
+		return nil
+	})
+	if got := g.Do("GET", "/files/c/a/b?edition=1-"+old.Key[:12], ""); got.StatusCode != http.StatusNotFound {
+		t.Error(got.StatusCode, got.Text)
+	}
 }

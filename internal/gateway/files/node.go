@@ -11,6 +11,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/ring"
 )
@@ -25,7 +26,7 @@ type inProcess struct {
 
 func (s inProcess) Put(ctx context.Context, key blob.Key, body []byte) error {
 	_, err := s.node.Put(ctx, bytes.NewReader(body), int64(len(body)), &key)
-	return withKind(err)
+	return outcome(ctx, err)
 }
 
 func (s inProcess) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
@@ -40,7 +41,10 @@ func (s inProcess) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, 
 func (s inProcess) Lend(ctx context.Context, key blob.Key, limit int64) (course.Body, error) {
 	fetched, err := s.node.Get(ctx, key)
 	if err != nil {
-		return course.Body{}, withKind(err)
+		return course.Body{}, outcome(ctx, err)
+	}
+	if len(fetched.Steps) > 0 { // it came from the network
+		due.Moved(ctx, 0)
 	}
 	size, err := fetched.Body.Seek(0, io.SeekEnd)
 	if err == nil {
@@ -51,29 +55,29 @@ func (s inProcess) Lend(ctx context.Context, key blob.Key, limit int64) (course.
 	}
 	if err != nil {
 		fetched.Body.Close()
-		return course.Body{}, withKind(err)
+		return course.Body{}, outcome(ctx, err)
 	}
 	return course.Body{ReadSeekCloser: fetched.Body, Size: size}, nil
 }
 
 func (s inProcess) Copies(ctx context.Context, key blob.Key) (int, error) {
 	placement, err := s.node.Where(ctx, key)
-	return len(placement.Holders), withKind(err)
+	return len(placement.Holders), outcome(ctx, err)
 }
 
 func (s inProcess) Verify(ctx context.Context, keys []blob.Key) ([]blob.Key, error) {
 	safe, err := s.node.Verify(ctx, keys)
-	return safe, withKind(err)
+	return safe, outcome(ctx, err)
 }
 
 func (s inProcess) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
 	gone, err := s.node.TakenDown(ctx, key)
-	return gone, withKind(err)
+	return gone, outcome(ctx, err)
 }
 
 func (s inProcess) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
 	_, err := s.node.PostNote(ctx, blob.LabelFor(label), serial, text)
-	return withKind(err)
+	return outcome(ctx, err)
 }
 
 func (s inProcess) Notes(ctx context.Context, label string, from ring.ID) (course.Listing, error) {
@@ -82,17 +86,23 @@ func (s inProcess) Notes(ctx context.Context, label string, from ring.ID) (cours
 
 func (s inProcess) NotesBelow(ctx context.Context, label string, from ring.ID, serial uint32) (course.Listing, error) {
 	page, err := s.lister.List(ctx, blob.LabelFor(label).KeyAt(from, serial))
-	return course.Listing(page), withKind(err)
+	return course.Listing(page), outcome(ctx, err)
 }
 
 func (s inProcess) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
 	text, err := s.node.ReadNote(ctx, key)
-	return text, withKind(err)
+	return text, outcome(ctx, err)
 }
 
-// withKind reads an error of no kind as "retry later", as the HTTP API does.
-func withKind(err error) error {
-	if err != nil && client.StatusOf(err) == http.StatusServiceUnavailable && !errors.Is(err, client.ErrRetryLater) {
+// outcome tells the call of a step that has failed. It reads an error of no kind as "retry later", as the HTTP API does.
+func outcome(ctx context.Context, err error) error {
+	if err == nil || client.StatusOf(err) != http.StatusServiceUnavailable {
+		return err
+	}
+	if ctx.Err() != context.Canceled { // or else the step was no longer wanted
+		due.Failed(ctx)
+	}
+	if !errors.Is(err, client.ErrRetryLater) {
 		return api.Errorf(client.ErrRetryLater, "%w", err)
 	}
 	return err

@@ -22,30 +22,35 @@ func (c *Courses) BeginUpload(r *http.Request) (ctx context.Context, done func()
 	if size < 0 || size > manifest.MaxPartSize {
 		ctx, size = c.window.Share(ctx), manifest.MaxPartSize
 	}
-	turn, cancel := context.WithTimeout(r.Context(), due.Step(r.Context()))
+	began := time.Now()
+	turn, cancel := context.WithTimeout(ctx, due.Step(ctx))
 	defer cancel()
 	if c.uploads.Acquire(turn, size) != nil {
 		return nil, nil, api.Errorf(client.ErrRetryLater, "this node is taking too many files at once: retry in a moment")
 	}
-	return ctx, func() { c.uploads.Release(size) }, nil
+	if stalled := c.stalled.Load(); stalled != nil && stalled.Sub(began) > due.PutAgain { // it has no time to find that out for itself
+		c.uploads.Release(size)
+		return nil, nil, api.Errorf(client.ErrRetryLater, "the files before this one could not be stored: retry in a moment")
+	}
+	return ctx, func() {
+		if due.Patience(ctx, due.Limit) <= 0 {
+			c.stalled.Store(new(time.Now()))
+		}
+		c.uploads.Release(size)
+	}, nil
 }
 
-// Upload is api.Upload for a file. One that proves small is answered within ten seconds of its last byte, since its client
-// can send it again for little. A put takes up to seven of those, so one may be tried again only in the first two.
+// Upload is api.Upload for what is published. If that cannot be stored, it is refused within ten seconds of when it last moved.
 func Upload(w http.ResponseWriter, r *http.Request) io.Reader {
-	return &upload{body: api.Upload(w, r), call: r.Context()}
+	return upload{api.Upload(w, r), r.Context()}
 }
 
 type upload struct {
 	body io.Reader
 	call context.Context
-	size int64
 }
 
-func (u *upload) Read(p []byte) (int, error) {
-	n, err := u.body.Read(p)
-	if u.size += int64(n); err == io.EOF && u.size <= manifest.MaxPartSize {
-		due.Resume(u.call, 2*time.Second)
-	}
-	return n, err
+func (u upload) Read(p []byte) (int, error) {
+	defer due.Resume(u.call, due.PutAgain)
+	return u.body.Read(p)
 }

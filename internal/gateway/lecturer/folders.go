@@ -1,6 +1,7 @@
 package lecturer
 
 import (
+	"bytes"
 	"io"
 	"mime"
 	"mime/multipart"
@@ -14,6 +15,7 @@ import (
 	"driftwood/internal/course/publish"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
+	"driftwood/internal/room"
 )
 
 // maxOffers is about 130 bytes for each file of the largest upload, and maxJoin holds thousands of keys.
@@ -21,9 +23,9 @@ const maxOffers, maxJoin = 32 << 20, 1 << 20
 
 // plan is a dry run of an upload: it says which of a folder's files to send.
 func (g gateway) plan(w http.ResponseWriter, r *http.Request) error {
-	var offers []publish.Offer
-	if err := api.ReadJSON(http.MaxBytesReader(w, r.Body, maxOffers), &offers); err != nil {
-		return api.Errorf(client.ErrInvalid, `want [{"path", "size"}], of %d bytes at most: %w`, maxOffers, err)
+	offers, err := readOffers(w, r)
+	if err != nil {
+		return err
 	}
 	plan, err := publish.PlanUpload(r.Context(), offers)
 	if err != nil {
@@ -42,6 +44,38 @@ func (g gateway) plan(w http.ResponseWriter, r *http.Request) error {
 	}{paths, plan.Size, plan.LeftOut, plan.Unportable, plan.Unmatched})
 }
 
+// readOffers takes room for all that is made of them.
+func readOffers(w http.ResponseWriter, r *http.Request) (offers []publish.Offer, _ error) {
+	const growth = 16
+	size := int64(maxOffers)
+	if r.ContentLength >= 0 {
+		size = min(size, r.ContentLength)
+	}
+	if err := room.Take(r.Context(), growth*size); err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxOffers))
+	var counted []unparsed
+	if err == nil {
+		err = api.ReadJSON(bytes.NewReader(text), &counted)
+	}
+	if len(counted) > publish.MaxUploaded {
+		return nil, api.Errorf(client.ErrInvalid, "an upload takes %d files at most: use `driftwood publish`", publish.MaxUploaded)
+	}
+	if err == nil {
+		err = api.ReadJSON(bytes.NewReader(text), &offers)
+	}
+	if err != nil {
+		return nil, api.Errorf(client.ErrInvalid, `want [{"path", "size"}], of %d bytes at most: %w`, maxOffers, err)
+	}
+	return offers, nil
+}
+
+// unparsed stands for any JSON value, and takes no memory.
+type unparsed struct{}
+
+func (*unparsed) UnmarshalJSON([]byte) error { return nil }
+
 // upload publishes a form's files as a folder. Each field is named by its file's path, escaped as in a URL.
 func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // with no boundary, the first part fails
@@ -50,7 +84,7 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer done()
-	form := multipart.NewReader(io.MultiReader(api.Upload(w, r), strings.NewReader("\r\n"), cutShort{}), params["boundary"])
+	form := multipart.NewReader(io.MultiReader(files.Upload(w, r), strings.NewReader("\r\n"), cutShort{}), params["boundary"])
 	result, err := publish.Upload(ctx, g.Store, func() (string, io.Reader, error) {
 		part, err := form.NextRawPart()
 		if err != nil {

@@ -83,3 +83,10 @@ func TestABadUploadMakesNoFolder(t *testing.T) {
 		t.Errorf("half a form gave %s", got.Text)
 	}
 }
+
+func TestAPlanOfTooManyFilesIsRefusedBeforeTheyAreParsed(t *testing.T) {
+	got := filestest.Start(t, Register).Do("POST", "/v1/folders/plan", "["+strings.Repeat("{},", 250_000)+"{}]")
+	if got.StatusCode != 400 || !strings.Contains(got.Text, "250000 files at most") {
+		t.Error(got.StatusCode, got.Text)
+	}
+}

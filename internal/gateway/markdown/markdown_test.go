@@ -64,6 +64,7 @@ func TestTextsThatCostTheirSquareAreGivenUp(t *testing.T) {
 		"table":       half("|a")[:1<<17] + "\n" + half("|-")[:1<<17] + "\n" + half("a\n"),
 		"references":  "[a]: " + half("x") + "\n\n" + half("[a] "),
 		"definitions": half("[a]: b\n"),
+		"escapes":     "[a]: /?" + strings.Repeat("'", 3900) + "\n\n" + strings.Repeat("[a].", 1000),
 		"emphasis":    half("*a_ "),
 	}
 	if !testing.Short() {

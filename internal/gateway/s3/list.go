@@ -14,10 +14,14 @@ import (
 	"driftwood/client"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
+	"driftwood/internal/room"
 )
 
 const (
 	maxKeys = 1000
+	// A page takes roomPerKey for each key that it may have, and ends early if its keys need more.
+	// A key needs keyOverhead, and thrice its length once it is escaped.
+	roomPerKey, keyOverhead = 1 << 10, 256
 	// pageTime ends a page early, as S3 allows, where each key needs another folder from the network.
 	pageTime = 2 * time.Second
 	// Put after a key, these make the next one possible, and one beyond all that begin with it. No UTF-8 has the second.
@@ -113,18 +117,23 @@ func (g gateway) resume(ctx context.Context, bucket files.Found, token string) (
 }
 
 func (g gateway) fill(ctx context.Context, p *page, bucket files.Found) error {
+	free := min(int64(p.MaxKeys), bucket.Count) * roomPerKey
+	if err := room.Take(ctx, free); err != nil {
+		return err
+	}
 	keys := seeker{g.courses.Library, p.needsNothingIn}
 	for began := time.Now(); p.MaxKeys > 0; {
 		next, err := keys.first(ctx, object{entry: bucket.Entry}, p.from())
 		if err != nil || next.key == "" || !strings.HasPrefix(next.key, p.Prefix) {
 			return err
 		}
-		isLate := p.KeyCount > 0 && time.Since(began) > pageTime
-		p.IsTruncated = p.KeyCount == p.MaxKeys || isLate
+		endsEarly := p.KeyCount > 0 && (free <= 0 || time.Since(began) > pageTime)
+		p.IsTruncated = p.KeyCount == p.MaxKeys || endsEarly
 		if p.IsTruncated {
 			break
 		}
 		p.add(next.key, bucket.Child(next.entry))
+		free -= keyOverhead + 3*int64(len(next.key))
 	}
 	return nil
 }

@@ -8,12 +8,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
+	"driftwood/internal/room"
 )
 
 // listPage returns a page's keys and prefixes, and moves query on to the next.
@@ -156,4 +158,46 @@ func BenchmarkTheLastTenKeys(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAPageOfLongKeysEndsEarly(t *testing.T) {
+	g := filestest.Start(t, Register)
+	var entries []manifest.Entry
+	for i := range maxKeys {
+		entries = append(entries, g.Store.AddSmallFile(fmt.Sprintf("%04d", i), "x"))
+	}
+	for range 8 {
+		entries = []manifest.Entry{g.Store.AddFolder(strings.Repeat("a", 250), entries...)}
+	}
+	g.Publish("c", entries...)
+	listed, query := 0, url.Values{"list-type": {"2"}}
+	for more := true; more; {
+		var keys []string
+		keys, more = listPage(t, g, "c", query)
+		if listed += len(keys); len(strings.Join(keys, "")) > 1<<20 {
+			t.Fatalf("a page holds %d such keys", len(keys))
+		}
+	}
+	if listed != maxKeys {
+		t.Errorf("%d keys were listed", listed)
+	}
+}
+
+func TestAListingNeedsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := coursetest.NewStore()
+		var entries []manifest.Entry
+		for i := range maxKeys {
+			entries = append(entries, store.AddSmallFile(fmt.Sprintf("%04d", i), "x"))
+		}
+		g, bucket := gateway{courses: &files.Courses{Library: course.NewLibrary(store)}}, files.Found{Entry: store.AddFolder("", entries...)}
+		var node room.Room
+		for range 100 {
+			unread, _ := node.Enter(t.Context())
+			if g.fill(unread, &page{MaxKeys: maxKeys}, bucket) != nil {
+				return
+			}
+		}
+		t.Error("a hundred full pages are held at once")
+	})
 }
