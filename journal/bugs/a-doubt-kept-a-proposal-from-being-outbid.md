@@ -1,6 +1,6 @@
 # A doubt kept a proposal from being outbid
 
-**Open.** All figures are simulated, at 80059352.
+**Open.** All figures are simulated. Those of the first storm are from 80059352.
 
 **How it showed.** Storm 53000238 broke "puts and 404s work again". After cuts and the power cuts of two campuses, 75 s into the calm, one leader had 16,035 partitions in doubt and another had 696. Every machine was running.
 
@@ -20,8 +20,17 @@ The judge gives no vouch while a doubt is unexplained, and so it stopped there.
 
 **No small fix.** Taking the hand-off without the proposal is unsafe: the laptop may have helped to open it, and its hand-off is how the others learn of that.
 The leader could call the proposal's own members, and believe it once enough of them have answered to retire it. That changes what a rogue can make a leader do, and needs the attacks run again.
+The rule to try is in `weigh`: if the history waits for the teller, and an unopened proposal is all that stands in the way, add to its `judges` those of its own members that answer a call.
+Such calls must draw on the teller's budget for rumours, and a proposal that cannot be retired without its teller must still be refused.
 
-**Test.** `TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut` replays the seed. [Cheaper messages](../decisions/less-to-say.md) have since dealt it anew, and it passes with no fix, so only that commit shows the bug.
+**Test.** `TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut` is a script. Five of a list of twelve reboot while its one laptop is cut off, and the laptop is given a proposal of nine running laptops that nobody else has heard of.
+It failed on 16 seeds of 16. The same story without the proposal passed on all 16, and is a test too. With a throwaway change by which `weigh` takes such a proposal unasked, it passed on 4 of 4. That confirms the cause, but is no fix, since a rogue could then name machines that do not exist.
 
-Storm 55000352 has the same symptom at ac540078: 724 partitions are in doubt, five more minutes change nothing, and a vouch ends it in 3 s. That its cause is the same was not confirmed. `TestOnlyAGapWaitsForAVouchOnceEveryMachineIsBack` replays it, and has passed with no fix since [readers hail all homes at once](students-of-a-dead-campus.md).
-Storm 54000878 left 1,268 partitions in doubt at aa0f7947, and was not traced either.
+## A storm that only looked the same
+
+Storm 55000352 ends with the same complaint at ac540078 and 83ccac27, and we had guessed at the same cause. A trace at 83ccac27 shows another: its doubting leader refused no report.
+Eight members of a list had rebooted, and a ninth was destroyed. That one had handed off, but the only running node that knew so was a newcomer far round the ring, which was in none of the partition's configurations. No leader has a reason to ask it.
+The judge merges the histories of all running nodes (`World.stuck`), and so took the doubt for needless. But the rebooted and the dead were a quorum, for which the contract allows an order, and a vouch ended it in 3 s.
+So the judge asked too much. It has not been changed, and can fail another storm in this way.
+
+Storm 54000878 left 1,268 partitions in doubt at aa0f7947, and was not traced.
