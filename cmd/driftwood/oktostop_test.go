@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -103,5 +104,21 @@ func TestAPlanTellsOfTheLabsThatItLeavesOutAndOfAFullDisk(t *testing.T) {
 	plan := exec.Command(string(l.Program), "ok-to-stop", "--waves", "--retry=0", "--api", l.reader.API)
 	if plan.Stdout = full; plan.Run() == nil {
 		t.Error("the plan is lost, and the command succeeds")
+	}
+}
+
+func TestNoDiskMayBeWipedWithALastCopyThatWasJustPutThere(t *testing.T) {
+	t.Parallel()
+	l, body := startLabs(t, 5, 5), []byte("tides")
+	lab := l.onCampus("campus-4")[0]
+	l.await(0, []string{"It is safe"}, "ok-to-stop", "--for-good", lab.ID)
+	os.WriteFile(filepath.Join(lab.DataDir(), "store", client.KeyOf(body)+".5"), body, 0o600)
+	l.await(0, []string{"It is safe"}, "ok-to-stop", "--for-good", "--retry=0", lab.ID)
+	holds := func(n *localnet.Node) bool {
+		_, err := n.Client.GetLocal(t.Context(), client.KeyOf(body))
+		return err == nil && n != lab
+	}
+	if !slices.ContainsFunc(l.Nodes(), holds) {
+		t.Error("no other machine has it")
 	}
 }

@@ -211,7 +211,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	n.journal = newSyncer(n.loop, n.log, n.folder.check)
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.core = core.New(now, n.coreConfig(remembered, addresses))
-	n.core.Storage.Health.Machine = n.describeMachine
+	n.core.Storage.Health.Machine, n.core.Storage.Outage.KnowsItsFiles = n.describeMachine, n.knowsItsFiles
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
 

@@ -9,7 +9,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/host/timetable"
-	"driftwood/internal/known"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -195,8 +194,7 @@ func TestALabIsClosedOnlyInTheHoursThatItWasTold(t *testing.T) {
 	}
 }
 
-func TestWhatARefusedPutLeftIsNeverCountedAsLost(t *testing.T) {
-	known.Issue(t, "was never acknowledged")
+func TestWhatARefusedPutLeftIsNotCountedAsLost(t *testing.T) {
 	b := newBench()
 	b.restartWith(0, 0)
 	each(b.hosts[1:], func(h *host) { h.used = 1 << 30 })

@@ -27,7 +27,7 @@ var obstacles = []struct {
 	{outage.StopsPuts, "puts", "Too few keepers of some keys would be left to take puts", fewer},
 	{outage.NeedsVouch, "vouch", "So many keepers of some keys would be away that 404s would wait for a vouch or a write-off", fewer},
 	{outage.Early, early, "Machines that were rebooted or emptied have yet to get their votes back", "ask again in a minute; if that lasts, see `driftwood health`"},
-	{outage.Vanished, "vanished", "Files have gone from the stores of some of the machines, or cannot be read, and may be last copies", "mount or mend those volumes, or have the courses that `driftwood authority lost DIR` names published again"},
+	{outage.Vanished, "vanished", "Files have gone from the stores of some of the machines, or have not been read there, and may be last copies", "mount or mend those volumes, or have the courses that `driftwood authority lost DIR` names published again"},
 	{outage.Unread, "unread", "No other running machine could read its copy of some blobs", "wipe nothing yet, and ask again in a minute, when repair has replaced damaged copies"},
 	{outage.Silent, "silent", "Some of the machines do not answer, so nobody can tell what they hold", "check their ids, and that their nodes run"},
 	{outage.Unlisted, "unlisted", "Not all the machines can be found", "check the campus's name, and see `driftwood health` for machines that are down"},

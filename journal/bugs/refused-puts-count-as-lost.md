@@ -1,12 +1,13 @@
-# What a refused put left can count as lost (open)
+# What a refused put left was counted as lost
 
-**Found by** an independent test of the operator's tools, on real processes.
+**Found by** an independent test of the core, on real processes.
 
-**How it shows.** Only one keeper has room, so puts are refused, but leave a copy there. Once that machine is wiped, `health` fails and `authority lost` lists those blobs. None was acknowledged.
+**How it showed.** Only one keeper had room, so puts were refused, but left a copy there. Once that machine was wiped, `health` failed and `authority lost` listed those blobs. None had been acknowledged.
 
-**Cause.** Repair gives every copy a record, since a holder cannot tell a refused put from one whose record has been lost. The audit counts records.
+**Cause.** Repair gave every copy a record, since a holder cannot tell a refused put from one whose record has been lost. The audit counts records.
 
-**Why it stays.** Two fixes were weighed, and neither was built. To pass over records that name under three holders would hide real losses, since repair writes the same for an acknowledged blob. For a holder not to record a put that never ended fails at its next restart, or as soon as a second holder has a copy.
-A sound fix is a mark on the record and in the holder's log, which changes both formats.
+**Fix.** A keeper of the key makes a first record only once there are three copies. A get finds its copy without one, since it asks all the key's keepers. To pass over records that name under three holders would have hidden real losses.
 
-**Test.** `TestWhatARefusedPutLeftIsNeverCountedAsLost`, marked.
+**Cost** (not measured). An acknowledged blob that has lost all its records is recorded again only after repair has made its third copy. A holder that is not, or no longer, a keeper of the key still records its copy at once, since nobody would find it otherwise. Such a leftover can still count as lost.
+
+**Test.** `TestWhatARefusedPutLeftIsNotCountedAsLost`.

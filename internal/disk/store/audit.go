@@ -77,7 +77,8 @@ func (s *Store) compare() (unseen []blob.Key, strays map[blob.Key]int64, err err
 func (s *Store) CheckIndexed() error {
 	_, strays, err := s.compare()
 	for key := range strays {
-		if !s.HasRemains(key) {
+		s.lockName(key)() // a copy that is being committed is listed a moment before it is indexed
+		if _, known := s.Size(key); !known && !s.HasRemains(key) {
 			s.missed.Store(true)
 			return errors.New("the folder has files that have not been checked")
 		}

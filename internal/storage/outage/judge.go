@@ -36,9 +36,10 @@ type hearing struct {
 	stayers  map[ring.ID]stayer
 	doubtful keyset.Keys // have no copy that a digest has shown
 
-	reading *reading // if the plan is for good
-	unread  keyset.Keys
-	refused map[copyAt]bool // were not found sound
+	hasStrays bool     // files in its store that it knows nothing of
+	reading   *reading // if the plan is for good
+	unread    keyset.Keys
+	refused   map[copyAt]bool // were not found sound
 }
 
 // A stayer is a partner that has answered, and that neither stops nor is giving its copies away.
@@ -57,10 +58,18 @@ func (s *Service) serveStop(now peer.Time, from peer.Identity, plan Plan, respon
 		return
 	}
 	h := &hearing{Service: s, plan: plan, respond: respond, askedAt: now, stayers: map[ring.ID]stayer{}, asked: muster{configs: s.allSuperseded()}, retired: map[superseded]int{}}
+	one := rpc.Countdown(now, 1+len(witnesses), h.judge)
 	if plan.ForGood {
 		h.reading = s.resume(now, question{from.ID, plan.number})
 	}
-	one := rpc.Countdown(now, len(witnesses), h.judge)
+	if plan.ForGood && s.Role.CopiesCount() { // a dead disk cannot be listed, and nobody can have put files there
+		s.KnowsItsFiles(now, func(now peer.Time, does bool) {
+			h.hasStrays = !does
+			one(now)
+		})
+	} else {
+		one(now)
+	}
 	for _, witness := range witnesses {
 		h.muster(now, witness, func(now peer.Time) {
 			if h.runs(witness.ID) || !s.Budget.Grant(now, from.ID, budget.Scans, rpc.LookupCalls*budget.ScansPerCall) {

@@ -38,6 +38,9 @@ type Parts struct {
 // Service is one node's part.
 type Service struct {
 	Parts
+	// KnowsItsFiles is for the host to replace. It lists the store, and reports whether each file is a copy, or among the inventory's Unfound.
+	KnowsItsFiles func(now peer.Time, done func(peer.Time, bool))
+
 	readings   []*reading // for others' questions
 	unfinished []Plan     // its own questions that wait to be repeated
 }
@@ -45,6 +48,7 @@ type Service struct {
 // New begins to serve.
 func New(parts Parts) *Service {
 	s := &Service{Parts: parts}
+	s.KnowsItsFiles = func(now peer.Time, done func(peer.Time, bool)) { done(now, true) }
 	rpc.Handle(s.Calls, rpc.Stop, s.serveStop)
 	rpc.Handle(s.Calls, rpc.Muster, s.serveMuster)
 	return s

@@ -80,6 +80,10 @@ func (h *hearing) noteUnread(key blob.Key) {
 
 // read has as many blobs read as there is time for, and then answers.
 func (h *hearing) read(now peer.Time) {
+	if h.hasStrays {
+		h.answer(now, Vanished)
+		return
+	}
 	h.refused = map[copyAt]bool{}
 	var missing []blob.Key
 	for _, key := range slices.SortedFunc(h.Inventory.Unfound(), blob.Key.Compare) {

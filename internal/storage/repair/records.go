@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 )
 
@@ -77,6 +78,11 @@ func (r *Repairer) relocate(key blob.Key) {
 	if !r.Inventory.Has(key) || r.guidanceOf(key, copies) == sound {
 		return
 	}
+	// So few copies with no record may be all that a refused put has left. Those on the key's own keepers are found without one.
+	old, recorded := r.Index.Get(key)
+	if !recorded && len(copies) < placement.SafeCopies && r.Role.Ranges().At(partition.Of(key)) != nil {
+		return
+	}
 	worth := func(c placement.Copy) int {
 		if c.State == placement.Live && placement.StaysOn(c.Role) {
 			return int(c.State) + 1
@@ -90,6 +96,5 @@ func (r *Repairer) relocate(key blob.Key) {
 	for _, c := range copies {
 		ids = append(ids, c.ID)
 	}
-	old, _ := r.Index.Get(key)
 	r.Relay.Send(keyindex.Record{Key: key, Location: keyindex.NewLocation(old.Version+1, ids)})
 }
