@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -36,5 +37,30 @@ func TestOnePublisherCannotFillTheStores(t *testing.T) {
 	}
 	if err := put(b.hosts[1], 255); err != nil {
 		t.Error("another publisher's put is refused: ", err)
+	}
+}
+
+func TestFourthCopiesMakeWayForThirdOnes(t *testing.T) {
+	known.Issue(t, "have under three copies")
+	b := benchOf(15, 3)
+	each(b.hosts, func(h *host) { h.env.Bodies = smallStore{h} })
+	b.run(time.Minute)
+	var keys []blob.Key
+	for i := range 400 {
+		key := blob.KeyOf(fmt.Append(nil, i))
+		b.hosts[0].Blobs.Put(b.now, key, 1, false, func(_ peer.Time, _ []ring.ID, err error) {
+			if err == nil {
+				keys = append(keys, key)
+			}
+		})
+		b.run(200 * time.Millisecond)
+	}
+	b.run(10 * time.Second)
+	if b.switchOff(2); 3*len(keys) > 100*len(b.hosts) {
+		t.Fatalf("there is no room for three copies of %d blobs", len(keys))
+	}
+	b.run(2 * time.Minute)
+	if blobs := b.health().Blobs; blobs.OneCopy+blobs.TwoCopies > 0 {
+		t.Errorf("%d of %d blobs have under three copies", blobs.OneCopy+blobs.TwoCopies, len(keys))
 	}
 }
