@@ -19,10 +19,10 @@ type importCommand struct {
 func (importCommand) Help() string {
 	return `Every key and sha256sum stays the same. Course names do not carry over, so each is printed with its key.
 The folders are not changed, and the command may be repeated. A node opens folders of any later version by itself.
+Name all folders together: one alone may lack a course's newest edition, or a takedown.
 
-Examples:
+Example:
 
-	driftwood import /var/lib/driftwood.old
 	driftwood import /mnt/labs/*/data`
 }
 

@@ -24,7 +24,9 @@ const (
 	OwnCampus
 	// LikelyHolders are the keepers that rank first for the key, and the holders that those name.
 	LikelyHolders
-	// SecondOpinions are the same, as other nodes see the ring. They are for when no keeper has answered.
+	// OtherLabs of this campus may have a copy that the home does not know of. They are for when the holders are out of reach.
+	OtherLabs
+	// SecondOpinions are the likely holders, as other nodes see the ring. They are for when no keeper has answered.
 	SecondOpinions
 	// AllKeepers are asked if the recorded holders are silent, since one may have a copy, or a record that is newer.
 	AllKeepers
@@ -33,7 +35,7 @@ const (
 )
 
 func (s Source) String() string {
-	return [...]string{"no source", "its own campus", "likely holders", "second opinions", "all keepers", "a quorum read"}[s]
+	return [...]string{"no source", "its own campus", "likely holders", "other labs", "second opinions", "all keepers", "a quorum read"}[s]
 }
 
 // A need is why a get wants more nodes to ask.
@@ -69,6 +71,8 @@ func (g *get) try(now peer.Time, source Source, why need) bool {
 		return g.visit.Try(now)
 	case LikelyHolders:
 		return g.tryLikelyHolders(now)
+	case OtherLabs:
+		return g.tryOtherLabs(now, why)
 	case SecondOpinions:
 		return g.trySecondOpinions(now)
 	case AllKeepers:
@@ -133,6 +137,15 @@ func (g *get) askLikely(now peer.Time, found directory.Located) {
 		g.fetch.Guess(now, found.Keepers)
 	}
 	g.fetch.Advance(now)
+}
+
+// tryOtherLabs spends nothing on a key that is likely to be absent, or on holders that are likely to be only late.
+func (g *get) tryOtherLabs(now peer.Time, why need) bool {
+	if g.fetch.Denied() && g.searching != undecided || g.Peers.Congested(now) {
+		return false
+	}
+	g.reached = max(g.reached, OtherLabs)
+	return g.visit.AskLabs(now) && why == exhausted
 }
 
 func (g *get) trySecondOpinions(now peer.Time) bool {

@@ -78,7 +78,7 @@ func (c *Campus) serveWant(now peer.Time, from peer.Identity, w want, respond rp
 		c.receive(now, r)
 	case w.part == asDeputy && c.mayDeputise(w.key):
 		c.relay(now, r)
-	case w.part == asLender && w.pass == c.Fetcher.CampusPass(w.key):
+	case w.part == asLender && w.pass == c.Fetcher.CampusPass(w.key), w.part == asLender && c.wired() && c.hasWhole(w.key):
 		c.lend(now, r)
 	default:
 		r.answer(now, answer{verdict: declined})

@@ -17,7 +17,7 @@ type part uint8
 const (
 	asHome   part = iota // give me a source
 	asDeputy             // get it for me: the home has sent me
-	asLender             // lend what you have, or are getting: here is your pass
+	asLender             // lend what you have, or are getting: here is your pass. A lab machine needs none for a whole body
 	asHolder             // as asHome, and be it if you have a durable copy. No reader of such a hall crosses, so a key may have several
 
 	parts

@@ -41,6 +41,9 @@ type Visit struct {
 	triedHolder bool
 	missed      bool
 
+	askedLabs bool
+	labsLeft  int // that have yet to answer
+
 	errand    ring.ID // the member for whom it was begun, or zero
 	owed      bool    // it goes on for others, even if this node's clients leave
 	lent      bool
