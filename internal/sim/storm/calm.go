@@ -51,12 +51,21 @@ func (s *storm) calm() {
 	s.finishVouch()
 }
 
-// addRoom adds machines until three have room for any blob.
+// addRoom adds machines until three that are due to be keepers have room for any blob, which is the condition of the promise that puts work.
 func (s *storm) addRoom() {
-	for len(s.Select(func(m *whole.Machine) bool { return member(m) && m.StoreSize == 0 })) < placement.SafeCopies {
+	for len(s.Select(func(m *whole.Machine) bool { return member(m) && m.StoreSize == 0 && s.isDueToKeep(m) })) < placement.SafeCopies {
 		s.Guests, s.Tight = 0, 0
 		s.newcomer()
 	}
+}
+
+// isDueToKeep is false for a laptop beside plenty of labs. It goes by the labs that really run, and not by any node's view.
+func (s *storm) isDueToKeep(m *whole.Machine) bool {
+	labs := peer.Keepers{Arc: ring.Whole}
+	for _, lab := range s.Select(func(m *whole.Machine) bool { return member(m) && m.AlwaysOn }) {
+		labs.List = append(labs.List, peer.Info{Campus: peer.Campus(lab.Campus), Role: peer.Role{Stable: true}})
+	}
+	return m.AlwaysOn || placement.StableScarce(labs, float64(len(s.Members())), peer.Campus(m.Campus), slices.Contains(s.Keepers(), m))
 }
 
 // readLost asks for the blobs that are lost, which must still not be called absent.
