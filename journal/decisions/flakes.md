@@ -51,6 +51,15 @@ Two tests move much data under the race detector, and have outrun their two minu
 - `TestCourses`, twice: publishers were still at work. The second time we had the nodes' metrics. No slice refused puts or was in doubt, and the lecturer's node
   had dropped 479 datagrams for overload, and refused 452 puts against 320 acknowledged. That fits a starved node whose [door](overload.md) lets in one put at a time.
 
+We later starved both on purpose, with busy loops on their one core, under the race detector (measured).
+
+| | Its work on two free cores | Starved | Outcome |
+|---|---|---|---|
+| The memory test | 20 core-seconds, 61% of them in the race detector | To a ninth of a core, twice | Once it failed as above. Once its put took 87 s of the 120, while the process did 9 core-seconds of work and the bytes kept moving. |
+| `TestCourses` | 105 core-seconds, with its build | To three tenths of a core, once | It passed in 219 s. Its timeout was not reproduced. |
+
+So the memory test needs about a tenth of a core to finish in time, and the margin is gone if one put is refused. Why that holder was "too slow" was not traced. Neither test was changed.
+
 ## Before v0.3.0: every failure in 23 full runs
 
 We listed each test on the real clock that had failed in any of them, and also those whose times had a long tail.
@@ -62,7 +71,7 @@ We listed each test on the real clock that had failed in any of them, and also t
 | `TestAKeeperCannotBloatOrWedgeHistories`, twice | The test was wrong. It took any epoch above the forger's for a forgery, but a leader that has refused a history outbids it, with the true members, 45 s after its last proposal. Spacing those proposals had only hidden that: with a pause of 50 s before the check it failed at once, and one full run had taken 51 s. | A higher epoch now passes if all its members are real, in this test only. It passes with the pause, and fails if nodes believe every history. |
 | `TestAMemberThatKeepsNothingCannotListKeys`, twice; `TestTheOldEditionStaysUntil…`, once | [Faults of the product](../runs/a-check-of-the-changes-to-upkeep-and-speed.md). | Mended. |
 | `TestAKeeperCannotFillTheKeyIndex`, five times | It needed a speed. | It is now on the simulated clock. |
-| `TestARevokedMembersTicketsEnd`, three times in a row | Not traced. It stopped at the commits that brought the attacker's messages up to date. | 30 runs of 30 pass. |
+| `TestARevokedMembersTicketsEnd`, three times in a row | An offer had gained a byte of flags, which the attacker's own parser did not skip. It found no ticket, and the test panicked on nil. A panic ends the process, so only the first test to meet it is named. | Mended by 4344f5ed. Run again, the two tests of a ticket's end panic at its parent and pass with it. The three logs were not kept, so that they showed this is inferred. |
 | The power cut at a first start, the newcomer's sample, the folder that never existed, the write-off of the missing, another login, the course with most machines off, the lab that tries no tunnel | Each test or its helper went on before some condition held. | Each was mended when it failed, and none has failed since. |
 | By reading: the tunnels' tests | They listen for seconds at a port that a dead node of another test may just have had, and a stray datagram had failed one of them. | They have a loopback address of their own. |
 | By reading: the two tests of a ticket's end | They gave the first pull one second. | They wait until a ticket works. |

@@ -31,6 +31,7 @@ type Machine struct {
 	Process   *Process   // nil while it is down
 	Host      *Host      // if nil, its work takes no time. Set it before Start, on all machines or on none
 	Destroyed bool
+	Lag       time.Duration // that its link adds, each way
 
 	// Hours are those that its operator has set. Nothing switches it off by them.
 	Hours timetable.Timetable

@@ -88,7 +88,7 @@ func (w *World) newAddr() netip.AddrPort {
 // RoundTrip is the least between two campuses.
 func RoundTrip(a, b int) time.Duration { return 2 * delayBetween(a, b) }
 
-func delay(a, b *Machine) time.Duration { return delayBetween(a.Campus, b.Campus) }
+func delay(a, b *Machine) time.Duration { return delayBetween(a.Campus, b.Campus) + a.Lag + b.Lag }
 
 // delayBetween is one way. It is scattered over the pairs of campuses with no draw, and so is the same in every seed.
 func delayBetween(a, b int) time.Duration {

@@ -1,0 +1,19 @@
+# Heads spend without a bound (open)
+
+**How it showed.** The trials `rush` and `roll-out` fail their test after about one change of protocol in eight. All figures are simulated, with 70 nodes, at d7918dd7.
+
+| Seeds 1 to 12 | Worst minute, B/s | Over the promised 5,000 | Over the test's bound |
+|---|---|---|---|
+| `rush` | 4,628 to 8,046 | 10 | 1 (7,400) |
+| `roll-out` | 5,117 to 6,168 | 12 | 0 (6,600) |
+
+No other verdict failed. So this is the broken promise T4, and only its size is luck.
+
+**Cause.** The calls of a [head](../decisions/heads-of-blocks.md), and those for a first configuration, have the priority `Vital` (`leader.judgeUrgency`), which never waits for room. How many one node makes depends on the ids and on the order of arrival.
+We counted the bytes of the busiest node's reports by priority. On the worst seed of `rush`, 168 KB of 255 were its calls as a head, and 233 were `Vital`. On the next worst they were 70 and 148 of 196.
+On the worst of `roll-out`, 55 KB of 193 were its calls as a head, and another 78 had the priority `Puts`, which waits two seconds at most.
+
+**The fix to try.** Let a head take only as many runs as its account has room for, and leave the rest to the next head. None was tried now. [Three ways of having smaller or fewer heads](../runs/boots-and-upkeep-before-the-release.md#the-bounds-of-the-small-trials-are-tight) only moved the worst figure, and [making heads wait](../decisions/lists-under-a-hard-account.md) refused puts.
+
+**Test.** `TestUpkeepStaysUnderItsLimitAsManyLabsStart` demands 5,000 B/s of both trials on eight seeds, and is marked.
+The bounds in `shortfalls_test.go` stay as they were. They give the same result on every run of one commit, but a change of protocol can still fail them by luck.
