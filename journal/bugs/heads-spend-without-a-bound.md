@@ -1,6 +1,6 @@
 # Heads spend without a bound (open)
 
-**How it showed.** The trials `rush` and `roll-out` fail their test after about one change of protocol in eight. All figures are simulated, with 70 nodes, at d7918dd7.
+**How it showed.** The trials `rush` and `roll-out` fail their test after about one change of protocol in eight. All figures are simulated, with 70 nodes, at 75d90b8d.
 
 | Seeds 1 to 12 | Worst minute, B/s | Over the promised 5,000 | Over the test's bound |
 |---|---|---|---|

@@ -36,7 +36,7 @@ Where all keepers are known, turns now come twice as fast for 15 s after their n
 - The fleets that are still late are so by a few seconds: a keeper is at its ceiling, or has drawn a dozen followers. Nothing promises those times. `TestKeepersFindEachOtherInTimeOnEverySeed` is the expected failure, and allows 8 of 200.
   Each of them must still be right within 40 rounds. These sweeps run without the race detector, under which each would take many minutes.
 - `TestLabsThatRestartOneAfterAnotherReplaceNoCopies` is no regression. It failed on 3 seeds of 16 at a62d44f, with 20 to 57 copies where it allows 19, and on 1 of 16 at 146db3c, with 22.
-- `TestWhenAllKeepersDieTheListsEmptyAndFillAgain` fails on seeds 17 and 44 of the first 60 (at d7918dd7). One guest is left with no live peer: its three join addresses and the twenty or so members that it remembers were all keepers, since the set-up has those join first.
+- `TestWhenAllKeepersDieTheListsEmptyAndFillAgain` fails on seeds 17 and 44 of the first 60 (at 75d90b8d). One guest is left with no live peer: its three join addresses and the twenty or so members that it remembers were all keepers, since the set-up has those join first.
   No member calls a guest. One found its way back after 22 s, and the other not in two minutes. The test asks too much of a guest that knows nobody alive, and has not been changed.
 - `TestFleetsOfEverySizeFindOwnersAndWindows` fails on seeds 20 and 35 of those 60, also with no loss. It looks keys up under two seconds after the last join, when first successors are right but one node's ring view still ends in a member half a ring away.
   That node takes the far member for the owner of all between, and the far member sends the query back. Every attempt goes the same way, since `Table.Route` avoids no presumed owner. The lookup worked two and four seconds later, and no answer was false.
