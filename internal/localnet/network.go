@@ -34,6 +34,8 @@ type Network struct {
 	mu     sync.Mutex
 	nodes  []*Node // those that were started and have not been killed
 	closed bool
+
+	started sync.Map // the ids of all that it has ever run
 }
 
 // Spec describes a node to add.
@@ -90,6 +92,7 @@ func (n *Network) Add(ctx context.Context, spec Spec) (*Node, error) {
 		return nil, errors.New("the network has been closed")
 	}
 	n.nodes = append(n.nodes, node)
+	n.started.Store(node.ID, true)
 	return node, nil
 }
 

@@ -3,6 +3,9 @@ package localnet
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +23,7 @@ const (
 type Report struct {
 	Node   *Node
 	Status client.Status // zero if it did not answer
-	Right  bool          // it is ready, and its first successor is the next running node
+	Right  bool          // it is ready, and its first successor is the next running node, leaving aside those that joined from outside
 }
 
 // Survey asks every running node for its status, and returns the answers in ring order.
@@ -35,14 +38,20 @@ func (n *Network) Survey(ctx context.Context) []Report {
 		asking.Go(func() {
 			status, _ := node.Client.Status(ctx)
 			successor := node.ID // a node that is alone may list nobody
-			if len(status.Successors) > 0 {
-				successor = status.Successors[0].ID
+			if at := slices.IndexFunc(status.Successors, n.hasRun); at >= 0 {
+				successor = status.Successors[at].ID
 			}
 			reports[i] = Report{node, status, status.Ready && successor == nodes[(i+1)%len(nodes)].ID}
 		})
 	}
 	asking.Wait()
 	return reports
+}
+
+func (n *Network) hasRun(peer client.Peer) bool {
+	_, started := n.started.Load(peer.ID)
+	_, err := os.Stat(filepath.Join(n.dir, destroyedDir, peer.ID)) // in an earlier run
+	return started || err == nil
 }
 
 // AwaitRing returns once the running nodes are all ready and form one correct ring.

@@ -6,6 +6,8 @@
 
 **Fix.** None is known. The page now says when it has seen no ignore file.
 
+**What failed.** A dropped folder was asked for the link by name, through `getFile`, `getDirectory` and `getFileHandle`. Each gave the same `NotFoundError` as for a name that is absent, and the handle's own listing lacked it too.
+
 **Cost.** None.
 
 **Test.** `TestThePageHeedsAnIgnoreFileThatIsALink`, marked as known.

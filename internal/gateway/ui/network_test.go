@@ -11,13 +11,14 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"driftwood/internal/dev"
+	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
 
 // startDev returns the address of the page that `driftwood dev` invites to.
-func startDev(t *testing.T, nodes int) string {
+func startDev(t *testing.T, nodes int, dir string) string {
 	story, out := io.Pipe()
-	config := dev.Config{Program: string(localtest.Build(t)), Nodes: nodes, API: "127.0.0.1:0", Dir: t.TempDir(), Out: out}
+	config := dev.Config{Program: string(localtest.Build(t)), Nodes: nodes, API: "127.0.0.1:0", Dir: dir, Out: out}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
 	go func() {
@@ -42,7 +43,7 @@ func startDev(t *testing.T, nodes int) string {
 
 func TestKillingANodeOnThePage(t *testing.T) {
 	t.Parallel()
-	page := openPage(t, startDev(t, 8))
+	page := openPage(t, startDev(t, 8, t.TempDir()))
 	page.awaitText("8 of 8")
 	page.await("$$('.node.holder').length >= 3 && $$('.ring .successor').length == 8")
 	page.look("ring")
@@ -58,4 +59,23 @@ func TestKillingANodeOnThePage(t *testing.T) {
 
 	page.click("Add a node")
 	page.awaitText("8 of 8")
+}
+
+func TestANodeThatJoinsDevFromOutsideBreaksNoRing(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	page := openPage(t, startDev(t, 4, dir))
+	addr, _ := page.eval("fetch('/v1/status').then(answer => answer.json()).then(status => status.addr)")
+	outside, err := localnet.Open(t.Context(), string(localtest.Build(t)), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer outside.Close()
+	node, err := outside.Add(t.Context(), localnet.Spec{Name: "outsider", Campus: "far", Flags: []string{"--join", addr.(string)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page.await(`fetch('/v1/dev/network').then(answer => answer.json())
+		.then(({members}) => members.some(m => m.status.successors[0].id == %q) && members.every(m => m.right))`, node.ID)
+	page.awaitText("one correct ring")
 }

@@ -23,7 +23,7 @@ export async function call(path, options = {}) {
     response = await fetch(path, options);
     answer = await response.json();
   } catch {
-    options.signal?.throwIfAborted();
+    if (options.signal?.reason?.name !== 'TimeoutError') options.signal?.throwIfAborted();
     throw new Refusal(0);
   }
   if (!response.ok) throw new Refusal(response.status, answer.error, answer);

@@ -1,4 +1,4 @@
-// Chooses the view from the address: #/, #/search/WORDS, #/course/NAME/PATH, #/teach, #/teach/NAME or #/network/KEY.
+// Chooses the view from the address: #/, #/search/WORDS, #/course/NAME/PATH#HEADING, #/teach, #/teach/NAME or #/network/KEY.
 
 import { isPublic, mayPublish } from './api.js';
 import { leaveCourse, showCourse } from './course.js';
@@ -8,13 +8,14 @@ import { showHome } from './home.js';
 import { showManage } from './manage.js';
 import { showNetwork } from './network.js';
 import { showTeach } from './teach.js';
+import { onOpened } from './uploads.js';
 
 const view = document.getElementById('view');
 let visit = new AbortController(); // ends the requests of the view that is left
 
 function address() {
   try {
-    return location.hash.split('/').slice(1).filter(Boolean).map(decodeURIComponent);
+    return (location.hash.split('#')[1] ?? '').split('/').slice(1).filter(Boolean).map(decodeURIComponent);
   } catch {
     return []; // a mangled link leads home
   }
@@ -26,7 +27,7 @@ function route() {
   const [name, ...path] = address();
   const tab = !isPublic && ['network', 'teach'].includes(name) ? name : 'courses';
   for (const link of document.querySelectorAll('[data-view]')) link.ariaCurrent = link.dataset.view === tab ? 'page' : null;
-  if (name === 'course' && path.length > 0) return showCourse(view, path, visit.signal);
+  if (name === 'course' && path.length > 0) return showCourse(view, path.with(0, path[0].toLowerCase()), visit.signal);
   leaveCourse();
   if (tab === 'network') return showNetwork(view, path[0], visit.signal);
   if (tab === 'teach') return path[0] ? showManage(view, path[0], visit.signal) : showTeach(view, visit.signal);
@@ -47,5 +48,9 @@ if (!isPublic) {
   watchHealth(document.getElementById('health'), document.getElementById('fleet'));
   mayPublish().then(may => (document.querySelector('[data-view=teach]').hidden = !may));
 }
+onOpened(link => {
+  leaveCourse(); // which would keep to its edition
+  if (location.hash === link) route();
+});
 addEventListener('hashchange', route);
 route();

@@ -38,7 +38,8 @@ export class Chooser {
 
   #picker(label, attributes) {
     const onchange = ({ target }) => {
-      this.#choose([...target.files].map(file => [file.webkitRelativePath || file.name, file]));
+      // In the path, Chromium turns a name's backslash into a slash.
+      this.#choose([...target.files].map(file => [file.webkitRelativePath.slice(0, -file.name.length) + file.name, file]));
       target.value = ''; // so that the same can be chosen again
     };
     return html('label', { class: 'button' }, html('input', { type: 'file', class: 'unseen', onchange, ...attributes }), label);
@@ -55,7 +56,9 @@ export class Chooser {
       if (plan.files.length > 0) this.chosen = { label, files: plan.files.map(path => [path, files.get(path)]) };
       this.#onChoice(label);
     } catch (refusal) {
-      if (this.#latest === listing) show(this.#preview, html('p', { class: 'problem' }, plainly(refusal, { 400: `This cannot be published: ${refusal.message}` })));
+      const why = refusal instanceof DOMException ? 'The browser cannot read one of these files. Its name may not be in UTF-8: the command driftwood publish says which.'
+        : plainly(refusal, { 400: `This cannot be published: ${refusal.message}` });
+      if (this.#latest === listing) show(this.#preview, html('p', { class: 'problem' }, why));
     }
   }
 }

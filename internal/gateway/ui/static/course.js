@@ -5,12 +5,13 @@ import { html, show } from './dom.js';
 import { wholeEditionLink } from './follow.js';
 import { isKey, shorten } from './format.js';
 import { courseHeader } from './header.js';
-import { courseCall, fullName } from './links.js';
+import { courseCall, courseLink, fullName } from './links.js';
 import { Listing } from './listing.js';
 import { otherPrograms } from './programs.js';
 import { forgetCourse, rememberCourse } from './recent.js';
+import { onPublished } from './uploads.js';
 import { viewer } from './viewer.js';
-import { notice, plainly } from './words.js';
+import { keyProblem, notice, plainly } from './words.js';
 
 const retryMs = 2000;
 const slowMs = 300; // a quicker answer replaces the old view without a flash of "Opening"
@@ -47,8 +48,9 @@ export async function showCourse(view, path, signal) {
 function refused([ref, ...beneath], refusal) {
   const headings = { 400: 'There is no such course', 404: 'Nothing is published there', 410: 'This is no longer available' };
   if (refusal.status === 410 && beneath.length === 0) forgetCourse(ref);
-  return notice(refusal.willPass ? 'Not just now; trying again' : headings[refusal.status] ?? 'This cannot be opened', plainly(refusal),
-    refusal.willPass && !isPublic && wholeEditionLink(ref),
+  return notice(refusal.willPass ? 'Not just now; trying again' : headings[refusal.status] ?? 'This cannot be opened', keyProblem(ref) || plainly(refusal),
+    (refusal.willPass || refusal.status === 410) && !isPublic && wholeEditionLink(ref),
+    beneath.length > 0 && html('a', { class: 'button', href: courseLink([ref]) }, 'Back to the course'),
     html('a', { class: 'button', href: isKey(ref) ? '#/' : `#/search/${join([shorten(ref)])}` }, 'Search the courses'));
 }
 
@@ -113,6 +115,7 @@ class OpenCourse {
     rememberCourse(this.ref, this.#edition ? fullName(this.#edition) : this.ref, heading);
     show(view, html('div', { class: 'course stack' },
       courseHeader(heading, this.#root, this.#edition, this.#stay.signal), this.#news, this.#panes, otherPrograms(this.ref, this.#root)));
+    onPublished(() => this.#lookForNews(), this.#stay.signal);
     scrollTo(0, 0);
   }
 

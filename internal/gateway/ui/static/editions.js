@@ -1,8 +1,9 @@
 // A course's editions, as its lecturer sees them.
 
 import { ask, html } from './dom.js';
-import { moment, plural } from './format.js';
+import { moment, plural, whichEdition } from './format.js';
 import { courseLink } from './links.js';
+import { mayLack } from './words.js';
 
 const shownAtFirst = 6;
 
@@ -13,33 +14,44 @@ export function editionList({ editions, complete }, isOwner, act) {
     if (edition.key === runs.at(-1)?.[0].key) runs.at(-1).unshift(edition);
     else runs.push([edition]);
   }
-  const rows = runs.map(run => row(run, editions[0], isOwner && runs.length > 1, act));
+  const rows = runs.map(run => row(run, editions, isOwner && runs.length > 1, act));
   return [
-    !complete && html('p', { class: 'caution' }, 'Some machines cannot be reached, so editions may be missing here.'),
+    !complete && html('p', { class: 'caution' }, mayLack('editions')),
     html('ul', { class: 'editions' }, rows.slice(0, shownAtFirst)),
     rows.length > shownAtFirst && html('details', {},
       html('summary', {}, plural(rows.length - shownAtFirst, 'older edition')), html('ul', { class: 'editions' }, rows.slice(shownAtFirst))),
   ];
 }
 
-function row(run, newest, mayWithdraw, act) {
+// withdrawal says what the node does: it withdraws every edition that has the same files.
+function withdrawal(edition, editions) {
+  const twins = editions.filter(other => other.key === edition.key && other !== edition).reverse();
+  return [
+    `Withdraw edition ${whichEdition(edition)}?`,
+    twins.length > 0 && `With it goes whatever has the same files: ${twins.map(twin => `edition ${whichEdition(twin)}`).join(', ')}.`,
+    edition.key === editions[0].key && `Students will get the files of edition ${whichEdition(editions.find(other => other.key !== edition.key))}.`,
+    'Whoever has downloaded it keeps it.',
+  ].filter(Boolean).join(' ');
+}
+
+function row(run, editions, mayWithdraw, act) {
   const [{ number, key, time, signed_by }, ...unchanged] = run;
+  const [newest, which] = [editions[0], whichEdition(run[0])];
   const isShown = key === newest.key;
   const goBack = async () => {
-    if (await ask(`Give students the files of edition ${number} again?`, 'Go back to it')) act(`The course has the files of edition ${number} again.`, 'PUT', [], { key });
+    if (await ask(`Give students the files of edition ${which} again?`, 'Go back to it')) act(`The course has the files of edition ${which} again.`, 'PUT', [], { key });
   };
   const withdraw = async () => {
-    const question = `Withdraw edition ${number}? ${isShown ? 'Students will get the one before it. ' : ''}Whoever has downloaded it keeps it.`;
-    if (await ask(question, 'Withdraw it')) act(`Edition ${number} is withdrawn.`, 'DELETE', ['editions', number]);
+    if (await ask(withdrawal(run[0], editions), 'Withdraw it')) act(`Edition ${which} is withdrawn.`, 'DELETE', ['editions', number]);
   };
   return html('li', { class: 'row wrap' },
     html('div', { class: 'grow' },
-      html('div', { class: 'row wrap' }, html('strong', {}, `Edition ${number}`),
+      html('div', { class: 'row wrap' }, html('strong', {}, `Edition ${which}`),
         run.includes(newest) && html('span', { class: 'tag' }, 'What students see')),
       html('p', { class: 'soft' }, moment(time), signed_by && ', by the second publisher',
-        unchanged.length > 0 && `. Unchanged in ${unchanged.map(edition => edition.number).join(', ')}.`)),
+        unchanged.length > 0 && `. Unchanged in ${unchanged.map(whichEdition).join(', ')}.`)),
     html('div', { class: 'row' },
-      html('a', { class: 'button', href: courseLink([key]), 'aria-label': `Open edition ${number}` }, 'Open'),
-      !isShown && html('button', { onclick: goBack, 'aria-label': `Go back to edition ${number}` }, 'Go back'),
-      mayWithdraw && html('button', { class: 'danger', onclick: withdraw, 'aria-label': `Withdraw edition ${number}` }, 'Withdraw')));
+      html('a', { class: 'button', href: courseLink([key]), 'aria-label': `Open edition ${which}` }, 'Open'),
+      !isShown && html('button', { onclick: goBack, 'aria-label': `Go back to edition ${which}` }, 'Go back'),
+      mayWithdraw && html('button', { class: 'danger', onclick: withdraw, 'aria-label': `Withdraw edition ${which}` }, 'Withdraw')));
 }

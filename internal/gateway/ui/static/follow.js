@@ -2,7 +2,7 @@
 
 import { call, join, poll } from './api.js';
 import { ask, html, icon, refresh } from './dom.js';
-import { bytes, plural, shorten } from './format.js';
+import { bytes, plural, shorten, whichEdition } from './format.js';
 import { courseLink, fullName } from './links.js';
 import { plainly } from './words.js';
 
@@ -20,7 +20,7 @@ function watch(signal, draw) {
 }
 
 function summary(course) {
-  const what = course.coming?.number ? `edition ${course.coming.number}` : 'this course';
+  const what = course.coming?.number ? `edition ${whichEdition(course.coming)}` : 'this course';
   const progress = course.size > 0 ? `: ${bytes(course.have)} of ${bytes(course.size)}` : '';
   if (course.state === 'fetching') return `Fetching ${what}${progress}`;
   if (course.state === 'whole') {
@@ -39,9 +39,11 @@ function summary(course) {
 
 const meter = course => course.state !== 'whole' && course.size > 0 && html('progress', { max: course.size, value: course.have, 'aria-label': 'Fetched so far' });
 
-// oldEdition leads to the edition that is whole, for the name may lead to one that is not here yet.
-const oldEdition = course => course?.whole && course.coming &&
-  html('a', { href: courseLink([course.whole.key]) }, `Open edition ${course.whole.number}, which is whole on this machine`);
+const hasEnded = course => course.problem_status === 410;
+
+// oldEdition leads to the edition that is whole, for the name may lead to one that is not here yet, or to none.
+const oldEdition = course => course?.whole?.number && (course.coming || hasEnded(course)) &&
+  html('a', { href: courseLink([course.whole.key]) }, `Open edition ${whichEdition(course.whole)}, which is whole on this machine`);
 
 // followBar lets the reader follow a course, and shows how that goes. With no edition, it goes by key.
 export function followBar(key, edition, signal) {
@@ -71,6 +73,10 @@ export function wholeEditionLink(ref) {
   return place;
 }
 
+// followedWith returns the followed courses that have all these words in their names or titles.
+export const followedWith = async text => (await call('/v1/follows').catch(() => []))
+  .filter(course => text.toLowerCase().split(/\s+/).every(word => `${titleOf(course)} ${course.title ?? ''}`.toLowerCase().includes(word)));
+
 // followedCourses is the start page's list.
 export function followedCourses(signal) {
   const list = html('div', { class: 'recent followed' });
@@ -83,7 +89,7 @@ export function followedCourses(signal) {
       const card = list.children[i] ?? list.appendChild(html('div', { class: 'card row' }, html('a', { class: 'stack grow' }), html('button', {}, 'Remove')));
       const [link, remove] = card.children;
       const title = course.title || shorten(course.ref);
-      link.href = courseLink([course.ref]);
+      link.href = courseLink([hasEnded(course) && course.whole ? course.whole.key : course.ref]);
       refresh(link, html('span', { class: 'row' }, icon('folder'), html('span', { class: 'name' }, title)), html('span', { class: 'soft' }, summary(course)), meter(course));
       remove.ariaLabel = `Remove ${title}`;
       remove.onclick = async () => {

@@ -20,3 +20,6 @@ const days = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium' });
 const moments = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });
 export const day = time => days.format(new Date(time));
 export const moment = time => moments.format(new Date(time));
+
+// whichEdition follows the word "edition". After lost records the numbers jump beyond a billion, and count nothing.
+export const whichEdition = ({ number, time, key }) => (number < 1e9 ? String(number) : time ? `of ${moment(time)}` : shorten(key));

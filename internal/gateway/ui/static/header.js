@@ -3,13 +3,13 @@
 import { isPublic, mayPublish, thisNode } from './api.js';
 import { html } from './dom.js';
 import { followBar } from './follow.js';
-import { day } from './format.js';
+import { day, whichEdition } from './format.js';
 import { manageLink } from './links.js';
 
 export function courseHeader(heading, key, edition, signal) {
   const facts = html('p', { class: 'soft dotted' },
     edition?.lecturer && html('bdi', {}, edition.lecturer),
-    edition && html('span', {}, `Edition ${edition.number}, ${day(edition.time)}`),
+    edition && html('span', {}, `Edition ${whichEdition(edition)}, ${day(edition.time)}`),
     edition && !edition.confirmed && html('span', {}, 'a newer one may be out of reach'));
   addLinks(facts, edition, signal);
   return html('header', { class: 'stack' }, html('h1', { dir: 'auto' }, heading), facts,

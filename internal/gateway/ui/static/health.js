@@ -6,17 +6,18 @@ import { bytes, plural } from './format.js';
 
 // The node keeps the fleet's figures for longer than this, so an open page adds nothing to the keepers' work.
 const pollMs = 3000;
+const silenceMs = 12_000; // a node answers within ten seconds
 
 const labels = { ok: 'All is well', warning: 'Needs attention', failing: 'Not all works' };
 
 const failure = (code, text, advice) => ({ verdict: 'failing', findings: [{ code, verdict: 'failing', text, advice }], campuses: [] });
 
-const askHealth = () => call('/v1/health').catch(refusal => failure(refusal.status ? 'alone' : 'stopped', 'The network cannot be asked.', refusal.message));
+const askHealth = () => call('/v1/health', { signal: AbortSignal.timeout(silenceMs) }).catch(refusal => failure(refusal.status ? 'alone' : 'stopped', 'The network cannot be asked.', refusal.message));
 
 export const watchHealth = (light, panel) => poll(pollMs, null, async () => {
   const health = await askHealth();
   light.dataset.verdict = health.verdict;
-  light.textContent = { stopped: 'Driftwood is not running', alone: 'Looking for the network' }[health.findings[0]?.code] ?? labels[health.verdict];
+  light.textContent = { stopped: 'Driftwood does not answer', alone: 'Looking for the network' }[health.findings[0]?.code] ?? labels[health.verdict];
   refresh(panel, html('h2', {}, light.textContent), health.findings.map(finding), health.campuses.length > 0 && figures(health));
 });
 

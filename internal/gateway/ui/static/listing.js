@@ -2,7 +2,7 @@
 
 import { join } from './api.js';
 import { html, icon, moveByArrows, show } from './dom.js';
-import { bytes, plural, shorten } from './format.js';
+import { bytes, isKey, plural, shorten } from './format.js';
 import { courseLink } from './links.js';
 import { kindOf } from './viewer.js';
 
@@ -26,12 +26,13 @@ export class Listing {
     [this.#path, this.folder] = [path, folder];
     this.#matching = this.#sorted = folder.entries.toSorted((a, b) => (b.type === 'folder') - (a.type === 'folder') || byName(a.name, b.name));
     const filter = html('input', { type: 'search', 'aria-label': 'Find in this folder', placeholder: 'Find in this folder', oninput: () => this.#filter(filter.value) });
+    const zipName = path.length === 1 && !isKey(path[0]) ? `&filename=${join([shorten(path[0])])}` : '';
     this.element = html('section', { class: 'card stack listing' },
       html('nav', { class: 'crumbs', 'aria-label': 'Folders' }, path.map((name, i) => html('a', { href: courseLink(path.slice(0, i + 1)) }, i > 0 ? name : shorten(name)))),
       folder.entries.length > filterFrom && filter, this.#earlier, this.#list, this.#later,
       html('div', { class: 'row wrap total' },
         html('span', { class: 'soft grow' }, `${plural(folder.entries.length, 'item')}, ${bytes(folder.size)}`),
-        html('a', { class: 'button', href: `/files/${join(source)}/?zip`, download: `${shorten(path.at(-1))}.zip` }, icon('download'), 'Download as zip')));
+        html('a', { class: 'button', href: `/files/${join(source)}/?zip${zipName}`, download: `${shorten(path.at(-1))}.zip` }, icon('download'), 'Download as zip')));
     this.#showFrom(0);
   }
 

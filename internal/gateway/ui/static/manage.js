@@ -23,11 +23,18 @@ const submitting = action => event => {
   action(event.target);
 };
 
+// keepTyping puts a field that was changed in the place of its successor, unless that shows that the change is saved.
+function keepTyping(field, successor) {
+  const [now, atFirst] = field.type === 'checkbox' ? ['checked', 'defaultChecked'] : ['value', 'defaultValue'];
+  if (successor && field[now] !== field[atFirst] && field[now] !== successor[now]) successor.replaceWith(field);
+}
+
 class Manage {
   #view;
   #name;
   #visit;
-  #drawn = new AbortController();
+  #page; // as it was last drawn
+  #newFiles; // a form that outlasts the drawings, with the files that were chosen in it
   #outcome = html('p', { class: 'outcome', role: 'status', tabindex: -1 });
 
   constructor(view, name, signal) {
@@ -51,20 +58,26 @@ class Manage {
   }
 
   #draw(list, node) {
-    this.#drawn.abort();
-    this.#drawn = new AbortController();
     const [course] = list.editions;
     const [isOwner, isOpen] = [course.publisher === node.id, !course.withdrawn];
     const act = (...call) => this.#act(...call);
     document.title = `${course.title || course.name} · Your courses · Driftwood`;
-    show(this.#view, html('div', { class: 'teach stack' },
+    this.#newFiles ??= newEditionForm(fullName(course), this.#visit);
+    show(this.#newFiles.querySelector('.primary'), isOpen ? 'Publish the new edition' : 'Publish it again');
+    const [before, focused] = [this.#page, document.activeElement];
+    this.#page = html('div', { class: 'teach stack' },
       html('header', { class: 'stack' }, html('h1', { dir: 'auto' }, course.title || course.name),
         html('p', { class: 'soft' }, back(), isOpen && [' · ', html('a', { href: courseLink([fullName(course)]) }, 'See it as students do')]),
         !isOpen && html('p', {}, 'This course is withdrawn. Nobody can find it, or open it by its name.')),
       this.#outcome,
       isOpen && section('Editions', editionList(list, isOwner, act)),
-      section('New files', newEditionForm(course, AbortSignal.any([this.#visit, this.#drawn.signal]))),
-      isOwner && isOpen && [description(course, act), sharing(course, act), ending(course, act)]));
+      section('New files', this.#newFiles),
+      isOwner && isOpen && [description(course, act), sharing(course, act), ending(course, act)]);
+    for (const field of before?.querySelectorAll('[name]') ?? []) {
+      keepTyping(field, this.#page.querySelector(`[name=${field.name}]`));
+    }
+    show(this.#view, this.#page);
+    focused.focus({ preventScroll: true });
   }
 
   // act makes a change, and says how it went.
@@ -81,7 +94,7 @@ class Manage {
     } catch (refusal) {
       tell(plainly(refusal, {
         400: 'That cannot be done. Check what you have typed.',
-        503: 'The other machines cannot be reached, so this may not have been done. It is safe to try again.',
+        503: 'Too few of the other machines answer, so this may not have been done. It is safe to try again.',
       }), true);
     }
   }

@@ -1,15 +1,19 @@
 // What a search of the catalogue has found.
 
-import { call, pause } from './api.js';
+import { call, isPublic, pause } from './api.js';
 import { courseCard } from './cards.js';
 import { html, moveByArrows, refresh } from './dom.js';
-import { plural } from './format.js';
+import { followedWith } from './follow.js';
+import { plural, shorten } from './format.js';
 import { courseLink, fullName } from './links.js';
-import { plainly } from './words.js';
+import { keyProblem, mayLack, plainly } from './words.js';
 
 const [pageSize, maxResults] = [20, 1000];
 const [typingMs, restingMs] = [120, 600]; // the pauses after which this node is asked, and the network
 const [updatingMs, retryMs] = [200, 5000];
+
+// A key may come in capitals, alone or in a link. A file's name may not be changed so.
+const withPlainKey = text => text.replace(/(^|\/(course|files|dav|s3)\/)[0-9a-fA-F]{64}\b/, key => key.toLowerCase());
 
 export class Results {
   #visit;
@@ -33,10 +37,13 @@ export class Results {
     this.#ask(text, pageSize, text ? typingMs : 0);
   }
 
-  // submit also opens a link, or the only course that matches.
+  // submit also opens a link, a path in a course, or the only course that matches.
   async submit(text) {
     const found = await this.#ask(text, pageSize, 0);
+    const [name, ...beneath] = text.split('/').filter(Boolean);
+    const isPath = beneath.length > 0 && found?.courses.some(course => [course.name, fullName(course)].includes(name.toLowerCase()));
     if (found?.opens) location.hash = courseLink(found.opens.split('/'));
+    else if (isPath) location.hash = courseLink([name.toLowerCase(), ...beneath]);
     else if (text && found?.total === 1 && found.complete) location.hash = courseLink([fullName(found.courses[0])]);
   }
 
@@ -53,8 +60,10 @@ export class Results {
     const signal = AbortSignal.any([this.#visit, this.#asking.signal]);
     const search = async manner => {
       for (;;) {
-        const found = await call(`/v1/catalogue?${new URLSearchParams({ q: text, limit })}${manner}`, { signal });
-        this.#draw(found);
+        const found = await call(`/v1/catalogue?${new URLSearchParams({ q: withPlainKey(text), limit })}${manner}`, { signal });
+        const followed = text && !found.complete && !isPublic ? await followedWith(text) : [];
+        signal.throwIfAborted();
+        this.#draw(found, followed.filter(({ ref }) => !found.courses.some(course => fullName(course) === ref)));
         if (!found.updating || found.opens) return found;
         await pause(updatingMs);
       }
@@ -72,13 +81,15 @@ export class Results {
     }
   }
 
-  #draw({ courses, total, complete, updating, opens }) {
+  #draw({ courses, total, complete, updating, opens }, followed) {
+    const problem = keyProblem(this.#text.split('/')[0]);
     const none = this.#text ? 'No course matches. Try fewer words, or ask your lecturer for a link.' : 'No course has been published yet.';
     refresh(this.#heading, this.#text ? 'Results' : 'New and updated');
-    refresh(this.#count, updating ? 'Looking…' : plural(total, 'course'));
-    refresh(this.#doubt, !complete && !updating && 'Some machines cannot be reached, so courses may be missing here.');
+    refresh(this.#count, updating ? 'Looking…' : plural(total + followed.length, 'course'));
+    refresh(this.#doubt, !complete && !updating && mayLack('courses'));
     refresh(this.#list, courses.map(course => courseCard(course, courseLink([fullName(course)]))),
-      total === 0 && complete && html('li', { class: 'placeholder' }, opens ? 'Press Enter to open this link.' : none));
+      followed.map(({ ref, title }) => courseCard({ name: shorten(ref), title }, courseLink([ref]), 'Followed')),
+      total === 0 && (complete || problem) && html('li', { class: 'placeholder' }, problem || (opens ? 'Press Enter to open this link.' : none)));
     this.#more.hidden = courses.length >= Math.min(total, maxResults);
   }
 }

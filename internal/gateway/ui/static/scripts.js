@@ -2,6 +2,8 @@
 
 import { call, join } from './api.js';
 import { html } from './dom.js';
+import { isKey, shorten } from './format.js';
+import { courseCall, fullName } from './links.js';
 
 const cookie = 'driftwood-scripts=';
 const maxLength = 2000; // some eighty courses; the oldest must then be allowed again
@@ -27,12 +29,25 @@ async function placeFor(probe) {
   return answer ? 'origin' : 'sandbox';
 }
 
+// consentFor returns what the node says of a course's consent, and the ref that this is for. Each of a course's two names has
+// its own consent and its own saved answers, so the name that has been allowed is used for both.
+export async function consentFor(course) {
+  const ask = async ref => ({ ref, ...await call(`/v1/consent/${join([ref])}`) });
+  const own = await ask(course);
+  if (isKey(course) || allowed().has(own.stamp) || String(allowed()) === '') return own;
+  const short = shorten(course);
+  const full = await call(courseCall(short)).then(fullName, () => null);
+  if (!full || course !== short && course !== full) return own; // the short name may be another lecturer's
+  const other = await ask(course === short ? full : short);
+  return allowed().has(other.stamp) ? other : own;
+}
+
 // scriptsConsent is the box by which a reader allows a course's scripts, in this edition and in later ones.
-export function scriptsConsent(course) {
+export function scriptsConsent(consent) {
   const box = html('input', { type: 'checkbox', disabled: true });
   const note = html('small', { class: 'soft' },
     'Quizzes and simulations need them. They can contact other sites, and tell the publisher which other files this machine has read.');
-  call(`/v1/consent/${join([course])}`).then(async ({ stamp, probe, refused }) => {
+  consent.then(async ({ stamp, probe, refused }) => {
     if (refused) {
       note.textContent = 'This machine is set to be private, so it runs no course’s scripts.';
       return;

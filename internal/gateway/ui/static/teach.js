@@ -6,7 +6,7 @@ import { html, show } from './dom.js';
 import { manageLink } from './links.js';
 import { newCourseForm } from './publish.js';
 import { onPublished } from './uploads.js';
-import { notice, plainly } from './words.js';
+import { mayLack, notice, plainly } from './words.js';
 
 export function showTeach(view, signal) {
   document.title = 'Your courses · Driftwood';
@@ -21,7 +21,7 @@ export function showTeach(view, signal) {
     try {
       const [own, node] = await Promise.all([call('/v1/courses', { signal }), thisNode()]);
       show(id, node.id);
-      show(doubt, !own.complete && 'Some machines cannot be reached, so courses may be missing here.');
+      show(doubt, !own.complete && mayLack('courses'));
       show(list, own.courses.map(course => courseCard(course, manageLink(course), ...tagsOf(course, node))),
         own.total === 0 && html('li', { class: 'soft' }, 'You have published none yet.'));
     } catch (refusal) {

@@ -7,9 +7,11 @@ import { courseCall, courseLink, fullName } from './links.js';
 import { plainly } from './words.js';
 
 const filesAtOnce = 500; // a form of very many holds the page still, and then fails
-const published = 'driftwood-published';
+const [published, opened] = ['driftwood-published', 'driftwood-opened'];
 
 export const onPublished = (listener, signal) => addEventListener(published, listener, { signal });
+// onOpened is told the link of what has been published, just before that is followed.
+export const onOpened = listener => addEventListener(opened, event => listener(event.detail));
 
 // startUpload sends what a Chooser has chosen, and then makes it the newest edition of a course, if that has a name.
 export function startUpload(chosen, name, about) {
@@ -64,7 +66,11 @@ class Upload {
     const edition = this.name && await change('PUT', courseCall(this.name), { key: this.#key, ...this.about });
     const link = courseLink([edition?.full_name_only ? fullName(edition) : this.name || this.#key]);
     const site = (await thisNode()).public_url;
-    this.#draw('Published', [html('a', { class: 'button primary', href: link, onclick: () => this.card.remove() }, 'Open'), this.#dismiss()],
+    const onclick = () => {
+      this.card.remove();
+      dispatchEvent(new CustomEvent(opened, { detail: link }));
+    };
+    this.#draw('Published', [html('a', { class: 'button primary', href: link, onclick }, 'Open'), this.#dismiss()],
       html('p', { class: 'soft' }, 'Give your students this link: ', html('code', {}, `${site ?? location.origin}/${link}`)),
       !site && html('p', { class: 'soft' }, 'It opens on machines that run Driftwood.'),
       edition?.catalogue_pending && html('p', { class: 'soft' }, 'Leave this machine on for a minute, so that searches find it.'));

@@ -1,13 +1,16 @@
 // Shows one file. Only media, plain text and Markdown are shown in this page: anything that could run opens by
 // itself, where the gateway confines it.
 
-import { isPublic, join } from './api.js';
+import { call, isPublic, join, pause } from './api.js';
 import { html, icon } from './dom.js';
-import { bytes, shorten } from './format.js';
+import { bytes, isKey, shorten } from './format.js';
+import { courseCall } from './links.js';
 import { player } from './player.js';
-import { scriptsConsent } from './scripts.js';
+import { consentFor, scriptsConsent } from './scripts.js';
 
 const previewBytes = 100_000;
+const retryMs = 3000;
+const gestureMs = 800; // for how long after a click every browser lets a page open a tab
 const formattedBytes = 1 << 20; // the node sends longer Markdown as it is
 
 export function kindOf(entry) {
@@ -19,10 +22,11 @@ export function kindOf(entry) {
 
 // viewer takes the course as the reader named it, the file's path from the key of its edition, and the entries of its folder.
 export function viewer(course, path, file, entries = []) {
-  const mayRun = /^(text\/html|application\/xhtml|image\/svg)/.test(file.content_type);
+  const isPage = /^(text\/html|application\/xhtml)/.test(file.content_type);
+  const consent = (isPage || /^image\/svg/.test(file.content_type)) && consentFor(course);
   return html('section', { class: 'card stack viewer' },
-    preview(course, path, file, entries),
-    mayRun && scriptsConsent(course),
+    isPage ? pageOpener(course, path, consent) : preview(course, path, file, entries),
+    consent && scriptsConsent(consent),
     html('div', { class: 'row wrap' },
       html('h2', { class: 'grow' }, file.name || shorten(path[0])),
       html('a', { class: 'button primary', href: `${address(path)}?download`, download: file.name }, icon('download'), `Download ${bytes(file.size)}`)),
@@ -41,8 +45,6 @@ function preview(course, path, file, entries) {
     const failure = placeholder(['This could not be shown here.', html('button', { onclick }, 'Try again')]);
     target.replaceWith(failure);
   };
-  // A page opens by its course's name, so that it finds in a new edition what it has saved in the last.
-  if (/^(text\/html|application\/xhtml)/.test(file.content_type)) return opener(address([course, ...path.slice(1)]));
   if (file.content_type === 'application/pdf') return opener(url);
   if (/\.(md|markdown)$/i.test(file.name) && file.size <= formattedBytes) return markdownPreview(course, path, file);
   switch (kind) {
@@ -56,6 +58,25 @@ function preview(course, path, file, entries) {
 
 const opener = href => placeholder(html('a', { class: 'button', href, target: '_blank' }, 'Open in a new tab'));
 
+// A page opens by its course's name, so that it finds in a new edition what it has saved in the last.
+// If the name has moved on from the edition that is shown, it opens by that one's key.
+function pageOpener(course, [key, ...beneath], consent) {
+  const element = opener(address([course, ...beneath])), link = element.lastChild;
+  if (isKey(course)) return element;
+  const aim = async () => {
+    const [{ ref }, hasMoved] = await Promise.all([
+      consent.catch(() => ({ ref: course })), call(courseCall(course)).then(newest => newest.key !== key, refusal => refusal.status === 410)]);
+    link.href = address([hasMoved ? key : ref, ...beneath]);
+  };
+  link.onclick = async event => {
+    event.preventDefault();
+    await Promise.race([aim(), pause(gestureMs)]);
+    open(link.href, '_blank', 'noopener');
+  };
+  aim();
+  return element;
+}
+
 // The node formats it. The frame runs no script, grows to fit, and has its links to the course's other files open in this page.
 function markdownPreview(course, path, file) {
   const frame = html('iframe', { src: `${address(path)}?view`, title: file.name, sandbox: 'allow-same-origin allow-popups allow-popups-to-escape-sandbox' });
@@ -66,12 +87,16 @@ function markdownPreview(course, path, file) {
       frame.style.height = '60vh';
       return;
     }
-    new ResizeObserver(() => (frame.style.height = `${page.documentElement.offsetHeight + 1}px`)).observe(page.documentElement);
+    if (page.querySelector('meta[http-equiv=refresh]')) setTimeout(() => frame.contentWindow?.location.reload(), retryMs); // a refusal, which cannot reload itself here
+    const fit = () => (frame.style.height = `${page.documentElement.offsetHeight + 1}px`);
+    new ResizeObserver(fit).observe(page.documentElement);
+    fit();
+    [...page.querySelectorAll('[id]')].find(({ id }) => encodeURIComponent(id).toLowerCase() === location.hash.split('#')[2]?.toLowerCase())?.scrollIntoView();
     page.addEventListener('click', event => {
       const link = event.target.closest('a');
       if (!link?.href.startsWith(root) || link.pathname === page.location.pathname) return;
       event.preventDefault();
-      location.hash = `#/course/${join([course])}/${link.href.slice(root.length).replace(/\/?([?#].*)?$/, '')}`;
+      location.hash = `#/course/${join([course])}/${link.href.slice(root.length).replace(/\/?([?#].*)?$/, '')}${link.hash}`;
     });
   };
   return frame;

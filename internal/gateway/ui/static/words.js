@@ -12,7 +12,7 @@ const usual = {
   413: 'That is too large.',
   422: 'It is damaged. Ask its lecturer to publish it again.',
   429: 'This site is busy. Try again in a moment.',
-  503: 'The other machines cannot be reached just now. Are you online?',
+  503: 'Too few of the other machines answer just now. They may be down, or this one may be offline.',
   507: 'This machine’s disk has no room for it.',
 };
 
@@ -22,6 +22,12 @@ export function plainly(refusal, special = {}) {
   if (refusal.gap) return 'No machine in reach knows of it. Check the spelling, or ask its lecturer.';
   return special[refusal.status] ?? usual[refusal.status] ?? (refusal.status === 0 ? refusal.message : 'Something went wrong. Reload the page, and try again.');
 }
+
+// mayLack is for a list that is not complete. That can be so with every machine in reach, once records have been lost.
+export const mayLack = things => `The network cannot confirm this list, so ${things} may be missing here.`;
+
+// keyProblem says what is wrong with a text that is nearly a key.
+export const keyProblem = text => /^[0-9a-f]{48,}$/i.test(text) && text.length !== 64 && `A key has 64 digits and letters, and this has ${text.length}. Copy it again.`;
 
 export const notice = (heading, text, ...more) => html('div', { class: 'notice stack', role: 'status' },
   html('h1', {}, heading), html('p', { class: 'soft' }, text), more);
