@@ -117,6 +117,19 @@ func TestALecturerLooksAfterACourseAndAStudentFindsIt(t *testing.T) {
 		t.Errorf("her courses are %q", own)
 	}
 
+	publish(lecturer, "a draft", "--description", "slander")
+	newestOf := func(label string) (keys []string) {
+		notes, err := lecturer.Client.Notes(t.Context(), label, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return notes.Keys
+	}
+	at(lecturer, "authority", "takedown", network.AuthorityDir(), newestOf("course/tides-101")[0])
+	if text, err := lecturer.Client.ReadNote(t.Context(), newestOf("number/tides-101")[0]); !errors.Is(err, client.ErrGone) {
+		t.Errorf("the reservation of a record that was taken down has %.60q, %v", text, err)
+	}
+
 	unlawful := publish(lecturer, "another term")
 	awaitFound(fullName)
 	at(lecturer, "authority", "takedown", network.AuthorityDir(), unlawful)

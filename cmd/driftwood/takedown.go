@@ -153,6 +153,10 @@ func (c takedownCommand) plan(ctx context.Context, issuer *authority.Authority, 
 	} else if err != nil {
 		return plan, err
 	}
+	if plan.Key.IsNote() {
+		text, _ := c.client().ReadNote(ctx, plan.Key.String()) // planAfresh has said if it cannot be read
+		plan.Twins = names.ReservationOf(issuer.Network(), plan.Key, text)
+	}
 	if from.edition != nil {
 		if err := checkUnchanged(ctx, store, issuer.Network(), from, plan.Key); err != nil {
 			return plan, fmt.Errorf("nothing was taken down, since this may not be the file that you saw: %w; look at %s/%s, and if you mean that, name it so", err, from.key, from.path)

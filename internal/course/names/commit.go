@@ -10,6 +10,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/member"
 )
 
 // Several machines may sign for one course: the owner's, and a second publisher's. They agree as in single-decree Paxos,
@@ -46,7 +47,7 @@ func (g *Registry) commit(ctx context.Context, r record, before survey) error {
 	if err := g.checkAlone(ctx, before, func(_ tally, key blob.Key) bool { return key.Serial() > r.Number }); err != nil {
 		return fmt.Errorf("edition %d is stored, but may not be the last word: %w", r.Number, err)
 	}
-	if own.second == 0 && r.Grant.To != 0 { // see checkGrant
+	if own.second == 0 && r.Grant.To != 0 && !r.Grant.Ending && !r.IsWithdrawal() { // see checkGrant
 		return g.post(ctx, own.numbers(), r.Number, nil)
 	}
 	return nil
@@ -120,6 +121,14 @@ func (g *Registry) checkGrant(ctx context.Context, grantor record) error {
 	}
 	return fmt.Errorf("%w: the owner of %s has not finished sharing it with this node: if that lasts, ask the owner to run `driftwood course share` again",
 		client.ErrRetryLater, grantor.Name)
+}
+
+// ReservationOf returns the key of the other note that has the text of a record. For any other note it has none.
+func ReservationOf(network member.Network, key blob.Key, text []byte) []blob.Key {
+	if r := parseRecord(network, text); r.exists() && r.noteKey() == key {
+		return []blob.Key{r.series().numberKey(r.Number, text)}
+	}
+	return nil
 }
 
 func (s series) numberKey(number uint32, text []byte) blob.Key {

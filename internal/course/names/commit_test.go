@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -315,4 +316,49 @@ func TestEveryChangeHonoursItsCondition(t *testing.T) {
 			newest = w.ok(change(func(e Edition) bool { return e.ID() == newest.ID() }))
 		}
 	})
+}
+
+func TestARepeatedChangeGetsThroughOnALinkTooSlowForOneCall(t *testing.T) {
+	inWorld(t, func(w world) {
+		ctx, alice, bob := w.Context(), w.member(true), w.member(true)
+		w.publish(alice, algebra, 1)
+		w.Before(func(call coursetest.Call) error {
+			if time.Sleep(time.Second); call.Method == "PostNote" {
+				time.Sleep(2 * time.Second)
+			}
+			return nil
+		})
+		share := func() (Resolved, error) { return alice.Share(ctx, algebra, bob.Self.ID, nil) }
+		for _, change := range []func() (Resolved, error){
+			share,
+			func() (Resolved, error) { return alice.Share(ctx, algebra, 0, nil) },
+			share,
+			func() (Resolved, error) { return alice.Publish(ctx, algebra, blob.Key{2}) },
+			func() (Resolved, error) { return alice.Withdraw(ctx, algebra, nil) },
+		} {
+			w.ok(client.Retry(ctx, 2*time.Minute, change))
+		}
+	})
+}
+
+func TestAChangeThatOutlastsItsCallUndoesNoLaterOne(t *testing.T) {
+	for slowCall := range int32(20) {
+		inWorld(t, func(w world) {
+			ctx, alice, bob := w.Context(), w.member(true), w.member(true)
+			w.publish(alice, algebra, 1)
+			w.ok(alice.Share(ctx, algebra, bob.Self.ID, nil))
+			var calls atomic.Int32
+			w.Before(func(coursetest.Call) error {
+				if calls.Add(1) == 1+slowCall {
+					time.Sleep(20 * time.Second)
+				}
+				return nil
+			})
+			alice.Withdraw(ctx, algebra, nil)
+			w.Before(nil)
+			w.ok(w.machine(alice.Self).Publish(ctx, algebra, blob.Key{2}))
+			time.Sleep(time.Hour)
+			w.expect(algebra, 2)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	firstRange, rangeSize = 3_000_000_000, 100_000
 	// Two machines that have reserved one number each wait up to rivalPause, so that one goes first, and try so many times.
 	rivalPause, rivalTries = time.Second, 3
+	// finishLimit is enough for two editions over round trips of a second.
+	finishLimit = time.Minute
 )
 
 var errPublishLate = fmt.Errorf("%w: the edition could not be stored in time, though it may yet be seen: publish it again", client.ErrRetryLater)
@@ -64,7 +67,7 @@ type change struct {
 	then func(Resolved) bool
 }
 
-// apply signs and stores the edition that a change makes, within the time of one call.
+// apply signs and stores the edition that a change makes, and answers within the time of one call.
 func (g *Registry) apply(ctx context.Context, asked Name, c change) (Resolved, error) {
 	if !g.Self.MayPublish {
 		return Resolved{}, fmt.Errorf("%w: this node's credential has no right to publish", client.ErrForbidden)
@@ -91,24 +94,31 @@ func (g *Registry) apply(ctx context.Context, asked Name, c change) (Resolved, e
 	}
 }
 
-// publishSteps makes the editions of a change. It begins one again if another machine got in before its record was posted.
+// publishSteps makes the editions of a change. It begins again if another machine got in before the first was posted.
+//
+// On a slow link they take longer than the call. What was drafted in time is finished all the same, so that the
+// caller's next try has little left to do. Nothing else is begun, for that could undo a later call's edition.
 func (g *Registry) publishSteps(ctx context.Context, asked Name, c change) (Resolved, error) {
-	for tries := 1; ; {
-		edition, err := g.publish(ctx, asked, c)
-		switch {
-		case err == errOutnumbered && tries < rivalTries: // commit wraps it
-			tries++
-			time.Sleep(rand.N(rivalPause))
-		case err == nil && c.then != nil && c.then(edition):
-			c.holds = nil
-		default:
-			return edition, err
-		}
+	finishing, cancel := context.WithTimeoutCause(due.Without(context.WithoutCancel(ctx)), finishLimit, errPublishLate)
+	defer cancel()
+	edition, err := g.publish(ctx, finishing, asked, c)
+	for tries := 1; err == errOutnumbered && tries < rivalTries; tries++ { // commit wraps it
+		time.Sleep(rand.N(rivalPause))
+		edition, err = g.publish(ctx, finishing, asked, c)
 	}
+	if err != nil || c.then == nil || !c.then(edition) {
+		return edition, err
+	}
+	c.holds = func(newest Edition) bool { return newest.ID() == edition.ID() }
+	second, err := g.publish(finishing, finishing, asked, c)
+	if errors.Is(err, client.ErrPrecondition) {
+		err = errOutnumbered
+	}
+	return second, err
 }
 
-// publish makes one edition. commit.go says why no other machine's can undo it.
-func (g *Registry) publish(ctx context.Context, asked Name, c change) (Resolved, error) {
+// publish drafts one edition within ctx, and stores it within finishing. commit.go says why no other machine's can undo it.
+func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change) (Resolved, error) {
 	s, err := g.surveyToSign(ctx, asked)
 	if err != nil {
 		return Resolved{}, err
@@ -131,19 +141,19 @@ func (g *Registry) publish(ctx context.Context, asked Name, c change) (Resolved,
 		return Resolved{}, err
 	}
 	var posts errgroup.Group
-	if r.Number != s.newest.Number {
-		posts.Go(func() error { return g.reserve(ctx, r, s) })
-	}
 	if claims {
-		posts.Go(func() error { return g.post(ctx, claimsLabel(asked.Title), 0, nil) })
+		posts.Go(func() error { return g.post(finishing, claimsLabel(asked.Title), 0, nil) })
 	}
-	if err := posts.Wait(); err != nil {
+	if r.Number != s.newest.Number {
+		err = cmp.Or(g.reserve(finishing, r, s), posts.Wait())
+	}
+	if err == nil {
+		err = cmp.Or(g.commit(finishing, r, s), posts.Wait())
+	}
+	if err != nil {
 		return Resolved{}, err
 	}
-	if err := g.commit(ctx, r, s); err != nil {
-		return Resolved{}, err
-	}
-	_, err = g.serve(ctx, asked, r)
+	_, err = g.serve(finishing, asked, r)
 	edition := r.resolved(s.isComplete())
 	edition.FullNameOnly = fullNameOnly
 	return edition, err

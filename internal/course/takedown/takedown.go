@@ -19,7 +19,8 @@ import (
 type Plan struct {
 	Sum   []blob.Key // of a file that was cut, if its bytes were seen to have it
 	Parts []blob.Key
-	Key   blob.Key // of its manifest, or of the whole of a small file
+	Key   blob.Key   // of its manifest, or of the whole of a small file
+	Twins []blob.Key // of other notes with the same text
 
 	IsCut    bool
 	IsFolder bool // then Key is only the list of its entries
@@ -56,7 +57,7 @@ func Together(plans []Plan) {
 func Keys(plans []Plan) []blob.Key {
 	var files, parts []blob.Key
 	for _, p := range plans {
-		files = append(append(files, p.Sum...), p.Key)
+		files = append(append(append(files, p.Sum...), p.Key), p.Twins...)
 		parts = append(parts, p.Parts...)
 	}
 	var keys []blob.Key

@@ -78,11 +78,16 @@ func (f Found) FollowsName() bool { return f.Edition != nil && !f.held }
 
 // CheckListable comes before every listing that programs sync from. They read no header of ours, and delete what a listing lacks.
 // An edition in doubt proves what it contains, but not what the course lacks.
-func (f Found) CheckListable() error {
-	if f.FollowsName() && f.Edition.InDoubt {
-		return fmt.Errorf("%w: an edition newer than %d may be out of reach: try again, or list this one by its key, %s", client.ErrRetryLater, f.Edition.Number, f.Edition.Key)
+func (c *Courses) CheckListable(ctx context.Context, f Found) error {
+	if !f.FollowsName() || !f.Edition.InDoubt {
+		return nil
 	}
-	return nil
+	if c.registry.Follower.Kept(f.Edition.Name).Record != nil { // Find hardly waits for the network then
+		if again, err := c.registry.Resolve(ctx, f.asked); err == nil && !again.InDoubt && again.Record == f.Edition.Record {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: an edition newer than %d may be out of reach: try again, or list this one by its key, %s", client.ErrRetryLater, f.Edition.Number, f.Edition.Key)
 }
 
 // Child returns an entry of a folder, as if it had been found in the same way.

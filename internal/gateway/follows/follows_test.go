@@ -414,3 +414,21 @@ func TestATakedownErasesAFollowedFileAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAFollowedCourseIsListedOnASlowLinkButNotOffline(t *testing.T) {
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
+		l.publish(l.lecture("a", "b"))
+		l.follow("algebra")
+		l.after(time.Hour, client.FollowWhole, 1)
+		l.network.Before(func(coursetest.Call) error {
+			time.Sleep(2 * time.Second)
+			return nil
+		})
+		for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+			if got := l.call("GET", "/s3/algebra?list-type=2"); got.Code != want {
+				t.Errorf("got %d %s, want %d", got.Code, got.Body, want)
+			}
+			l.goOffline()
+		}
+	})
+}

@@ -20,6 +20,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/follows"
+	"driftwood/internal/gateway/s3"
 	"driftwood/internal/member"
 )
 
@@ -59,6 +60,7 @@ func (l *laptop) restart(disk vfs.FS) {
 	l.names, courses.Library.Kept = courses.Names(), l.follower.RootOf
 	l.server = api.New(node, token)
 	files.Register(l.server, courses)
+	s3.Register(l.server, courses)
 	follows.Register(l.server, l.follower)
 	if err := follows.Start(ctx, memoryNode{}, l.follower, disk, store, courses.Names()); err != nil {
 		l.t.Fatal(err)

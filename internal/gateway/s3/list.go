@@ -68,7 +68,7 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 	if p.ContinuationToken != "" {
 		bucket, p.last, err = g.resume(r.Context(), bucket, p.ContinuationToken)
 	} else {
-		err = bucket.CheckListable()
+		err = g.courses.CheckListable(r.Context(), bucket)
 	}
 	if err == nil {
 		err = g.fill(r.Context(), p, bucket)
