@@ -8,4 +8,4 @@
 
 **Cost.** A call that would have succeeded after ten seconds is refused. Not measured.
 
-**Test.** `TestStepsThatFailInTurnShareOneDeadline`, `TestAPinnedEditionNeedsNothingOfTheNewest`.
+**Test.** `TestAListingAndASearchForCopiesGoByTheirCallsDeadline`, `TestStepsThatFailInTurnShareOneDeadline`, `TestAPinnedEditionNeedsNothingOfTheNewest`.
