@@ -65,6 +65,16 @@ func (c *Client) CallRoll(ctx context.Context, from uint16) (Roll, error) {
 	return call[Roll](ctx, c, http.MethodGet, "/v1/roll?from="+strconv.Itoa(int(from)), nil)
 }
 
+// Statement is a page of what one member knows of the lists of keepers, in a form that only the write-off command reads.
+type Statement struct {
+	Page []byte `json:"page"` // empty if the member did not answer
+}
+
+// Summon has the node ask a member for a page of its statement. The first is from zero.
+func (c *Client) Summon(ctx context.Context, id string, from uint16) (Statement, error) {
+	return call[Statement](ctx, c, http.MethodGet, "/v1/roll/"+url.PathEscape(id)+"?from="+strconv.Itoa(int(from)), nil)
+}
+
 // TakenDown reports whether the authority has taken down a key, or a file's sha256sum.
 func (c *Client) TakenDown(ctx context.Context, key string) (bool, error) {
 	answer, err := call[Takedown](ctx, c, http.MethodGet, "/v1/takedowns/"+url.PathEscape(key), nil)

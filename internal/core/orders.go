@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/keyindex"
 )
 
 // Host is what the authority's orders need of the disk and the transport. No method may block.
@@ -55,6 +56,14 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		for _, id := range order.Nodes() {
 			n.Storage.WriteOff(now, id, order.Time())
 		}
+	case member.Summons:
+		n.Storage.Attend(now, order.Node())
+	case member.Abandon:
+		n.Storage.Abandon(now, order.Spans(), keyindex.Ruling{})
+	case member.Replace:
+		n.Storage.Abandon(now, order.Spans(), keyindex.Ruling{Replaced: order.Issued})
+	case member.Afresh:
+		n.Storage.Abandon(now, order.Spans(), keyindex.Ruling{Afresh: order.Issued})
 	case member.RollCall:
 		n.Storage.RollCalled(now, order.Runs(), order.Time())
 	case member.Vouch:

@@ -28,7 +28,7 @@ const (
 	Found
 	// Vouch says that some runs of nodes, named by their incarnations, started on their own latest disks.
 	Vouch
-	// RollCall names the runs that were there when the WriteOff of the same date was signed.
+	// RollCall names the runs that answered the WriteOff of the same date.
 	RollCall
 	// WriteOff says that some machines, as they were at the order's date, will not come back.
 	WriteOff
@@ -40,6 +40,19 @@ const (
 
 // TakedownList erases the blobs on a list, which it names by the key of its first sheet.
 const TakedownList OrderKind = 10
+
+// These name spans of partitions that the WriteOff of the same date has found lost.
+const (
+	// Abandon leaves a gap there for ever. The other two are signed only once every machine that may store has it.
+	Abandon OrderKind = 11 + iota
+	// Replace lets the keepers that are left go on without a quorum that is written off.
+	Replace
+	// Afresh lets the runs of the RollCall begin a new history where nobody has one.
+	Afresh
+)
+
+// Summons has the guests that may store call one node, which is calling the roll.
+const Summons OrderKind = 14
 
 const (
 	// maxWrittenOff is how many ids fit in one message, under one signature.
@@ -83,6 +96,7 @@ func WriteOffsOf(ids []ring.ID) (orders []Order) {
 }
 
 // NamingRuns returns the orders, not yet signed, of kind Vouch or RollCall that name these runs.
+// Those that name spans have the same form, with a number for each.
 func NamingRuns(kind OrderKind, runs []uint32) (orders []Order) {
 	for some := range slices.Chunk(runs, maxSubject/4) {
 		var w wire.Writer
@@ -93,6 +107,18 @@ func NamingRuns(kind OrderKind, runs []uint32) (orders []Order) {
 	}
 	return orders
 }
+
+// Replacements returns the orders, not yet signed, that bring puts back to abandoned spans: those that have lost their quorum,
+// and those that some runs are to start afresh.
+func Replacements(lost, blank, runs []uint32) []Order {
+	if len(blank) == 0 {
+		runs = nil
+	}
+	return slices.Concat(NamingRuns(Replace, lost), NamingRuns(Afresh, blank), NamingRuns(RollCall, runs))
+}
+
+// SummonsTo is the Summons, not yet signed, to a node.
+func SummonsTo(id ring.ID) Order { return Order{Kind: Summons, subject: Revocation(id).subject} }
 
 // WithdrawalOf is the order, not yet signed, that ends the StandingVouch with that date.
 func WithdrawalOf(issued int64) Order {
@@ -113,6 +139,9 @@ func (o Order) Runs() (runs []uint32) {
 	return runs
 }
 
+// Spans are those that an Abandon, a Replace or an Afresh names, a number for each.
+func (o Order) Spans() []uint32 { return o.Runs() }
+
 // Nodes are those that a WriteOff gives up.
 func (o Order) Nodes() (ids []ring.ID) {
 	r := wire.NewReader([]byte(o.subject))
@@ -122,7 +151,7 @@ func (o Order) Nodes() (ids []ring.ID) {
 	return ids
 }
 
-// Node is whom a Revoke expels, or the first that a WriteOff gives up.
+// Node is whom a Revoke expels or a Summons names, or the first that a WriteOff gives up.
 func (o Order) Node() ring.ID { return ring.ID(wire.NewReader([]byte(o.subject)).U64()) }
 
 // IsTakedown tells the one kind that comes by the thousand.
@@ -161,6 +190,14 @@ func (o Order) String() string {
 		return fmt.Sprintf("withdrawal of standing vouch %d", o.Withdrawn())
 	case RollCall:
 		return fmt.Sprintf("roll-call of %d runs", len(o.Runs()))
+	case Summons:
+		return "summons to " + o.Node().String()
+	case Abandon:
+		return fmt.Sprintf("abandon %d ranges of keys", len(o.Spans()))
+	case Replace:
+		return fmt.Sprintf("replace the lost keepers of %d ranges of keys", len(o.Spans()))
+	case Afresh:
+		return fmt.Sprintf("start %d ranges of keys afresh", len(o.Spans()))
 	default:
 		return fmt.Sprintf("kind-%d %x", o.Kind, o.subject)
 	}

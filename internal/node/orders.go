@@ -243,6 +243,19 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 	})
 }
 
+// Summon implements api.Operated. A member that is too slow counts as silent.
+func (n *Node) Summon(ctx context.Context, id ring.ID, from uint16) (client.Statement, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	defer cancel()
+	page, err := await(ctx, n, func(now peer.Time, answer func([]byte, error)) {
+		n.core.Storage.Summon(now, id, partition.ID(from), func(_ peer.Time, page []byte) { answer(slices.Clone(page), nil) })
+	})
+	if errors.Is(context.Cause(ctx), core.ErrTooSlow) {
+		err = nil
+	}
+	return client.Statement{Page: page}, err
+}
+
 // Renew puts a newer certificate of the node's id and key to use.
 func (n *Node) Renew(c member.Certificate) { n.loop.enter(func(peer.Time) { n.core.Link.Renew(c) }) }
 

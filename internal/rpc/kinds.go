@@ -52,6 +52,8 @@ const (
 	Stop                  // can you be stopped, together with these others?
 	Muster                // which run are you, and do you hold what we share, or these?
 	Sift                  // a few bytes of each key that we share on this arc
+	Statement             // your histories, for a write-off's roll call
+	Attend                // I am a guest, and this is where your roll call finds me
 
 	kinds
 )
@@ -165,5 +167,7 @@ var rules = [kinds]rule{
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Statement: {mayAsk: anybody, mayAnswer: keeper, work: brief},
+	Attend:    {mayAsk: keeper, mayAnswer: anybody},
 	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief},
 }

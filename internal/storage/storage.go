@@ -7,6 +7,7 @@
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
 //	campus       intake               shares a get with this campus; takes a copy
 //	antientropy  fetch      partners  spreads key records; moves a body; watches the other holders
+//	rollcall                          judges whether a write-off may replace a lost quorum
 //	inventory    keyindex             this node's copies; its records and histories
 //	role         directory  wal       its place among the keepers; finding others; its log
 //	env                               the host's interfaces
@@ -257,6 +258,21 @@ func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	if n.env.Wall(now).Sub(issued) < time.Hour {
 		n.repair.RecordAnew()
 	}
+}
+
+// Abandon takes one of the orders on lost partitions that follow a write-off. It is to be told of every such order, however old.
+func (n *Node) Abandon(now peer.Time, spans []uint32, allowed keyindex.Ruling) {
+	for _, span := range partition.Unpack(spans) {
+		n.reconfig.Abandon(now, span, allowed)
+	}
+}
+
+// Attend takes the order that a node is calling the roll.
+func (n *Node) Attend(now peer.Time, caller ring.ID) { n.reconfig.Attend(now, caller) }
+
+// Summon asks a machine for a page of its rollcall.Statement. It calls done once, with nothing if there is no answer.
+func (n *Node) Summon(now peer.Time, id ring.ID, from partition.ID, done func(now peer.Time, page []byte)) {
+	n.reconfig.Summon(now, id, from, done)
 }
 
 // RollCalled takes the runs that answered the operator's roll call for the write-off of that date.

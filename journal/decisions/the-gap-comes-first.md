@@ -52,7 +52,7 @@ One must not be able to take a put while the other can say 404. An order that re
 | reboots | all 11,590 | 0 |
 | founder | all 10,901 | 0 |
 | two write-offs | the first 360,000 | 0 |
-| emptied | the first 40,000 | 0 |
+| emptied | all 137,476 | 0 |
 
 `make test` stops each plot at 18,000 scenes, and `-scale` raises that. Each clause is needed:
 

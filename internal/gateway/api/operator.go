@@ -10,6 +10,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
+	"driftwood/internal/ring"
 	"driftwood/internal/room"
 )
 
@@ -27,6 +28,8 @@ type Operated interface {
 	CountOrders() int
 	// CallRoll asks the keepers of one partition for their runs.
 	CallRoll(ctx context.Context, from uint16) (client.Roll, error)
+	// Summon asks any member for a page of its statement to a write-off's roll call.
+	Summon(ctx context.Context, id ring.ID, from uint16) (client.Statement, error)
 	// Drain has the node hand its durable copies over.
 	Drain() error
 }
@@ -49,11 +52,26 @@ func RegisterOperator(s *Server, node Operated) {
 		return WriteJSON(w, http.StatusOK, node.Orders())
 	})
 	s.Call("GET /v1/roll", func(w http.ResponseWriter, r *http.Request) error {
-		from, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("from"), "0"), 10, 16)
+		from, err := pageOfRoll(r)
 		if err != nil {
-			return Errorf(client.ErrInvalid, "from must be the next of the page before, or be left out")
+			return err
 		}
-		page, err := node.CallRoll(r.Context(), uint16(from))
+		page, err := node.CallRoll(r.Context(), from)
+		if err != nil {
+			return err
+		}
+		return WriteJSON(w, http.StatusOK, page)
+	})
+	s.Call("GET /v1/roll/{id}", func(w http.ResponseWriter, r *http.Request) error {
+		from, err := pageOfRoll(r)
+		if err != nil {
+			return err
+		}
+		id, err := ring.ParseID(r.PathValue("id"))
+		if err != nil {
+			return Errorf(client.ErrInvalid, "%w", err)
+		}
+		page, err := node.Summon(r.Context(), id, from)
 		if err != nil {
 			return err
 		}
@@ -87,4 +105,12 @@ func RegisterOperator(s *Server, node Operated) {
 		}
 		return WriteJSON(w, http.StatusAccepted, struct{}{})
 	})
+}
+
+func pageOfRoll(r *http.Request) (uint16, error) {
+	from, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("from"), "0"), 10, 16)
+	if err != nil {
+		return 0, Errorf(client.ErrInvalid, "from must be the next of the page before, or be left out")
+	}
+	return uint16(from), nil
 }

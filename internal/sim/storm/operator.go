@@ -42,7 +42,7 @@ func (s *storm) attend() (stop func()) {
 
 // vouchTruly does as the manual says: it writes off the machines that were restored or cloned, and vouches for the rest.
 func (s *storm) vouchTruly(desk *whole.Machine) {
-	desk.Process.WriteOff(s.Restored())
+	desk.Process.WriteOffAsAdvised(s.Restored())
 	desk.Process.Vouch()
 }
 
@@ -86,7 +86,7 @@ func (s *storm) whatWaitsForAVouch() whole.Excuse {
 // the second order may name only disks that were found to be old meanwhile, so it cannot hide an incomplete first one.
 func (s *storm) writeOffMissing() {
 	if s.HistoryIsLost() { // then no node can tell who is missing, and the operator names those that are to start afresh too
-		s.Pick(member).Process.WriteOff(slices.Concat(s.Missing(), s.LostDisks(), idsOf(s.Keepers())))
+		s.Pick(member).Process.WriteOffAsAdvised(slices.Concat(s.Missing(), s.LostDisks(), idsOf(s.Keepers())))
 		return
 	}
 	named, disks := s.Missing(), map[ring.ID]uint32{}
@@ -104,7 +104,7 @@ func (s *storm) writeOffMissing() {
 		}
 		if len(late) > 0 {
 			s.counts["calm: a disk was found old just after the order, and named too"]++
-			s.Pick(member).Process.WriteOff(late)
+			s.Pick(member).Process.WriteOffAsAdvised(late)
 		}
 	})
 }
@@ -114,4 +114,10 @@ func idsOf(machines []*whole.Machine) (ids []ring.ID) {
 		ids = append(ids, m.ID)
 	}
 	return ids
+}
+
+func (s *storm) countWriteOffs() {
+	s.counts["write-off: it replaced a lost quorum, or started afresh"] += s.WriteOffs.Replaced
+	s.counts["write-off: its roll was incomplete, so puts went on waiting"] += s.WriteOffs.Incomplete
+	s.counts["write-off: it had to name more dead machines than were missing"] += s.WriteOffs.Widened
 }

@@ -79,6 +79,7 @@ func Run(seed, maxEvents uint64, trace io.Writer) (outcome Outcome) {
 		if cause := recover(); cause != nil {
 			s.Break(NoPanic, "%v\n%s", cause, debug.Stack())
 		}
+		s.countWriteOffs()
 		outcome = Outcome{seed, s.Verdict, s.counts}
 	}()
 	s.assemble()

@@ -51,15 +51,6 @@ func TestAWriteOffOfKeepersBeyondACutLosesNothingAndMisleadsOnlyUntilItHeals(t *
 	})
 }
 
-func TestAWriteOffOfRestoredKeepersWhoseSuccessorsAreCutOffMisleadsOnlyUntilItHeals(t *testing.T) {
-	campuses(t, []int{3}, func(t *testing.T, s *storm) {
-		first := s.restoreFirstKeepersBehindACut(make([]int, 12))
-		first[0].Process.WriteOff(idsOf(first))
-		s.Run(30 * time.Second)
-		s.mustServeOnceHealed(t, s.mustPut(first, 10), first, s.Machines[len(first):])
-	})
-}
-
 // The far side has long been without the near one, whose machines are in reach from the instant of the heal.
 func TestNothingIsDeniedOnceTheCutBetweenTwoLiveSidesHasHealed(t *testing.T) {
 	t.Parallel()
@@ -124,47 +115,6 @@ func TestAVouchForRestoredDisksDeniesNothingThatOneKeeperInReachRemembers(t *tes
 		s.Run(20 * time.Second)
 		s.vouch()
 		s.denyNothing(t, s.Machines, blobs)
-	})
-}
-
-// writeOffTheDeadBehindACut gives a true write-off to a keeper that never heard of their successors. Both sides take puts.
-func (s *storm) writeOffTheDeadBehindACut() (near, far []*whole.Machine, blobs []*whole.Blob) {
-	dead, stale := slices.Clone(s.Machines[:2]), s.Machines[2]
-	stale.Kill()
-	far = s.enrol(6, whole.Spec{AlwaysOn: true})
-	s.Run(time.Minute)
-	each(dead, destroy)
-	s.Run(time.Minute)
-	blobs = s.mustPut(far, 10)
-	s.isolate(far, time.Hour)
-	stale.Start()
-	near = append(s.enrol(2, whole.Spec{AlwaysOn: true}), stale)
-	s.Run(time.Minute)
-	stale.Process.WriteOff(idsOf(dead))
-	s.Run(30 * time.Second)
-	blobs = append(blobs, s.mustPut(near, 10)...)
-	return near, far, blobs
-}
-
-func TestAWriteOffOfDeadKeepersWhoseSuccessorsAreCutOffDeniesNothing(t *testing.T) {
-	known.Issue(t, "does not exist")
-	campuses(t, []int{3}, func(t *testing.T, s *storm) {
-		_, far, blobs := s.writeOffTheDeadBehindACut()
-		s.denyNothing(t, far, blobs)
-	})
-}
-
-func TestAWriteOffOfDeadKeepersWhoseSuccessorsAreCutOffLosesNothing(t *testing.T) {
-	campuses(t, []int{3}, func(t *testing.T, s *storm) {
-		near, _, blobs := s.writeOffTheDeadBehindACut()
-		s.denyNothing(t, near, blobs)
-		s.end(s.undo[0])
-		s.Run(whole.RingTime)
-		for _, m := range s.Members() {
-			for _, b := range blobs {
-				s.demand(GetsWork, s.answerOf(m.Get, b))
-			}
-		}
 	})
 }
 

@@ -135,14 +135,14 @@ func decisive(changes []confirmation) []confirmation {
 }
 
 // byWriteOff reports whether an order stood in for a keeper's word, or started the list afresh, though that keeper
-// still ran beyond a cut, or had been restored.
+// still ran beyond a cut.
 func (d denial) byWriteOff(c confirmation, k *cut) bool {
 	at, by, needed := c.at, c.by, func(id ring.ID) bool { return !c.sufficed && c.keepers.has(id) && !c.counted.has(id) }
 	if first, afresh := d.startedAfresh(c.keepers.id, c.partition); afresh {
 		at, by, needed = first.at, first.by.m, func(id ring.ID) bool { return d.hasKept(id, c.partition) }
 	}
 	untrue := func(o *order) bool {
-		ranOn := func(r *run) bool { return r.ended > o.at && k.parts(r.m, by) || r.onOldDisk && r.began <= at }
+		ranOn := func(r *run) bool { return r.ended > o.at && k.parts(r.m, by) }
 		return o.at <= at && slices.ContainsFunc(o.gone, func(id ring.ID) bool { return needed(id) && slices.ContainsFunc(d.runs[id], ranOn) })
 	}
 	return k.lasts(at) && slices.ContainsFunc(d.World.orders, untrue)

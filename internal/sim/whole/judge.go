@@ -31,7 +31,7 @@ const (
 type Excuse string
 
 const (
-	UntrueWriteOff     Excuse = "false 404s across a cut, after a write-off of keepers that ran beyond it, or whose successors did"
+	UntrueWriteOff     Excuse = "false 404s across a cut, after a write-off of keepers that ran beyond it"
 	UntrueVouch        Excuse = "false 404s after a vouch for a keeper whose disk was restored or cloned"
 	AllCopiesDestroyed Excuse = "blobs of which three copies or more were destroyed before repair could run"
 )

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/reconfig"
 )
 
@@ -20,10 +22,11 @@ type order struct {
 	at     time.Duration
 	after  []*order // those that the operator had given before
 
-	gone      []ring.ID // written off
-	vouched   []uint32  // runs
-	reached   []*run    // by a vouch's roll call
-	cutShort  bool      // some running machine was out of its reach
+	gone      []ring.ID        // written off
+	blank     []partition.Span // abandoned, to start afresh
+	vouched   []uint32         // runs
+	reached   []*run           // by a vouch's roll call
+	cutShort  bool             // some running machine was out of its reach
 	standing  bool
 	withdrawn int64 // a standing vouch's name
 }
@@ -59,28 +62,6 @@ func (w *World) Missing() (ids []ring.ID) {
 	return slices.Compact(ids)
 }
 
-// OrderWriteOff has the operator write off all that are Missing.
-func (w *World) OrderWriteOff() {
-	if m := w.Pick((*Machine).Running); m != nil {
-		m.Process.WriteOff(w.Missing())
-	}
-}
-
-// WriteOff hands a node the operator's word that these machines will not come back.
-func (p *Process) WriteOff(gone []ring.ID) {
-	w := p.m.w
-	if len(gone) == 0 {
-		return
-	}
-	w.Tell("the operator writes off %.4s at %v", gone, p.m)
-	roll := p.callRoll()
-	p.giveWriteOffs()
-	p.give(&order{gone: gone}, member.WriteOffsOf(gone)...)
-	if roll.Lacking {
-		p.give(new(order), member.NamingRuns(member.RollCall, roll.Running)...)
-	}
-}
-
 // Expel revokes a member, and ends it.
 func (w *World) Expel(m *Machine) {
 	m.Destroy()
@@ -105,7 +86,7 @@ func (p *Process) callRoll() (roll reconfig.Roll) {
 // give signs the parts of an order, and hands them to the node.
 func (p *Process) give(o *order, parts ...member.Order) {
 	w := p.m.w
-	o.issued, o.at, o.after = w.Calendar(), w.now, slices.Clip(w.orders)
+	o.issued, o.at, o.after = cmp.Or(o.issued, w.Calendar()), w.now, slices.Clip(w.orders)
 	for _, part := range parts {
 		o.signed = append(o.signed, authority.Order(part, o.issued))
 	}

@@ -42,6 +42,7 @@ type World struct {
 	Queries, ClientQueries int64
 	// Accusations are what nodes would log of members that misbehave.
 	Accusations []string
+	WriteOffs   WriteOffCounts
 
 	now        peer.Time
 	waits      reconfig.Waits

@@ -41,7 +41,7 @@ const maxPolled, maxLost = 256, 12
 
 func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *poll {
 	p := &poll{Service: s, key: key, locate: s.Directory.Locate, heard: func(peer.Time, ballot, rpc.Reply) {}}
-	p.tally.Orders = s.Index.Orders
+	p.tally.Orders = s.Index.OrdersOn(partition.Of(key))
 	p.calls = rpc.Canvass[ballot, *ballot]{
 		Endpoint: s.Calls, Kind: kind, Request: func(peer.Contact) rpc.Message { return request }, Heard: p.hear, Changed: p.step,
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"math"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -53,6 +52,7 @@ type Index struct {
 	records keyset.Table[Location]
 	proofs  map[blob.Key]string // of the records that are notes
 	states  partition.Map[State]
+	rulings partition.Map[Ruling]
 	brought brought
 }
 
@@ -60,7 +60,6 @@ type Index struct {
 func New(e *env.Env, log *wal.Log) *Index {
 	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}}
 	x.Orders = quorum.Orders{Gone: quorum.WriteOffs{}, Revoked: map[ring.ID]bool{}, Vouched: map[uint32]bool{}}
-	x.Orders.Replaced = math.MaxInt64 // no roll is called yet, so every write-off has that power
 	x.Latest.records = &x.records
 	log.Attach(x)
 	return x
@@ -231,11 +230,22 @@ func (x *Index) Merge(span partition.Span, theirKeys keyset.Digest, theirs ...pa
 // It reports whether the change was made everywhere: a result that no honest node could have is not.
 func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.History) (whole bool) {
 	whole = true
+	for _, part := range x.rulings.In(span) {
+		whole = x.amend(part.Span, part.Value.Abandoned, change) && whole
+	}
+	return whole
+}
+
+func (x *Index) amend(span partition.Span, abandoned bool, change func(quorum.History) quorum.History) (whole bool) {
+	whole = true
 	for _, run := range x.states.In(span) {
 		s := run.Value
 		if s.History = change(s.History); !s.History.Complete() || !s.History.Valid() || !s.History.Fits() {
 			whole = false
 			continue
+		}
+		if abandoned && !s.History.Empty() && !s.History.WrittenOff {
+			s.History = s.History.Merge(quorum.History{WrittenOff: true})
 		}
 		x.disownForks(s.History)
 		s.History = x.vote(s).HandOff(x.Orders)

@@ -196,3 +196,21 @@ func LedFrom(first ID, leader ring.ID) Span {
 	}
 	return Span{first, final}
 }
+
+// Pack gives each span as one number, for an order to name.
+func Pack(spans []Span) (numbers []uint32) {
+	for _, s := range spans {
+		numbers = append(numbers, uint32(s.First)<<16|uint32(s.Last))
+	}
+	return numbers
+}
+
+// Unpack undoes Pack, and leaves out what is no span.
+func Unpack(numbers []uint32) (spans []Span) {
+	for _, n := range numbers {
+		if s := (Span{ID(n >> 16), ID(n)}); s.First <= s.Last {
+			spans = append(spans, s)
+		}
+	}
+	return spans
+}

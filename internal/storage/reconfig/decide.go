@@ -19,14 +19,14 @@ func (l *leader) fold() {
 }
 
 func (l *leader) pieces() (pieces []piece) {
-	starts := partition.Edges(l.Index.In(l.span))
+	starts := slices.Concat(partition.Edges(l.Index.In(l.span)), partition.Edges(l.Index.Rulings(l.span)))
 	for _, f := range l.followers {
 		if f.report != nil {
 			starts = append(starts, partition.Edges(f.report.runs)...)
 		}
 	}
 	for _, span := range partition.Pieces(l.span, starts) {
-		p := piece{span, []quorum.Vote{l.Index.Vote(span.First)}, l.Index.Orders}
+		p := piece{span, []quorum.Vote{l.Index.Vote(span.First)}, l.Index.OrdersOn(span.First)}
 		for _, f := range l.followers {
 			if f.report != nil {
 				if v, covered := f.report.vote(span.First); covered {
@@ -65,12 +65,13 @@ func (l *leader) decide(now peer.Time) {
 	if len(next.Members) < quorum.MinMembers {
 		return
 	}
-	refounding := l.mayRefound(now, lost)
+	lost = l.refoundable(now, lost)
+	refounding := len(lost) > 0
 	if refounding && l.reportsFresh(now, 2*budget.Call) {
-		next.Epoch = max(next.Epoch, l.writeOffs.epoch())
-		afresh := quorum.Found(next)
-		afresh.WrittenOff = true
 		for _, p := range lost {
+			first := next
+			first.Epoch = max(next.Epoch, epochOf(l.Index.RulingOn(p.span.First).Afresh))
+			afresh := quorum.Found(first) // the partition is abandoned, so it gets a gap
 			l.Index.Amend(p.span, func(quorum.History) quorum.History { return afresh })
 			l.stats.Refounded++
 		}
@@ -198,19 +199,18 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	return next
 }
 
-// mayRefound reports whether partitions may start afresh: nobody has brought a history of them for a while, the
-// operator has just written off machines around here, and every lab machine that this node has seen go is among them.
-func (l *leader) mayRefound(now peer.Time, lost []piece) bool {
+// refoundable returns those of the pieces with no history that an order starts afresh. It waits until nobody has brought one for a while,
+// since the leader before may have done so already.
+func (l *leader) refoundable(now peer.Time, lost []piece) []piece {
 	if len(lost) == 0 {
 		l.lostAt = 0
-		return false
+		return nil
 	}
 	l.lostAt = cmp.Or(l.lostAt, now)
-	bringing := slices.ContainsFunc(l.followers, func(f *follower) bool { return l.Puller.Pulling(f.Contact, l.span) })
-	givesUp := l.writeOffs.givesUp(now, l.list, l.Overlay.Keepers().List)
-	// A leader whose own disk was emptied has seen nobody go, and may have started after the order. It follows a neighbour
-	// that has started afresh on it.
-	recent := len(l.writeOffs.inForce(now)) > 0 || l.Wall(now).Sub(l.writeOffs.latest).Abs() < orderInForce
-	follows := recent && l.anyHistory(partition.Everything, func(h quorum.History) bool { return !h.Empty() && h.Floor >= l.writeOffs.epoch() })
-	return !bringing && (givesUp || follows) && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
+	if now-l.lostAt < budget.Settle || slices.ContainsFunc(l.followers, func(f *follower) bool { return l.Puller.Pulling(f.Contact, l.span) }) {
+		return nil
+	}
+	return slices.DeleteFunc(lost, func(p piece) bool {
+		return !l.writeOffs.startsAfresh(now, l.Index.RulingOn(p.span.First).Afresh, p.votes)
+	})
 }

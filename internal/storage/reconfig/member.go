@@ -302,7 +302,7 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.readyAt + budget.Settle
 	case m.awaited(h) && !last.called:
 		return last.at + min(last.gap, budget.Settle)
-	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
+	case !listed && !h.Empty() && last.at < m.orderedAt: // the leader may have no history
 		return m.orderedAt
 	case listed && last.gap == 0 && !m.growth.small: // its leader may be waiting for room
 		return m.calledBy(h, m.movedAt) + afterGrowth

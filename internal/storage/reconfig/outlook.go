@@ -25,7 +25,7 @@ func (r *Reconfigurer) presumed(p partition.ID) piece {
 			votes = append(votes, quorum.Vote{Member: m, History: mine.History})
 		}
 	}
-	return piece{span: partition.Span{First: p, Last: p}, votes: votes, orders: r.Index.Orders}
+	return piece{span: partition.Span{First: p, Last: p}, votes: votes, orders: r.Index.OrdersOn(p)}
 }
 
 // seemsCovered guesses in the same way that all the leader's partitions can prove a key absent.

@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -30,9 +31,11 @@ type Reconfigurer struct {
 	deputy   deputy
 	resets   int // of the index, that it has seen
 	stats    Stats
-	counted  bool           // see Starting
-	standing map[int64]bool // see vouch.go
-	searchAt peer.Time      // see maySearch
+	counted  bool                     // see Starting
+	standing map[int64]bool           // see vouch.go
+	searchAt peer.Time                // see maySearch
+	caller   ring.ID                  // of the latest roll call
+	guests   map[ring.ID]peer.Contact // that have come to this node's
 }
 
 // Stats is a snapshot for status pages and metrics.
@@ -49,7 +52,7 @@ type Stats struct {
 func New(parts Parts) *Reconfigurer {
 	parts.Waits = cmp.Or(parts.Waits, DefaultWaits())
 	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, fellows: map[ring.ID]bool{}, writeOffs: newWriteOffs(parts.Index.Orders)}}
-	r.standing = map[int64]bool{}
+	r.standing, r.guests = map[int64]bool{}, map[ring.ID]peer.Contact{}
 	r.outbox = map[peer.Contact]*letter{}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.renewed = r.askAgain
@@ -58,6 +61,8 @@ func New(parts Parts) *Reconfigurer {
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Reports, r.servePair)
 	rpc.Handle(r.Calls, rpc.Roll, r.serveRoll)
+	rpc.Handle(r.Calls, rpc.Statement, r.serveStatement)
+	rpc.Handle(r.Calls, rpc.Attend, r.serveAttend)
 	return r
 }
 
@@ -101,7 +106,6 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 
 // Beat compares what is with what should be.
 func (r *Reconfigurer) Beat(now peer.Time) {
-	r.writeOffs.noteLack(r.anyKept(quorum.History.Empty), r.Overlay.Keepers())
 	if r.resets != r.Index.Resets { // whatever it knew of others, it knew as somebody else
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
@@ -239,41 +243,43 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 		r.Index.Resign(issued.UnixMilli())
 	}
 	// An order that reaches a node which has long been running is fresh, whatever its clock says. That only hurries things.
-	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
-	member := r.anyHistory(partition.Everything, func(h quorum.History) bool { return hasID(h.Pending(), id) })
-	r.writeOffs.add(r.Overlay.Keepers(), id, issued, id == r.Self.ID || member || slices.Contains(r.writeOffs.seen, id))
-	// A node that becomes a keeper only after the roll call has no better proof that the order is new than that it
-	// was running, and hears of it at once. A wrong clock would have to be wrong by just the order's age.
-	if age := r.Wall(now).Sub(issued); age.Abs() < budget.Refresh && age.Abs() < now-r.StartedAt {
-		r.writeOffs.call(now, issued)
+	isNews := r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
+	if r.writeOffs.add(r.Overlay.Keepers(), id, issued); isNews {
+		r.writeOffs.namedAt[id] = now
 	}
-	if fresh { // whoever has a history now brings it, and leaders give them the time
+	if isNews || r.Wall(now).Sub(issued).Abs() < orderInForce { // whoever has a history now brings it to the leader
 		r.member.orderedAt = now
 	}
+	r.reviewNow()
+}
+
+func (r *Reconfigurer) reviewNow() {
 	for _, l := range r.leaders {
-		l.reviewAt, l.lostAt = 0, 0
+		l.reviewAt = 0
 	}
 }
 
 // Revoke takes the operator's word that a member is expelled. See quorum.WriteOffs.WithRevoked for who still waits for it.
 func (r *Reconfigurer) Revoke(id ring.ID) {
 	r.writeOffs.revoked[id] = true
-	for _, l := range r.leaders {
-		l.reviewAt = 0
-	}
+	r.reviewNow()
 }
 
-// RollCalled takes the runs that were there when the write-off of that date was signed.
+// Abandon takes an order on partitions that are lost: see keyindex.Index.Abandon.
+func (r *Reconfigurer) Abandon(now peer.Time, span partition.Span, allowed keyindex.Ruling) {
+	r.Index.Abandon(span, allowed)
+	if r.member.readyAt != 0 { // it did not come from this node's disk, and only this node may have the history that is to be replaced
+		r.member.orderedAt = now
+	}
+	r.reviewNow()
+}
+
+// RollCalled takes the runs that answered the write-off of that date.
 func (r *Reconfigurer) RollCalled(now peer.Time, runs []uint32, issued time.Time) {
-	if !slices.Contains(runs, r.Index.Member.Incarnation) {
-		return
+	for _, run := range runs {
+		r.writeOffs.called[calledRun{issued.UnixMilli(), run}] = now
 	}
-	r.writeOffs.call(now, issued)
-	r.writeOffs.note(now, r.Wall(now), r.Overlay.Keepers())
-	r.member.orderedAt = now
-	for _, l := range r.leaders {
-		l.reviewAt, l.lostAt = 0, 0
-	}
+	r.reviewNow()
 }
 
 func hasID(members []quorum.Member, id ring.ID) bool {

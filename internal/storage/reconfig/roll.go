@@ -189,17 +189,12 @@ func (c *rollCall) ask(now peer.Time, to peer.Contact, listed bool) {
 	})
 }
 
-// seek does not ask the directory, which remembers for a minute whom it has missed.
 func (c *rollCall) seek(now peer.Time, id ring.ID) {
 	c.asked = append(c.asked, id)
-	if k, inView := c.Directory.InView(id); inView {
-		c.ask(now, k.Contact, false)
-		return
-	}
 	c.waiting++
-	c.Overlay.Search(now, id, func(now peer.Time, found peer.Found) {
-		if found.OK && found.Owner.ID == id {
-			c.ask(now, found.Owner.Contact, false)
+	c.locate(now, id, func(now peer.Time, at peer.Contact, found bool) {
+		if found {
+			c.ask(now, at, false)
 		}
 		c.step(now)
 	})

@@ -1,0 +1,91 @@
+package reconfig
+
+import (
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/rollcall"
+	"driftwood/internal/wire"
+)
+
+// summons asks for a page of a rollcall.Statement. The reply is that page, or empty.
+type summons struct{ from partition.ID }
+
+func (m summons) Write(w *wire.Writer) { w.U16(uint16(m.from)) }
+func (m *summons) Read(r *wire.Reader) { m.from = partition.ID(r.U16()) }
+
+// serveStatement states only what is on disk. A node whose disk fails says nothing, and so must be written off like a silent one.
+func (r *Reconfigurer) serveStatement(now peer.Time, _ peer.Identity, m summons, respond rpc.Respond) {
+	page := rollcall.StatementOf(r.Index, m.from).Marshal()
+	r.Log.Durably(now, func(now peer.Time, synced bool) {
+		if !synced {
+			page = nil
+		}
+		respond(now, rpc.Raw(page))
+	})
+}
+
+// Summon asks a machine for a page of its statement. It calls done once, with nothing if there is no answer.
+func (r *Reconfigurer) Summon(now peer.Time, id ring.ID, from partition.ID, done func(now peer.Time, page []byte)) {
+	r.locate(now, id, func(now peer.Time, at peer.Contact, found bool) {
+		if !found {
+			at, found = r.guests[id]
+		}
+		if !found {
+			done(now, nil)
+			return
+		}
+		rpc.Call(r.Calls, now, at, rpc.Statement, summons{from}, func(now peer.Time, page rpc.Raw, _ rpc.Reply) { done(now, page) })
+	})
+}
+
+// locate does not ask the directory, which remembers for a minute whom it has missed.
+func (r *Reconfigurer) locate(now peer.Time, id ring.ID, done func(now peer.Time, at peer.Contact, found bool)) {
+	if id == r.Self.ID {
+		done(now, r.Overlay.Self().Contact, true)
+	} else if k, inView := r.Directory.InView(id); inView {
+		done(now, k.Contact, true)
+	} else {
+		r.Overlay.Search(now, id, func(now peer.Time, found peer.Found) {
+			done(now, found.Owner.Contact, found.OK && found.Owner.ID == id)
+		})
+	}
+}
+
+const (
+	// maxGuests is more than the largest network has.
+	maxGuests = 1 << 16
+	// attendances is how many times a guest calls, a budget.Settle apart. That keeps the way to it open while the roll call lasts.
+	attendances = 4
+)
+
+// Attend has a guest that may store call the node that is calling the roll, since no lookup finds it and nobody can dial it.
+// An order from its own disk is an old one.
+func (r *Reconfigurer) Attend(now peer.Time, caller ring.ID) {
+	if !r.Self.MayStore || now == r.StartedAt {
+		return
+	}
+	r.caller = caller
+	call := func(now peer.Time) {
+		r.locate(now, caller, func(now peer.Time, at peer.Contact, found bool) {
+			if found {
+				rpc.Call(r.Calls, now, at, rpc.Attend, rpc.Raw{}, func(peer.Time, rpc.Raw, rpc.Reply) {})
+			}
+		})
+	}
+	first := now + time.Duration(uint64(r.Self.ID)%uint64(budget.Call)) // so that they do not all come at once
+	for i := range time.Duration(attendances) {
+		r.Alarms.SetUnless(first+i*budget.Settle, func() bool { return r.caller != caller || !r.Overlay.Guest() }, call)
+	}
+}
+
+func (r *Reconfigurer) serveAttend(now peer.Time, from peer.Identity, _ rpc.Raw, respond rpc.Respond) {
+	if _, known := r.guests[from.ID]; known || len(r.guests) < maxGuests {
+		r.guests[from.ID] = from.Contact
+	}
+	respond(now, rpc.Raw{})
+}
