@@ -54,6 +54,9 @@ func (c authorityInitCommand) Run() error {
 type foundCommand struct {
 	authorityDir
 	Data string `required:"" type:"path" placeholder:"DIR" help:"The first node's data folder: new, or empty."`
+	// NotRestored lets a folder found that may be a copy. It is off because a backup from before the founding would found again, and
+	// the two networks would deny each other's blobs (journal/bugs/a-second-founder.md). Give it if the network has never been founded.
+	NotRestored bool `help:"Confirm that this network has never been founded. It is needed once the authority's folder was copied or its machine has rebooted."`
 }
 
 func (foundCommand) Help() string {
@@ -67,7 +70,7 @@ func (c foundCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	err = issuer.Found(time.Now(), func(founding member.Order) error {
+	err = issuer.Found(time.Now(), c.NotRestored, func(founding member.Order) error {
 		folder, err := vfs.OS(c.Data)
 		if err == nil {
 			err = node.Prepare(folder, founding)

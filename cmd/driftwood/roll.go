@@ -43,10 +43,7 @@ func listOutOfReach(out io.Writer, issuer *authority.Authority, roll client.Roll
 	}
 	var lines []string
 	for _, campus := range slices.Sorted(maps.Keys(storers)) {
-		var ids []string
-		for _, id := range storers[campus] {
-			ids = append(ids, id.String())
-		}
+		ids := idStrings(storers[campus])
 		switch unheard := without(ids, roll.Present, roll.Replaced); {
 		case len(unheard) == len(ids):
 			lines = append(lines, fmt.Sprintf("campus %s: no machine answered as a keeper, of %d that may store", campus, len(ids)))

@@ -22,6 +22,9 @@ type writeOffCommand struct {
 	// TheyAreGone lets the command sign, which brings puts back; there is no gain to measure. It must be given each time, since a write-off can end
 	// 404s for ever (journal/bugs/w1-write-off-404.md). Give it only if puts, a drain or an upgrade wait for machines that will not return.
 	TheyAreGone bool `help:"Confirm that they are gone for good or were restored, and are not merely off or cut off. This can end 404s for ever. Without it, the command only lists who is out of reach."`
+	// NotRestored lets the command go by the authority's list of members. It is off because an old list lacks the later keepers,
+	// who would deny what is then put (journal/decisions/the-gap-comes-first.md). Give it when the command asks for it, and it is true.
+	NotRestored bool `help:"Confirm that the authority's folder lacks no member that may store, as an old backup might. It is needed to bring puts back, once the folder was copied or its machine has rebooted."`
 	apiFlags
 }
 
@@ -33,12 +36,16 @@ The price: where the machines could have recorded a key by themselves, it leaves
 key that nobody knows gets 503 and never 404, and course names are never "confirmed". Gets, puts and
 publishing go on. Five keepers that lose two, and spread keepers that lose one campus, have no gap.
 
+Where too few keepers are left, puts come back only if every machine that has ever had the right to
+store answers this command, or is named by it. Earlier write-offs do not count. One machine may be left
+out, unless no keeper's disk is left at all. Otherwise the command lists those that puts wait for.
+
 If the machines are only cut off and go on running, their side may call blobs "not found" that are put
 on this side, until the cut heals.
 
 Machines that were restored from a backup or an image must be written off too, by id, once they run
 and before the next vouch. They go on as newcomers, with their copies. First run the command without
---they-are-gone: it lists the campuses and keepers that are out of reach. None of those may be running.
+--they-are-gone: it lists the campuses and keepers that are out of reach.
 
 With no names it takes those that the node reports as missing, now and again five seconds later,
 but for any that still answer with their own disks.
@@ -62,45 +69,83 @@ func (c writeOffCommand) Run(ctx context.Context) error {
 	if !c.TheyAreGone {
 		return c.preview(ctx)
 	}
-	issuer, _, err := openFor(ctx, c.Dir, c.apiFlags)
+	r, _, err := c.begin(ctx)
 	if err != nil {
 		return err
 	}
 	if err := c.awaitView(ctx); err != nil {
 		return err
 	}
-	node, gone, err := c.order(ctx, issuer, nil)
-	if err != nil {
+	if err := c.order(ctx, r); err != nil {
 		return err
 	}
-	if len(gone) > 0 && c.takesMissing() {
-		var more []ring.ID
-		select {
-		case <-ctx.Done():
-		case <-time.After(lookAgainAfter):
-			_, more, err = c.order(ctx, issuer, gone)
-		}
-		if gone = append(gone, more...); err != nil { // the first order stands
+	if len(r.named) > 0 && c.takesMissing() && pause(ctx, lookAgainAfter) == nil {
+		if err := c.order(ctx, r); err != nil { // the first order stands
 			fmt.Fprintln(os.Stderr, "Could not look for more missing machines:", err)
 		}
 	}
-	return c.report(node, gone)
+	var held holdUp
+	if len(r.named) == 0 {
+		held, err = c.foresee(ctx, r)
+	} else if held, err = r.run(ctx); err != nil {
+		err = fmt.Errorf("the write-off stands, but puts may go on waiting, so give it again, with the ids %v: %w", r.named, err)
+	}
+	if err != nil {
+		return err
+	}
+	defer held.print(os.Stderr)
+	return c.report(r.nodeID, idStrings(r.named), held)
+}
+
+func (c writeOffCommand) begin(ctx context.Context) (*replacement, client.Status, error) {
+	issuer, status, err := openFor(ctx, c.Dir, c.apiFlags)
+	return &replacement{issuer: issuer, node: c.client(), nodeID: status.ID, notRestored: c.NotRestored}, status, err
 }
 
 // preview signs nothing.
 func (c writeOffCommand) preview(ctx context.Context) error {
-	var roll client.Roll
-	issuer, _, err := openFor(ctx, c.Dir, c.apiFlags)
-	if err == nil {
-		roll, err = callRoll(ctx, c.client())
-	}
-	if err == nil {
-		err = listOutOfReach(os.Stderr, issuer, roll)
-	}
-	if err != nil {
+	if err := c.rehearse(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "Cannot tell who is out of reach:", err)
 	}
 	return usageError{errors.New("nothing was written off: if no machine that is out of reach still runs, add --they-are-gone")}
+}
+
+// rehearse says who is out of reach, and what puts would wait for after the write-off.
+func (c writeOffCommand) rehearse(ctx context.Context) error {
+	r, status, err := c.begin(ctx)
+	if err != nil {
+		return err
+	}
+	if r.keepers, err = callRoll(ctx, r.node); err != nil {
+		return err
+	}
+	if err := listOutOfReach(os.Stderr, r.issuer, r.keepers); err != nil {
+		return err
+	}
+	named, err := c.machines(r.issuer, status)
+	if err != nil {
+		return err
+	}
+	r.named = c.spare(named, r.keepers)
+	if r.date, _, err = nextWriteOff(r.issuer, status); err != nil {
+		return err
+	}
+	held, err := c.foresee(ctx, r)
+	if err == nil {
+		held.print(os.Stderr)
+	}
+	return err
+}
+
+var errNobodyNamed = errors.New("no machine is missing, so name those whose disks were lost or restored, or else all the keepers that now run")
+
+// foresee tells what puts will wait for, and signs nothing.
+func (c writeOffCommand) foresee(ctx context.Context, r *replacement) (holdUp, error) {
+	v, held, err := r.survey(ctx)
+	if len(r.named) == 0 && len(v.Abandoned()) > 0 {
+		held.cause = errors.Join(errNobodyNamed, held.cause)
+	}
+	return held, err
 }
 
 func (c writeOffCommand) takesMissing() bool { return len(c.IDs) == 0 && c.Campus == "" }
@@ -115,62 +160,58 @@ func (c writeOffCommand) awaitView(ctx context.Context) error {
 	return pause(ctx, time.Duration(int64(rounds-status.Round)*status.RoundMS)*time.Millisecond)
 }
 
-// order writes off the machines that the command names, but for those that it has already. It also returns the node's id.
-func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority, already []ring.ID) (string, []ring.ID, error) {
-	node := c.client()
+// order writes off the machines that the command names, but for those that it has already, and notes them in r.
+func (c writeOffCommand) order(ctx context.Context, r *replacement) error {
+	issuer, node, isFirst := r.issuer, r.node, r.named == nil
 	status, err := node.Status(ctx)
 	if err != nil {
-		return "", nil, err
+		return err
 	}
 	gone, err := c.machines(issuer, status)
 	if err != nil {
-		return "", nil, err
+		return err
 	}
-	gone = slices.DeleteFunc(gone, func(id ring.ID) bool { return slices.Contains(already, id) })
-	if len(gone) == 0 {
-		return status.ID, nil, nil
+	gone = slices.DeleteFunc(gone, func(id ring.ID) bool { return slices.Contains(r.named, id) })
+	if len(gone) == 0 && !isFirst {
+		return nil
 	}
 	roll, rollErr := callRoll(ctx, node)
-	if already == nil {
+	if r.keepers = roll; isFirst && len(gone) > 0 {
 		if err := listOutOfReach(os.Stderr, issuer, roll); err != nil {
-			return "", nil, fmt.Errorf("nothing was written off: %w", err)
+			return fmt.Errorf("nothing was written off: %w", err)
 		}
 	}
-	if c.takesMissing() { // a machine that is no keeper just now is missed too
-		gone = slices.DeleteFunc(gone, func(id ring.ID) bool {
-			return slices.Contains(roll.Present, id.String()) && !slices.Contains(roll.Replaced, id.String())
-		})
-		if rollErr != nil || len(gone) == 0 {
-			return status.ID, nil, rollErr
-		}
+	if gone = c.spare(gone, roll); c.takesMissing() && (rollErr != nil || len(gone) == 0) {
+		return rollErr
 	}
 	if roll.Lacking {
 		if err := giveFounding(ctx, issuer, node); err != nil {
-			return "", nil, fmt.Errorf(unrestored, err)
+			return fmt.Errorf(unrestored, err)
 		}
 	}
 	if err := checkTakesOrders(ctx, issuer, node); err != nil {
-		return "", nil, err
+		return err
 	}
-	if already == nil {
+	if isFirst {
 		if err := giveWriteOffs(ctx, issuer, node); err != nil {
-			return "", nil, fmt.Errorf(unrestored, err)
+			return fmt.Errorf(unrestored, err)
 		}
 	}
 	date, ordinal, err := nextWriteOff(issuer, status)
 	if err != nil {
-		return "", nil, err
+		return err
 	}
 	if err := signAll(ctx, issuer, node, member.Numbered(member.WriteOffsOf(gone), ordinal), date); err != nil {
-		return "", nil, fmt.Errorf("the write-off may have been signed, and then takes effect with the next vouch or write-off: %w", err)
+		return fmt.Errorf("the write-off may have been signed, and then takes effect with the next vouch or write-off: %w", err)
 	}
-	if !roll.Lacking && time.Until(date) < time.Second { // nothing is to start afresh, and the date shows that the order is new
-		roll.Running = nil
-	}
-	if err := signAll(ctx, issuer, node, member.NamingRuns(member.RollCall, roll.Running), date); err != nil || rollErr != nil {
-		return "", nil, fmt.Errorf("the write-off stands, but keepers that have lost their whole history may go on waiting, so give it again, with the ids %v: %w", gone, errors.Join(rollErr, err))
-	}
-	return status.ID, gone, nil
+	r.named, r.date = append(r.named, gone...), date
+	return nil
+}
+
+// spare leaves out of the missing those that have answered with their own disks: a machine that is no keeper just now is missed too.
+func (c writeOffCommand) spare(ids []ring.ID, roll client.Roll) []ring.ID {
+	well := without(roll.Present, roll.Replaced)
+	return slices.DeleteFunc(ids, func(id ring.ID) bool { return c.takesMissing() && slices.Contains(well, id.String()) })
 }
 
 // nextWriteOff returns a date and an ordinal after those of every earlier write-off. An order does nothing otherwise, and any clock may be wrong.
@@ -228,14 +269,10 @@ func (c writeOffCommand) machines(issuer *authority.Authority, status client.Sta
 	return slices.Compact(ids), nil
 }
 
-func (c writeOffCommand) report(node string, gone []ring.ID) (err error) {
-	ids := make([]string, len(gone))
-	for i, id := range gone {
-		ids[i] = id.String()
-	}
+func (c writeOffCommand) report(node string, ids []string, held holdUp) (err error) {
 	switch {
 	case c.JSON:
-		return printJSON(map[string]any{"written_off": ids, "node": node})
+		return printJSON(map[string]any{"written_off": ids, "node": node, "puts_wait": len(held.machines) > 0 || held.cause != nil, "puts_wait_for": held.ids()})
 	case len(ids) == 0:
 		_, err = fmt.Printf("Node %s misses no machine that is silent or has lost its disk, so nothing was written off. Ask another with --api, or name the machines.\n", node)
 	default:

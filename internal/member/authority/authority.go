@@ -4,7 +4,8 @@
 //	campuses/XXXX    the name that each abbreviation stands for
 //	members.log      a line for each certificate
 //	invitations/X/   the terms of an invitation, and a file for each time that it was used
-//	seals/X          what shows that the invitation's folder is no older copy
+//	seals/X          what shows that the invitation's folder, or the whole, is no older copy
+//	unfounded        there until the network is founded
 //	members/ID       the invitation that a member came by
 //	orders/          every order that was signed, the founding among them
 //
@@ -52,7 +53,11 @@ func Init(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a network's key in %s: %w", dir, err)
 	}
-	return &Authority{dir: dir, spent: map[string]int{}, issuer: issuer}, nil
+	a := &Authority{dir: dir, spent: map[string]int{}, issuer: issuer}
+	if err := a.sealOriginal(); err != nil {
+		return nil, fmt.Errorf("cannot mark %s as the original, so delete it and try again: %w", dir, err)
+	}
+	return a, nil
 }
 
 // Open takes up the network that Init made in dir.

@@ -59,9 +59,13 @@ func (a *Authority) HasRevoked(id ring.ID) (bool, error) {
 
 // Found signs the order that founds the network, and has deliver put it where the first node will find
 // it. Once that has succeeded it never does so again. A deliver that fails must leave no trace of the order.
-func (a *Authority) Found(now time.Time, deliver func(member.Order) error) error {
+// A folder that may be a copy from before a founding takes the operator's word that it is not.
+func (a *Authority) Found(now time.Time, notRestored bool, deliver func(member.Order) error) error {
 	order := a.issuer.Order(member.Order{Kind: member.Found}, now)
-	path := a.orderPath(order)
+	path, unfounded := a.orderPath(order), filepath.Join(a.dir, unfoundedFile)
+	if _, err := os.Stat(path); err != nil && !notRestored && !a.isSealed(unfounded) {
+		return fmt.Errorf("%w, and a second founding would deny the network's blobs: if it has never been founded, add --not-restored; else start nodes with --join", ErrMayBeACopy)
+	}
 	if err := keyfile.Create(path, order.Marshal()); errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("network %v has been founded, and a second founding would deny its blobs: start further nodes with --join", a.Network())
 	} else if err != nil {
@@ -70,7 +74,7 @@ func (a *Authority) Found(now time.Time, deliver func(member.Order) error) error
 	if err := deliver(order); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return nil
+	return os.RemoveAll(unfounded)
 }
 
 // WriteOffs returns all that it has signed.
@@ -124,7 +128,9 @@ func unreadable(err error) error {
 
 func (a *Authority) orderPath(order member.Order) string {
 	name := order.Name()
-	if kind := order.Kind; kind == member.WriteOff || kind == member.LegacyWriteOff || kind == member.Vouch || kind == member.RollCall || kind == member.StandingVouch { // these are given again and again
+	switch order.Kind {
+	case member.WriteOff, member.LegacyWriteOff, member.Vouch, member.RollCall, member.StandingVouch,
+		member.Abandon, member.Replace, member.Afresh, member.Summons: // these are given again and again
 		verb, _, _ := strings.Cut(order.String(), " ")
 		name = fmt.Sprintf("%s-%s-%v", verb, order.Time().Format("20060102T150405.000Z"), order.Node())
 	}

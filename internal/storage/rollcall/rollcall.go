@@ -18,6 +18,8 @@ const (
 	// An order reaches nearly all within seconds, and each of the rest asks for news every five.
 	AskEvery = time.Second
 	Patience = 30 * time.Second
+	// GuestsTime is for an order to reach the guests, and for them to call.
+	GuestsTime = 12 * time.Second
 )
 
 // Call is the roll call of one write-off.

@@ -1,0 +1,48 @@
+package authority
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"driftwood/internal/host/fileid"
+	"driftwood/internal/host/seal"
+	"driftwood/internal/member/keyfile"
+)
+
+// A backup lacks the later members, and may lack the founding. So Init leaves two seals that only its own folder bears.
+// A restore breaks them, and so does a reboot, which nothing can tell from the restore of an image.
+const (
+	originalSeal = "original"
+	// unfoundedFile is deleted by the founding, so a restore in place must make it anew. Its seal has the same name.
+	unfoundedFile = "unfounded"
+)
+
+// ErrMayBeACopy is why the folder's records prove nothing without the operator's word.
+var ErrMayBeACopy = errors.New("the authority's folder may be an old copy, since it was copied, restored or altered, or its machine has rebooted")
+
+func (a *Authority) sealOriginal() error {
+	unfounded := filepath.Join(a.dir, unfoundedFile)
+	if _, err := createOrRead(filepath.Join(a.dir, logFile), nil); err != nil {
+		return err
+	}
+	if err := keyfile.Replace(unfounded, nil); err != nil {
+		return err
+	}
+	text, err := a.origin()
+	return errors.Join(err, a.seal(unfounded), os.WriteFile(a.sealPath(originalSeal), []byte(text), 0o600))
+}
+
+// origin changes if the key is written over, or if the list of members is replaced by another file.
+func (a *Authority) origin() (string, error) {
+	key, keyErr := seal.Of(filepath.Join(a.dir, keyFile))
+	members, err := fileid.At(filepath.Join(a.dir, logFile))
+	return key + " " + string(members), errors.Join(keyErr, err)
+}
+
+// IsOriginal reports whether the folder is proved to be the one that Init made, so that MayStore lacks nobody.
+func (a *Authority) IsOriginal() bool {
+	given, _ := os.ReadFile(a.sealPath(originalSeal)) // what cannot be read matches nothing
+	current, err := a.origin()
+	return err == nil && string(given) == current
+}
