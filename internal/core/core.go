@@ -21,6 +21,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
 	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/upkeep"
 )
 
@@ -119,7 +120,7 @@ func (n *Node) Start(now peer.Time, boot storage.Boot) {
 	n.Storage.Inventory.LogStored()
 	n.Orders = orders.New(now, orders.Config{
 		Network: n.config.Authority, Sender: n.sender(mux.Orders), Rand: n.config.NewRand(), Ceiling: n.Mux.Ceiling,
-		Partner: n.Overlay.RandomMember, Founder: boot.Founder,
+		Partner: n.Overlay.RandomMember, Founder: boot.Founding == keyindex.Founder,
 		Keep: n.config.Host.KeepOrder, KeepSheet: n.config.Host.KeepSheet, Obey: n.obey,
 	})
 	n.attach(mux.Storage, n.Orders.Guard(n.Storage))

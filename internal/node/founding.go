@@ -8,8 +8,10 @@ import (
 
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/host"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/keyindex"
 )
 
 // A founder vouches that nothing was ever put, so a second founding would deny every blob. Hence it takes
@@ -20,9 +22,28 @@ import (
 // between, the next start does what is left. Whoever has been heard has no record any more.
 const foundingFile = "founding"
 
-// foundingHolds is how long a founding record is taken at its word. A copy of the prepared folder looks just like
-// the first start, so after that it founds with a gap, which a vouch ends.
+// originFile tells the founding record from its copies: see originOf.
+const originFile = "founding.origin"
+
+// foundingHolds is how long even the original record is taken at its word, since a snapshot of the file system keeps its identity.
 const foundingHolds = 10 * time.Minute
+
+// originOf names the very file that is a folder's founding record, in this boot of the machine.
+func originOf(fsys vfs.FS) (string, error) {
+	boot, bootErr := host.Boot()
+	id, err := vfs.Identify(fsys, foundingFile)
+	return boot + " " + string(id), errors.Join(err, bootErr)
+}
+
+// partIn returns the part of a node that starts from a prepared folder. It is the founder only if that is proved.
+func partIn(fsys vfs.FS, founding member.Order) keyindex.Founding {
+	const longest = 512
+	noted, _ := vfs.ReadFile(fsys, originFile, longest) // what cannot be read matches nothing
+	if origin, err := originOf(fsys); err != nil || origin != string(noted) || time.Since(founding.Time()).Abs() > foundingHolds {
+		return keyindex.FoundersHeir
+	}
+	return keyindex.Founder
+}
 
 // Prepare leaves a founding record in a data folder that no node has used.
 func Prepare(fsys vfs.FS, founding member.Order) error {
@@ -32,16 +53,42 @@ func Prepare(fsys vfs.FS, founding member.Order) error {
 	if err := disk.CheckNotForeign(fsys); err != nil {
 		return fmt.Errorf("%w: name a new or empty folder with --data", err)
 	}
-	if err := vfs.WriteFile(fsys, foundingFile, founding.Marshal()); err != nil {
+	if err := writeFounding(fsys, founding); err != nil {
 		return errors.Join(err, vfs.RemoveIfThere(fsys, foundingFile))
 	}
 	return nil
 }
 
-// readFounding returns the folder's founding record, or nil if it has none.
+func writeFounding(fsys vfs.FS, founding member.Order) error {
+	if err := vfs.WriteFile(fsys, foundingFile, founding.Marshal()); err != nil {
+		return err
+	}
+	origin, err := originOf(fsys)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(fsys, originFile, []byte(origin))
+}
+
+// eraseFounding empties the record before it deletes it, since another folder may have a hard link to it.
+func eraseFounding(fsys vfs.FS) error {
+	record, err := fsys.Edit(foundingFile)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(record.Truncate(0), record.Sync(), record.Close()); err != nil {
+		return err
+	}
+	if err := errors.Join(fsys.Remove(foundingFile), vfs.RemoveIfThere(fsys, originFile)); err != nil {
+		return err
+	}
+	return fsys.SyncDir(".")
+}
+
+// readFounding returns the folder's founding record, or nil if it has none, or one that is spent.
 func readFounding(fsys vfs.FS, credential member.Credential) (*member.Order, error) {
 	text, err := vfs.ReadFile(fsys, foundingFile, int64(member.MaxOrder))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -72,9 +119,11 @@ func (n *Node) spendFounding(now peer.Time, founding member.Order, founder bool)
 	if err := n.journal.Journal.Sync(); err != nil {
 		return err
 	}
-	if err := n.folder.fs.Remove(foundingFile); err != nil {
-		return err
+	if n.core.Storage.Index.HasRebooted() {
+		n.log.Warn("the prepared folder may be a copy, since it was copied, moved, or started late or after a reboot: " +
+			"if no other copy has ever started, run `driftwood authority vouch`, which puts wait for")
+	} else {
+		n.log.Info("founded the network")
 	}
-	n.log.Info("founded the network")
-	return n.folder.fs.SyncDir(".")
+	return eraseFounding(n.folder.fs)
 }

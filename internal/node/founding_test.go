@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -61,10 +63,8 @@ func TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks(t *testing.T) 
 			g.issuer, g.founded, config.Disk = f.issuer, true, disk
 			g.start(config)
 			g.grow(5)
-			if strings.Contains(sort, journalFile) { // it has rebooted, as it would from an old image
-				g.awaitCallForAVouch()
-				g.vouch(g.sign)
-			}
+			g.awaitCallForAVouch() // it has rebooted, as it would from an old image
+			g.vouch(g.sign)
 			g.put(g.nodes[1], randomBlob(10))
 			g.expectGet(g.nodes[2], randomBlob(10), client.ErrNotFound)
 			if hasFounding(disk) {
@@ -170,5 +170,25 @@ func TestAFoundingRecordThatCannotBeUsedIsKept(t *testing.T) {
 		} else if !hasFounding(config.Disk) {
 			t.Errorf("%s: the record is gone", name)
 		}
+	}
+}
+
+// A hard link is the very file that the authority wrote.
+func TestAHardLinkToASpentFoundingRecordFoundsNothing(t *testing.T) {
+	issuer, dir, backup := member.NewIssuer(), t.TempDir(), t.TempDir()
+	folder, err := vfs.OS(dir)
+	linked, linkedErr := vfs.OS(backup)
+	if err := errors.Join(err, linkedErr); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(
+		Prepare(folder, issuer.Order(member.Order{Kind: member.Found}, time.Now())),
+		os.Link(filepath.Join(dir, foundingFile), filepath.Join(backup, foundingFile)),
+		eraseFounding(folder),
+	); err != nil {
+		t.Fatal(err)
+	}
+	if order, err := readFounding(linked, issuer.Issue(member.Terms{Campus: "north", MayStore: true})); order != nil || err != nil {
+		t.Errorf("the link gives %v, %v", order, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member"
 )
 
@@ -46,16 +47,30 @@ func (f *fleet) vouch(sign func(member.Order) member.Order) {
 	}
 }
 
-func TestAFounderThatStartsLateBeginsInAGap(t *testing.T) {
-	f := newFleet(t)
-	f.founded = true
-	first := f.config()
-	if err := Prepare(first.Disk, f.issuer.Order(member.Order{Kind: member.Found}, time.Now().Add(-11*time.Minute))); err != nil {
-		t.Fatal(err)
+func TestAPreparedFolderThatMayBeACopyTakesNoPutUntilAVouch(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		age    time.Duration
+		copied bool
+	}{"late": {age: 11 * time.Minute}, "copied": {copied: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			f.founded = true
+			first := f.config()
+			if err := Prepare(first.Disk, f.issuer.Order(member.Order{Kind: member.Found}, time.Now().Add(-c.age))); err != nil {
+				t.Fatal(err)
+			}
+			if c.copied {
+				first.Disk = first.Disk.(*vfs.Mem).Crash(nil)
+			}
+			f.start(first)
+			f.grow(4).awaitCallForAVouch()
+			if _, err := putOnce(f.nodes[1], randomBlob(8)); !isRetryLater(err) {
+				t.Fatalf("a put ends in: %v", err)
+			}
+			f.vouch(f.sign)
+			f.put(f.nodes[1], randomBlob(8))
+			f.awaitAbsent(client.ErrNotFound)
+		})
 	}
-	f.start(first)
-	f.grow(4).put(f.nodes[1], randomBlob(8))
-	f.awaitAbsent(client.ErrGapAfterReboots)
-	f.vouch(f.sign)
-	f.awaitAbsent(client.ErrNotFound)
 }

@@ -232,8 +232,12 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	}
 	bindNetwork(n.folder.fs, credential.Network)
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
+	part := keyindex.NoFounder
+	if founder {
+		part = partIn(n.folder.fs, *founding)
+	}
 	n.tellHours(&remembered.Uptime, time.Now())
-	n.core.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Unmarked: n.journal.inDoubt, Note: n.run.left, Former: left.standing})
+	n.core.Start(now, storage.Boot{Founding: part, Damaged: damaged, Unmarked: n.journal.inDoubt, Note: n.run.left, Former: left.standing})
 	restarted := n.core.Storage.Index.Start == keyindex.Restart
 	if !restarted || n.run.anchor == "" {
 		n.run.bind(replaceRunFile(n.folder.fs))

@@ -53,9 +53,17 @@ func benchOf(keepers, campuses int) *bench {
 		b.hosts = append(b.hosts, &host{bench: b, self: self, store: map[blob.Key]bool{}})
 	}
 	for i, h := range b.hosts {
-		h.start(Boot{Founder: i == 0})
+		h.start(firstBoot(i))
 	}
 	return b
+}
+
+// firstBoot has the first host found the network.
+func firstBoot(host int) Boot {
+	if host == 0 {
+		return Boot{Founding: keyindex.Founder}
+	}
+	return Boot{}
 }
 
 func (h *host) start(boot Boot) {

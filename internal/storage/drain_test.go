@@ -36,7 +36,7 @@ func TestAMachineIsNotDrainedWhileACopyIsOnItsWay(t *testing.T) {
 	}
 	b.alarms = rpc.Alarms{}
 	for i, h := range b.hosts {
-		h.Start(b.now, Boot{Founder: i == 0})
+		h.Start(b.now, firstBoot(i))
 	}
 	b.run(5 * time.Second)
 	b.hosts[0].Blobs.Put(b.now, blob.KeyOf(nil), 1, false, func(peer.Time, []ring.ID, error) {})

@@ -147,12 +147,11 @@ func (n *Node) Restore(record []byte) { n.log.Restore(record) }
 
 // Boot is what the host knows at the start.
 type Boot struct {
-	Founder  bool     // the authority has named it the network's first node, and its disk is blank
-	Late     bool     // that was so long ago that the folder may be a copy of one that has founded already
-	Damaged  bool     // the journal was damaged, so Restore may have missed synced records
-	Unmarked bool     // nothing on the disk says how long the journal was, so it is damaged unless the note does
-	Note     []byte   // what the last process left in the env.RunNote, if the machine has not rebooted since
-	Former   Standing // of the run that this process had on another folder, if any
+	Founding keyindex.Founding // if the authority has prepared its folder, and that is blank
+	Damaged  bool              // the journal was damaged, so Restore may have missed synced records
+	Unmarked bool              // nothing on the disk says how long the journal was, so it is damaged unless the note does
+	Note     []byte            // what the last process left in the env.RunNote, if the machine has not rebooted since
+	Former   Standing          // of the run that this process had on another folder, if any
 }
 
 // Start ends the loading and begins the upkeep.
@@ -162,14 +161,11 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 	isNew := n.log.Appended() == 0
 	n.Inventory.Open()
 	n.partners.Open(now)
-	n.Index.Open(boot.Note, boot.Founder)
-	if boot.Founder {
+	n.Index.Open(boot.Note, boot.Founding)
+	if boot.Founding != keyindex.NoFounder {
 		n.Role.Volunteer(now)
 	} else if isNew {
 		n.Role.Arrive()
-	}
-	if boot.Founder && boot.Late {
-		n.reconfig.DoubtFounding()
 	}
 	n.beat(now)
 }

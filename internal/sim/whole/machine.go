@@ -35,6 +35,8 @@ type Machine struct {
 
 	// Hours are those that its operator has set. Nothing switches it off by them.
 	Hours timetable.Timetable
+	// Prepared has its first start be from a copy of the folder that the authority prepared for the founder.
+	Prepared bool
 	// ClockError is added to its calendar clock.
 	ClockError time.Duration
 	// DiskFails makes every write fail.

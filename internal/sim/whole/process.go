@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/upkeep"
 )
 
@@ -64,8 +65,14 @@ func (m *Machine) Start() {
 	p := &Process{m: m, startedAt: w.now, heardAt: map[*Machine]time.Duration{}, confirmedAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, newBodies(p), p.tick
 	m.Process, m.lastProcess = p, p
-	founder := !w.founded
-	w.founded = true
+	founding := keyindex.NoFounder
+	if m.Prepared {
+		founding = keyindex.FoundersHeir
+	} else if !w.founded {
+		founding = keyindex.Founder
+	}
+	founder := founding != keyindex.NoFounder
+	w.founded, m.Prepared = true, false
 	w.Tell("%v starts: %+v, founder %v", m, m.Spec, founder)
 	p.Do(func(now peer.Time) {
 		p.build(now)
@@ -77,7 +84,10 @@ func (m *Machine) Start() {
 		}
 		p.Storage.Role.Stable = m.AlwaysOn
 		p.mindHours(now)
-		p.Node.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged, Note: m.note})
+		p.Node.Start(now, storage.Boot{Founding: founding, Damaged: m.disk.damaged, Note: m.note})
+		if founding == keyindex.FoundersHeir { // to the judge, the run that it is heir to has ended at once
+			w.runs[m.ID] = append(w.runs[m.ID], &run{Member: p.Storage.Index.Vote(0).History.Current().Members[0], m: m, began: w.now, ended: w.now})
+		}
 		p.judgeStart()
 		for _, o := range m.disk.orders {
 			p.Orders.Restore(now, o)

@@ -25,6 +25,19 @@ const (
 
 func (s Start) String() string { return [...]string{"first", "reboot", "restart"}[s] }
 
+// Founding is a process's part in beginning the network.
+type Founding uint8
+
+const (
+	// NoFounder has none.
+	NoFounder Founding = iota
+	// Founder starts from the very folder that the authority has just prepared.
+	Founder
+	// FoundersHeir starts from what may be a copy of that folder, whose original has founded a network already.
+	// Like any heir it opens no configuration, and so takes no put and denies no key, until it is vouched for.
+	FoundersHeir
+)
+
 // maxLineage is how many reboots a node may take to hear that it was a member. After more it takes that member for a clone.
 const maxLineage = 64
 
@@ -69,8 +82,7 @@ func (i *identity) read(r *wire.Reader) {
 }
 
 // Open ends the restoring. It goes on with the run of the note that the last process left, or else begins a new one.
-// The founder starts the first history of every partition, with itself as the only member.
-func (x *Index) Open(lastNote []byte, founder bool) {
+func (x *Index) Open(lastNote []byte, founding Founding) {
 	x.Member.ID, x.Member.Campus = x.env.Self.ID, x.env.Self.Campus
 	x.Serial = x.env.Rand.Uint32()
 	x.Digest(ring.Whole, keyset.KeysAlone) // the first digests take a second on a full machine, and nobody waits yet
@@ -80,11 +92,22 @@ func (x *Index) Open(lastNote []byte, founder bool) {
 		return
 	}
 	x.beginRun()
-	if founder && x.Start == FirstStart && !x.log.Damaged {
-		first := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1, Nonce: x.env.Rand.Uint32()}, Members: []quorum.Member{x.Member}}
-		x.Amend(partition.Everything, func(quorum.History) quorum.History { return quorum.Found(first) })
+	if founding != NoFounder && x.Start == FirstStart && !x.log.Damaged {
+		x.found(founding)
 	}
 	x.keepNote(x.writers.last)
+}
+
+// found starts the first history of every partition, with one member: this run, or else a made-up one that it is heir to.
+func (x *Index) found(founding Founding) {
+	founder := x.Member
+	if founding == FoundersHeir {
+		founder.Incarnation = ^x.Member.Incarnation
+		x.lineage = []uint32{founder.Incarnation, x.Member.Incarnation}
+		x.log.Append(x.entry())
+	}
+	first := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1, Nonce: x.env.Rand.Uint32()}, Members: []quorum.Member{founder}}
+	x.Amend(partition.Everything, func(quorum.History) quorum.History { return quorum.Found(first) })
 }
 
 func (x *Index) beginRun() {

@@ -48,7 +48,7 @@ func (m *machine) start() Start {
 	for _, record := range m.disk {
 		m.log.Restore(record)
 	}
-	m.Open(m.note, false)
+	m.Open(m.note, NoFounder)
 	return m.Start
 }
 

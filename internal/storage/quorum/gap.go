@@ -149,9 +149,3 @@ func (h History) WithStandIn(name uint32, asOf int64) History {
 	c := Config{ConfigID: ConfigID{Epoch: h.Floor}, Members: []Member{{}}, AsOf: asOf, Nameless: true}
 	return h.With(c.asGap(name))
 }
-
-// WithReboot adds the gap that a run would leave as the heir to a configuration's only member.
-func (h History) WithReboot(m Member) History {
-	c := Config{ConfigID: ConfigID{Epoch: h.Floor}, Members: []Member{m}}
-	return h.With(c.asGap(m.Incarnation))
-}

@@ -93,7 +93,8 @@ func TestAHistoryStaysSmallAndKeepsItsGapThoughNobodyVouches(t *testing.T) {
 func TestAStandInForTooManyMachinesTakesAnyWriteOffsForTheirs(t *testing.T) {
 	h := oneCampus(6)
 	for id := range ring.ID(30) {
-		h = h.WithReboot(Member{ID: 100 + id, Incarnation: uint32(100 + id)})
+		rebooted := Config{ConfigID: ConfigID{Epoch: h.Floor}, Members: []Member{{ID: 100 + id}}}
+		h = h.With(rebooted.asGap(uint32(100 + id)))
 	}
 	h = h.Folded(1000)
 	if len(h.Active) != 2 || gapAfter(h, nil, true) != NoGap || gapAfter(h, WriteOffs{129: 1}, true) != GapAfterWriteOff {

@@ -56,8 +56,3 @@ func (r *Reconfigurer) recount() {
 		}
 	}
 }
-
-// DoubtFounding gives the founder's history the gap of a reboot, since its folder may be a copy of one that has run.
-func (r *Reconfigurer) DoubtFounding() {
-	r.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { return h.WithReboot(r.Index.Member) })
-}
