@@ -61,8 +61,8 @@ type foundCommand struct {
 
 func (foundCommand) Help() string {
 	return `The node that next starts from that folder begins the network, and needs the right to store. No node
-does so in any other way. If it is on another machine, move the folder there, and keep no copy.
-If it first starts over ten minutes from now, absent keys get 503 until "driftwood authority vouch".`
+does so in any other way. Start it within ten minutes, and before this machine reboots. A folder that starts
+later, or was moved to another disk, takes no put until "driftwood authority vouch". Never keep a copy of it.`
 }
 
 func (c foundCommand) Run() error {

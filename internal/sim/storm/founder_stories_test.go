@@ -19,23 +19,16 @@ func (s *storm) installFromAnImage(labs []*whole.Machine) {
 	}
 }
 
-func (s *storm) addLabs(count int, join ...*whole.Machine) (labs []*whole.Machine) {
-	for range count {
-		labs = append(labs, s.Add(whole.Spec{AlwaysOn: true}, slices.Clone(join)...))
-	}
-	return labs
-}
-
-// Each lab that joined the copy used to raise its epoch, until its history overruled that of an old lab, gap and all.
+// If each lab that joins the copy raised its epoch, its history would overrule that of an old lab, gap and all.
 func TestACopyOfTheFoundersFolderTakesNoPutAndDeniesNothing(t *testing.T) {
 	campuses(t, []int{6}, func(t *testing.T, s *storm) {
-		real, sleeper := slices.Clone(s.Machines[:5]), s.Machines[5]
+		original, sleeper := slices.Clone(s.Machines[:5]), s.Machines[5]
 		sleeper.ShutDown()
-		blobs := s.mustPut(real, 16)
-		copied := s.addLabs(8, real[0])
-		s.isolate(real, time.Hour)
+		blobs := s.mustPut(original, 16)
+		copied := s.newLabs(8)
+		s.isolate(original, time.Hour)
 		s.installFromAnImage(copied)
-		s.mustRefusePuts(copied, real)
+		s.mustRefusePuts(copied, original)
 		sleeper.Join = copied
 		sleeper.Start()
 		s.denyNothing(t, copied, blobs)
@@ -48,7 +41,7 @@ func TestACopyOfTheFoundersFolderTakesNoPutAndDeniesNothing(t *testing.T) {
 
 func TestAFolderThatWasMovedFoundsANetworkOnceItIsVouchedFor(t *testing.T) {
 	s := storyOf(t, 0, 0, shape{Campuses: 1})
-	s.installFromAnImage(s.addLabs(4))
+	s.installFromAnImage(s.newLabs(4))
 	s.mustAskForAVouch()
 	each(s.Machines, kill, start) // which must not pass for the vouch
 	s.Run(20 * time.Second)

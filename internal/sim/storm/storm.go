@@ -41,6 +41,7 @@ type Outcome struct {
 type storm struct {
 	*whole.World
 	shape
+	seed   uint64
 	counts map[string]int
 
 	mix      []fault
@@ -73,7 +74,7 @@ const (
 
 // Run plays one seed. It gives up after maxEvents, unless that is zero, and tells the story to trace, which may be nil.
 func Run(seed, maxEvents uint64, trace io.Writer) (outcome Outcome) {
-	s := &storm{World: whole.New(seed), counts: map[string]int{}}
+	s := &storm{World: whole.New(seed), seed: seed, counts: map[string]int{}}
 	s.MaxEvents, s.Trace = maxEvents, trace
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -92,7 +93,7 @@ func oneOf[T any](s *storm, choices ...T) T { return choices[s.Rand.IntN(len(cho
 
 // Has reports whether a seed's storm has a fault among its own, without playing it.
 func Has(seed uint64, name string) bool {
-	s := &storm{World: whole.New(seed)}
+	s := &storm{World: whole.New(seed), seed: seed}
 	s.plan()
 	return slices.ContainsFunc(s.mix, func(f fault) bool { return f.name == name })
 }
@@ -113,6 +114,9 @@ func (s *storm) plan() {
 	}
 	for range 1 + s.Rand.IntN(5) { // before any node has drawn, so that a change to a protocol leaves a seed its faults
 		s.mix = append(s.mix, oneOf(s, faults...))
+	}
+	if s.seed >= laterSeeds && s.Chance(0.25) {
+		s.mix = append(s.mix, oneOf(s, laterFaults...))
 	}
 	s.operator = oneOf(s, absent, absent, absent, attentive, attentive, trusting)
 	if s.Chance(0.04) { // as in the consortium: more labs than a view holds, and a full margin in every list

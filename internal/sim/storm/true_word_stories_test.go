@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/rollcall"
 )
 
 // In these stories the operator says only true things, so nothing that is acknowledged may be denied, and the judge has no excuse.
@@ -138,5 +140,28 @@ func TestThePowerToReplaceALostQuorumOutlastsReboots(t *testing.T) {
 		s.vouch()
 		s.Run(20 * time.Second)
 		s.mustAnswerAbsent(env.ErrGapAfterWriteOff)
+	})
+}
+
+func TestARollCallReachesLaptopsAndGuestsThatMayStore(t *testing.T) {
+	campuses(t, []int{30}, func(t *testing.T, s *storm) {
+		desk := s.Machines[3]
+		s.enrol(3, whole.Spec{})
+		s.enrol(3, whole.Spec{Guest: true})
+		s.Run(time.Minute)
+		desk.Process.SummonGuests()
+		s.Run(rollcall.GuestsTime)
+		waiting := len(s.Machines)
+		for _, m := range s.Machines {
+			desk.Process.Do(func(now peer.Time) {
+				desk.Process.Storage.Summon(now, m.ID, 0, func(_ peer.Time, page []byte) {
+					if statement, ok := rollcall.Parse(m.ID, page); !ok || !statement.Member.Is(m.Process.Storage.Index.Member) {
+						t.Errorf("%v, which is %+v, gave no statement", m, m.Spec)
+					}
+					waiting--
+				})
+			})
+		}
+		s.awaitAnswers(&waiting)
 	})
 }

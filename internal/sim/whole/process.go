@@ -68,6 +68,7 @@ func (m *Machine) Start() {
 	founding := keyindex.NoFounder
 	if m.Prepared {
 		founding = keyindex.FoundersHeir
+		m.disk.old, m.disk.copiedAt = w.founded, w.now // if the original has started, a vouch for this one is untrue
 	} else if !w.founded {
 		founding = keyindex.Founder
 	}

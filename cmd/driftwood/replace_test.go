@@ -1,0 +1,59 @@
+//go:build unix
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/localnet/localtest"
+)
+
+// Two keepers of three are destroyed. Two more machines have credentials, and could have succeeded them beyond a cut.
+func TestALostQuorumIsReplacedOnlyAfterAWholeRollCall(t *testing.T) {
+	t.Parallel()
+	m := members{localtest.Start(t, 3), t}
+	desk, dead := m.Nodes()[0], m.Nodes()[1:]
+	m.awaitAbsent(client.ErrNotFound)
+	localtest.Eventually(t, func() error {
+		for _, node := range m.Nodes() {
+			if status, err := node.Client.Status(t.Context()); !status.Voting {
+				return fmt.Errorf("%s is not yet in every list (%v)", node.Name, err)
+			}
+		}
+		return nil
+	})
+	var away []string
+	for _, node := range dead {
+		if err := m.Destroy(node); err != nil {
+			t.Fatal(err)
+		}
+		away = append(away, m.expect(0, "", "authority", "issue", m.AuthorityDir(), "--campus", "far", "--out", filepath.Join(t.TempDir(), "credential")))
+	}
+	slices.Sort(away)
+	m.Grow(2)
+	backup := filepath.Join(t.TempDir(), "authority")
+	if err := os.CopyFS(backup, os.DirFS(m.AuthorityDir())); err != nil {
+		t.Fatal(err)
+	}
+	writeOff := func(dir string, more ...string) []string {
+		return append([]string{"authority", "write-off", "--api", desk.API, dir, dead[0].ID, dead[1].ID}, more...)
+	}
+
+	waiting := "waiting for these 2 machines, which are keepers or may be:\n  " + strings.Join(away, " ")
+	m.expect(exitUsage, waiting, writeOff(m.AuthorityDir())...)
+	m.expect(0, waiting, writeOff(m.AuthorityDir(), "--they-are-gone")...)
+	m.expect(0, "with --not-restored", writeOff(backup, away[0], "--they-are-gone")...)
+	if _, err := desk.Client.Put(t.Context(), []byte("before")); !errors.Is(err, client.ErrRetryLater) {
+		t.Fatalf("after an incomplete roll, a put ends in: %v", err)
+	}
+	m.expect(0, `"puts_wait":false`, writeOff(backup, away[0], "--they-are-gone", "--not-restored", "--json")...)
+	m.Put(desk, []byte("after"))
+	m.awaitAbsent(client.ErrGapAfterWriteOff)
+}

@@ -1,0 +1,46 @@
+package authority
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/member/keyfile"
+)
+
+func deliverNowhere(member.Order) error { return nil }
+
+func TestABackupFromBeforeTheFoundingFoundsOnlyOnTheOperatorsWord(t *testing.T) {
+	a, dir := found(t), filepath.Join(t.TempDir(), "backup")
+	if err := errors.Join(os.CopyFS(dir, os.DirFS(a.dir)), a.Found(time.Now(), false, deliverNowhere)); err != nil {
+		t.Fatal(err)
+	}
+	backup, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectError(t, backup.Found(time.Now(), false, deliverNowhere), "--not-restored")
+	if err := backup.Found(time.Now(), true, deliverNowhere); err != nil {
+		t.Error(err)
+	}
+	expectError(t, backup.Found(time.Now(), true, deliverNowhere), "has been founded")
+
+	// A restore in place, which touches only the files that differ.
+	if err := os.Remove(filepath.Join(a.dir, "orders", "found")); err != nil {
+		t.Fatal(err)
+	}
+	expectError(t, a.Found(time.Now(), false, deliverNowhere), "--not-restored")
+}
+
+func TestAFolderIsTheOriginalUntilItsListOfMembersIsPutBack(t *testing.T) {
+	a := found(t)
+	if _, err := a.Issue(member.Terms{Campus: "north", MayStore: true}); err != nil || !a.IsOriginal() {
+		t.Fatalf("the folder that was just made passes for a copy (%v)", err)
+	}
+	if err := keyfile.Replace(filepath.Join(a.dir, logFile), nil); err != nil || a.IsOriginal() {
+		t.Errorf("it passes for the original with an old list (%v)", err)
+	}
+}
