@@ -171,6 +171,14 @@ func TestAVouchDoesNotOvertakeAWriteOff(t *testing.T) {
 			m.expect(0, "these 3", append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", doomed.URL}, ids...)...)
 			doomed.Close()
 			m.vouch(0, "vouches", append(flags, "--no-disk-was-restored")...)
+			m.everywhere(m.Nodes(), func(n *localnet.Node) error { // a vouch that covered them would bring 404s
+				if _, err := n.Client.Get(m.Context(), later); !strings.Contains(fmt.Sprint(err), "authority write-off") {
+					return fmt.Errorf("the blob that the restore has lost gets %v", err)
+				}
+				return nil
+			})
+			// Nobody has answered its roll call, so puts wait until it is given again.
+			m.expect(0, "these 3", append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", m.Nodes()[0].API}, ids...)...)
 			m.expectLostInAGap(later)
 		})
 	}

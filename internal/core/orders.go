@@ -73,7 +73,7 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 	case member.Withdrawal:
 		n.Storage.WithdrawVouch(order.Withdrawn())
 	case member.Found:
-		n.Founded = true
+		n.Founded, n.Storage.Index.Founder = true, order.Founder
 	}
 }
 

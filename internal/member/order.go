@@ -69,6 +69,9 @@ type Order struct {
 	Issued    int64 // Unix milliseconds
 	subject   string
 	Signature Signature
+	// Founder is the node that used a Found order, or zero if that is not known. The authority cannot know it, so it is not
+	// signed: the founder adds it, and it travels beside the order.
+	Founder ring.ID
 }
 
 // Revocation is the order, not yet signed, to expel a member.
@@ -209,10 +212,12 @@ func (o Order) Write(w *wire.Writer) {
 	w.Raw(o.Signature[:])
 }
 
-// Marshal returns what Write appends.
+// Marshal returns what Write appends, and then the Founder, if there is one.
 func (o Order) Marshal() []byte {
 	var w wire.Writer
-	o.Write(&w)
+	if o.Write(&w); o.Founder != 0 {
+		w.U64(uint64(o.Founder))
+	}
 	return w
 }
 
@@ -240,6 +245,9 @@ func ReadOrder(r *wire.Reader) (o Order) {
 func (n Network) ParseOrder(text []byte) (Order, bool) {
 	r := wire.NewReader(text)
 	o := ReadOrder(r)
+	if o.Kind == Found && r.More() {
+		o.Founder = ring.ID(r.U64())
+	}
 	return o, r.OK() && n.Ordered(o)
 }
 

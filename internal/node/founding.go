@@ -112,6 +112,10 @@ func (n *Node) spendFounding(now peer.Time, founding member.Order, founder bool)
 	if founder && n.journal.Size() == 0 {
 		return errors.New("storage has not recorded the founding")
 	}
+	isHeir := n.core.Storage.Index.HasRebooted()
+	if !isHeir {
+		founding.Founder = n.config.Credential.ID
+	}
 	n.core.Orders.Submit(now, founding)
 	if err := n.orderFile.Sync(); err != nil {
 		return err
@@ -119,7 +123,7 @@ func (n *Node) spendFounding(now peer.Time, founding member.Order, founder bool)
 	if err := n.journal.Journal.Sync(); err != nil {
 		return err
 	}
-	if n.core.Storage.Index.HasRebooted() {
+	if isHeir {
 		n.log.Warn("the prepared folder may be a copy, since it was copied, moved, or started late or after a reboot: " +
 			"if no other copy has ever started, run `driftwood authority vouch`, which puts wait for")
 	} else {

@@ -63,6 +63,9 @@ func (b *book) find(p place) (int, bool) {
 
 func (b *book) has(o member.Order) bool {
 	i, found := b.find(placeOf(o))
+	if found {
+		o.Founder = b.orders[i].Founder // which is no part of the order
+	}
 	return found && b.orders[i] == o
 }
 

@@ -132,6 +132,9 @@ func highest(orders []member.Order, most int) []member.Order {
 	var w wire.Writer
 	first := len(orders)
 	for ; first > max(0, len(orders)-most); first-- {
+		if orders[first-1].Founder != 0 {
+			lead{}.write(&w) // the room that it takes
+		}
 		if orders[first-1].Write(&w); len(w) > pageRoom {
 			break
 		}
@@ -146,19 +149,25 @@ func (p page) encode() []byte {
 	w.U8(uint8(p.agreed))
 	w.U8(uint8(p.rung))
 	w.Uvarint(uint64(len(p.orders)))
-	for _, o := range p.orders {
-		o.Write(&w)
-	}
 	named := p.lead.has > 0 && len(p.orders) == 0
+	for _, o := range p.orders {
+		if o.Write(&w); o.Founder != 0 { // it takes the place of the lead
+			p.lead, named = lead{Contact: peer.Contact{ID: o.Founder}}, true
+		}
+	}
 	if p.has > 0 || named { // most networks have no takedowns
 		w.Uvarint(uint64(min(p.has, maxHas)))
 	}
 	if named {
-		w.U64(uint64(p.lead.ID))
-		w.Addr(p.lead.Addr)
-		w.Uvarint(uint64(p.lead.has))
+		p.lead.write(&w)
 	}
 	return w
+}
+
+func (l lead) write(w *wire.Writer) {
+	w.U64(uint64(l.ID))
+	w.Addr(l.Addr)
+	w.Uvarint(uint64(l.has))
 }
 
 func readPage(r *wire.Reader) (p page) {
@@ -173,6 +182,11 @@ func readPage(r *wire.Reader) (p page) {
 	}
 	if r.More() {
 		p.lead = lead{Contact: peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, has: int(min(r.Uvarint(), maxHas))}
+	}
+	for i, o := range p.orders {
+		if o.Kind == member.Found {
+			p.orders[i].Founder, p.lead = p.lead.ID, lead{}
+		}
 	}
 	return p
 }

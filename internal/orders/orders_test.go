@@ -460,3 +460,16 @@ func TestAWaitingClientHasANewcomerBriefedInRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFoundersIDTravelsWithItsOrder(t *testing.T) {
+	f, founding := newFleet(20), issuer.Order(member.Order{Kind: member.Found, Founder: 7}, time.UnixMilli(1))
+	f.nodes[0].Submit(f.now, founding)
+	f.run(20 * time.Second)
+	founding.Founder = 0 // as the authority has it
+	for i, node := range f.nodes {
+		taken := node.Submit(f.now, founding)
+		if kept, _ := issuer.Network().ParseOrder(node.Orders()[0].Marshal()); !taken || kept.Founder != 7 {
+			t.Errorf("node %d takes %v for the founder, and takes the order again: %t", i, kept.Founder, taken)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/upkeep"
 )
 

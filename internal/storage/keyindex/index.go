@@ -42,6 +42,8 @@ type Index struct {
 	Serial uint32
 	// Orders is the operator's word. After changing it, Amend every history.
 	Orders quorum.Orders
+	// Founder is the node that founded the network, or zero if that is not known.
+	Founder ring.ID
 	// Latest spares searches for records.
 	Latest Latest
 	// Banned, if set, reports whether a key has been taken down.

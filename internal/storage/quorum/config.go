@@ -154,6 +154,3 @@ func (c Config) RetirableBy(nodes []Member) bool {
 
 // Includes reports whether m, or the member that it is heir to, is one of the members.
 func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.Members, m.ActsFor) }
-
-// IsFounding reports whether it is the founder's own, with which every history of a network begins.
-func (c Config) IsFounding() bool { return c.Epoch == 1 && len(c.Members) == 1 && !c.Nameless }

@@ -47,15 +47,19 @@ func (c *Call) Hear(s Statement) {
 	own := c.roll[s.Member.ID]
 	own.Answered = true
 	c.roll[s.Member.ID], c.statements[s.Member.ID] = own, s
+	if founder := c.roll[s.Founder]; s.Founder != 0 {
+		founder.Founder = true
+		c.roll[s.Founder] = founder
+	}
 	for _, run := range s.Runs {
 		for _, config := range run.Value.History.Active {
 			if config.Nameless {
 				continue
 			}
 			for _, m := range config.Members {
-				line := c.roll[m.ID]
-				line.Founder = line.Founder || config.IsFounding()
-				c.roll[m.ID] = line
+				if _, listed := c.roll[m.ID]; !listed {
+					c.roll[m.ID] = quorum.Attendance{}
+				}
 			}
 		}
 	}

@@ -32,7 +32,9 @@ func entry(span partition.Span, h quorum.History, abandoned bool) partition.Run[
 	return partition.Run[Entry]{Span: span, Value: Entry{keyindex.State{History: h}, abandoned}}
 }
 
-func states(id ring.ID, runs ...partition.Run[Entry]) Statement { return Statement{runOf(id), runs} }
+func states(id ring.ID, runs ...partition.Run[Entry]) Statement {
+	return Statement{Member: runOf(id), Runs: runs}
+}
 
 func writeOff(storers, named ids) *Call {
 	gone := quorum.WriteOffs{}
@@ -68,6 +70,17 @@ func TestWhatARollCallAllows(t *testing.T) {
 		}
 		if got := call.Verdict(); !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestAFreshStartMayLeaveOutOneThatIsKnownNotToBeTheFounder(t *testing.T) {
+	for founder, want := range map[ring.ID]Verdict{1: {Blank: everything}, 3: {Absent: ids{3}}} {
+		call, statement := writeOff(ids{1, 2, 3}, ids{1}), states(2, entry(partition.Everything, quorum.History{}, false))
+		statement.Founder = founder
+		statement, _ = Parse(2, statement.Marshal())
+		if call.Hear(statement); !reflect.DeepEqual(call.Verdict(), want) {
+			t.Errorf("with %v as the founder: got %+v, want %+v", founder, call.Verdict(), want)
 		}
 	}
 }

@@ -10,8 +10,9 @@ import (
 
 // Statement is one machine's answer to the roll call, or a page of it.
 type Statement struct {
-	Member quorum.Member          // without its campus
-	Runs   []partition.Run[Entry] // never none, and each begins where the last has ended
+	Member  quorum.Member          // without its campus
+	Founder ring.ID                // or zero
+	Runs    []partition.Run[Entry] // never none, and each begins where the last has ended
 }
 
 // Entry is what a machine knows of one partition.
@@ -28,7 +29,7 @@ const (
 
 // StatementOf returns the page of a node's own statement that begins at a partition.
 func StatementOf(index *keyindex.Index, from partition.ID) Statement {
-	s := Statement{Member: index.Member}
+	s := Statement{Member: index.Member, Founder: index.Founder}
 	s.Member.Campus = 0
 	for _, part := range index.Rulings(partition.Span{First: from, Last: partition.Everything.Last}) {
 		for _, run := range index.In(part.Span) {
@@ -50,7 +51,7 @@ func Collect(page func(from partition.ID) (Statement, bool)) (Statement, bool) {
 		if !ok || s.Runs[0].First != from || from > 0 && s.Member != whole.Member {
 			return Statement{}, false
 		}
-		whole.Member, whole.Runs = s.Member, append(whole.Runs, s.Runs...)
+		whole.Member, whole.Founder, whole.Runs = s.Member, s.Founder, append(whole.Runs, s.Runs...)
 		last := s.Runs[len(s.Runs)-1].Last
 		if last == partition.Everything.Last {
 			return whole, true
@@ -65,6 +66,7 @@ func (s Statement) Marshal() []byte {
 	var known quorum.Known
 	w.U32(s.Member.Disk)
 	w.U32(s.Member.Incarnation)
+	w.U64(uint64(s.Founder))
 	w.Uvarint(uint64(len(s.Runs)))
 	for _, run := range s.Runs {
 		run.Span.Write(&w)
@@ -77,7 +79,7 @@ func (s Statement) Marshal() []byte {
 // Parse reads a page that a machine has sent, if an honest one could have.
 func Parse(from ring.ID, text []byte) (Statement, bool) {
 	r, known := wire.NewReader(text), new(quorum.Known)
-	s := Statement{Member: quorum.Member{ID: from, Disk: r.U32(), Incarnation: r.U32()}}
+	s := Statement{Member: quorum.Member{ID: from, Disk: r.U32(), Incarnation: r.U32()}, Founder: ring.ID(r.U64())}
 	for i := range r.Count(maxRuns) {
 		run := partition.Run[Entry]{Span: partition.ReadSpan(r)}
 		r.Flags(&run.Value.Abandoned)
