@@ -77,7 +77,7 @@
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
 - [A tiny copy rotted at its home](a-tiny-copy-rotted-at-its-home.md)
 - [A transfer on a very fast link never ended](a-transfer-that-never-ended.md)
-- [A true write-off behind a cut can give a false 404 (open)](a-true-write-off-behind-a-cut.md)
+- [A true write-off behind a cut gave a false 404](a-true-write-off-behind-a-cut.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [A vouch brought back a lost write-off](a-vouch-brought-back-a-lost-write-off.md)

@@ -1,0 +1,28 @@
+# A second founder denied the real network's blobs
+
+**How it showed** (measured, on real processes). An independent test of the votes found four ways to a false 404, none of which took an order:
+
+- A cut-off campus installed labs from an image with the prepared folder, over ten minutes after `found`. Once an old lab was switched on there, 16 of 16 blobs got 404.
+- Such a copy took puts, which the real network denied.
+- A copy that started within the ten minutes denied everything at once.
+- A backup of the authority from before `found` founded the network again.
+
+**Cause.** Only a timer told the prepared folder from its copies, and nothing told the authority from its backups. A late founder had a gap, but was a member like any other.
+So it opened lists and took puts. Its gap was a stand-in at the first epoch, which the real history's floor deleted, while its own floor deleted the real lists.
+
+**Fix.**
+
+- `found` notes the record's inode and birth and the machine's boot, in a second file. The node is the founder only if those still hold, within the ten minutes. They stay because a file system's snapshot keeps all three.
+  The note is not in the record itself: where a file system has no births the time of change stands in, and to write the note would change that.
+- Any other prepared folder makes its node the *heir* to a made-up founder. The rule for reboots does the rest: no list opens until a vouch. A history that never leaves its first epoch can overrule none, so the stand-in is gone.
+- The record is emptied before it is deleted, since a hard link to it is the original.
+- `init` leaves a sealed file that `found` deletes. Without it `found` takes `--not-restored`. A seal of the key alone would outlast a restore in place that skips unchanged files.
+
+**Cost.** A folder that was moved to another disk, or whose machine reboots before its first start, takes no put until a vouch. An authority from an older program needs `--not-restored`. Nothing else was measured.
+
+**Tests.** `TestAPreparedFolderThatMayBeACopyTakesNoPutUntilAVouch`, `TestACopyOfTheFoundersFolderTakesNoPutAndDeniesNothing`, `TestAHardLinkToASpentFoundingRecordFoundsNothing`
+and `TestABackupFromBeforeTheFoundingFoundsOnlyOnTheOperatorsWord`. The first replaces `TestAFounderThatStartsLateBeginsInAGap`, which demanded the very puts that were unsafe.
+The test of power cuts during the first start now expects the vouch after each of them, and not only after those that had reached the journal.
+
+**What is left.** Foundings have no names, so two that have both opened lists merge without a gap, and the higher floor wins. That takes an untrue word (a vouch for a copy, or `--not-restored`),
+or a file system that is rolled back within one boot and ten minutes. To mend it, give `History` the first list's nonce, and have `Merge` set the gap where two differ. That changes the journal's format and every report.
