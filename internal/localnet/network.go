@@ -190,8 +190,8 @@ func (n *Network) Destroy(node *Node) error {
 	return os.RemoveAll(node.Dir)
 }
 
-// destroyedDir has an entry for each node that has been destroyed and not written off.
-const destroyedDir = "destroyed"
+// destroyedDir has an entry for each node that has been destroyed and not written off, and writtenOffDir for the others.
+const destroyedDir, writtenOffDir = "destroyed", "written-off"
 
 // WriteOffDestroyed does what an operator must if a small network was stopped before it had replaced those nodes.
 func (n *Network) WriteOffDestroyed(ctx context.Context, at *Node) error {
@@ -200,14 +200,19 @@ func (n *Network) WriteOffDestroyed(ctx context.Context, at *Node) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	args := []string{"write-off", n.AuthorityDir(), "--they-are-gone", "--api", at.API}
-	for _, entry := range entries {
+	done := filepath.Join(n.dir, writtenOffDir)
+	earlier, _ := os.ReadDir(done) // the roll call must account for those too
+	args := []string{"write-off", n.AuthorityDir(), "--they-are-gone", "--not-restored", "--api", at.API}
+	for _, entry := range slices.Concat(entries, earlier) {
 		args = append(args, entry.Name())
 	}
-	if err := n.authority(ctx, args...); err != nil {
-		return err
+	err := errors.Join(n.authority(ctx, args...), os.MkdirAll(done, 0o700))
+	for _, entry := range entries {
+		if err == nil {
+			err = os.Rename(filepath.Join(dir, entry.Name()), filepath.Join(done, entry.Name()))
+		}
 	}
-	return os.RemoveAll(dir)
+	return err
 }
 
 // Vouch does what an operator must after many machines have rebooted at once.
