@@ -1,6 +1,6 @@
 # A rebooted laptop waited twice for its votes
 
-**Open.** All figures are simulated. Those of the storm are from 80059352.
+All figures are simulated. Those of the storm are from 80059352.
 
 **How it showed.** Storm 53004038 broke "no needless operator". Of 50 keepers most were laptops. Seven seconds after a write-off of 27 machines one laptop rebooted, and 75 s later `/readyz?voting` still said 503.
 
@@ -17,9 +17,9 @@
 
 **What ends it.** Time. It said 200 after 77 s, 2 s after the judge gave up. Given the time, the rest of the storm kept every promise, and the next laptops each took about a minute at most.
 
-**The fix to try.** A keeper whose list has moved, and which finds its former run in an unsettled configuration of its own history, reports to that leader once it should have been called (`member.reportTime`), at the priority `Absence` (`member.urgencyOf`).
-A throwaway version of eight lines made the test pass on 4 seeds of 4. Its cost in upkeep after a mass reboot was not measured, and no storms were run on it.
+**Fix.** A keeper that finds its former run in a list that it takes for active, and has not heard from that leader since its ranges moved, reports to it after ten seconds, and not as routine work (`member.mayMissRetirement`).
+That costs one exchange for each such range, which was not measured.
 
 **Test.** `TestALaptopThatRebootsWhileLeadersHaveNoRoomHasItsVotesInTime` is a script, with four labs and 28 laptops. In place of the write-off it keeps every other node's account too full for routine work.
-On 16 seeds of 16 the laptop kept again after 31 s, and had its votes after 75 or 76. That is too near the storms' 75 s to fail reliably, so the test also bounds the second wait by itself, at 30 s.
+Without the fix, on 16 seeds of 16, the laptop kept again after 31 s, and had its votes after 75 or 76. That is too near the storms' 75 s to fail reliably, so the test also bounds the second wait by itself, at 30 s.
 With room it takes about 36 s in all, and that story, which passed on all 16, is a test too.

@@ -64,7 +64,6 @@ func propose(m *whole.Machine, others []*whole.Machine) {
 
 // See journal/bugs/a-rebooted-laptop-waited-twice-for-its-votes.md.
 func TestALaptopThatRebootsWhileLeadersHaveNoRoomHasItsVotesInTime(t *testing.T) {
-	known.Issue(t, "the laptop had its votes only after")
 	laptopRebootsAmongLaptops(t, (*storm).leaveNoRoomForRoutine)
 }
 

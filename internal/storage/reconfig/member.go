@@ -240,10 +240,20 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 		return upkeep.Puts
 	case listed && h.Empty() && m.movedAt < m.readyAt+budget.Refresh: // it may have lost its disk, and its leader not know
 		return upkeep.Puts
+	case listed && m.mayMissRetirement(h, last):
+		return upkeep.Absence
 	case listed, m.isOnlyPushedOut(h, last):
 		return upkeep.Routine
 	}
 	return upkeep.Absence
+}
+
+// mayMissRetirement reports whether this node has handed off for its former run, and has not heard from the leader since the list
+// last moved. It does not count as voting until it knows of the retirement, and to a leader that is routine news.
+func (m *member) mayMissRetirement(h quorum.History, last spoken) bool {
+	return last.gap != 0 && last.at < m.movedAt && slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
+		return !c.Settled() && slices.ContainsFunc(c.Members, m.Index.Member.HeirOf)
+	})
 }
 
 // isOnlyPushedOut reports whether newcomers have this node's place in a list, as its leader knows.
@@ -304,6 +314,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return last.at + min(last.gap, budget.Settle)
 	case !listed && !h.Empty() && last.at < m.orderedAt: // the leader may have no history
 		return m.orderedAt
+	case listed && m.mayMissRetirement(h, last):
+		return m.movedAt + budget.Settle
 	case listed && last.gap == 0 && !m.growth.small: // its leader may be waiting for room
 		return m.calledBy(h, m.movedAt) + afterGrowth
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
