@@ -22,9 +22,6 @@ import (
 	"driftwood/internal/storage/env"
 )
 
-// answerLimit bounds a call of several steps, each with a limit of its own.
-const answerLimit = due.Limit
-
 var errNotABlob = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: read it from /v1/note/")
 
 // Get implements api.Node.

@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/core"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/journal"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
@@ -210,7 +211,7 @@ func (n *Node) Lacking(asked client.OrderNames) (client.OrderNames, error) {
 
 // AwaitList implements api.Operated.
 func (n *Node) AwaitList(ctx context.Context, list blob.Key) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errFewHaveList)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), errFewHaveList)
 	defer cancel()
 	return n.pollUntil(ctx, func(now peer.Time) bool {
 		_, whole := n.core.Orders.List(list)
@@ -220,7 +221,7 @@ func (n *Node) AwaitList(ctx context.Context, list blob.Key) error {
 
 // CallRoll implements api.Operated.
 func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Roll, error)) {
 		n.core.Storage.CallRoll(now, partition.ID(from), func(_ peer.Time, page reconfig.RollPage) {
@@ -245,7 +246,7 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 
 // Summon implements api.Operated. A member that is too slow counts as silent.
 func (n *Node) Summon(ctx context.Context, id ring.ID, from uint16) (client.Statement, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	page, err := await(ctx, n, func(now peer.Time, answer func([]byte, error)) {
 		n.core.Storage.Summon(now, id, partition.ID(from), func(_ peer.Time, page []byte) { answer(slices.Clone(page), nil) })

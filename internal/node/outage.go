@@ -9,6 +9,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/core"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -32,7 +33,7 @@ func (n *Node) OkToStop(ctx context.Context, asked client.Outage) (client.Ruling
 		}
 		plan.Machines = append(plan.Machines, id)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Ruling, error)) {
 		n.core.Storage.Outage.Ask(now, plan, func(_ peer.Time, ruling outage.Ruling) { answer(verdict.OnOutage(ruling), nil) })
@@ -59,7 +60,7 @@ func (n *Node) knowsItsFiles(_ peer.Time, done func(peer.Time, bool)) {
 
 // Keepers implements api.Fleet.
 func (n *Node) Keepers(ctx context.Context) ([]client.Peer, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func([]client.Peer, error)) {
 		n.core.Storage.Health.Fleet(now, func(now peer.Time, sum health.Sum) {
