@@ -100,7 +100,7 @@ func (f *folder) keepLocked() error {
 	if f.locked == "" {
 		return nil
 	}
-	if id, err := vfs.Identify(f.fs, vfs.LockFile); id == f.locked || err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if id, err := vfs.Identify(f.fs, vfs.LockFile); id.Lasting() == f.locked.Lasting() || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	claim, err := f.fs.Lock()

@@ -48,7 +48,7 @@ func Open(dir, node string, anchor fileid.ID) (*File, []byte, error) {
 	if err != nil || bootErr != nil {
 		return nil, nil, errors.Join(bootErr, err, file.Truncate(0), file.Close())
 	}
-	f := &File{file: file, dir: dir, node: node, anchor: anchor, place: []byte(boot + string(identity))}
+	f := &File{file: file, dir: dir, node: node, anchor: anchor, place: []byte(boot + string(identity.Lasting()))}
 	return f, f.read(), nil
 }
 
