@@ -12,9 +12,9 @@ import (
 	"driftwood/internal/localnet"
 )
 
-func (m members) mountOver(dir string) {
+func (m members) mount(volume, dir string) {
 	m.Helper()
-	if err := unix.Mount(m.TempDir(), dir, "", unix.MS_BIND, ""); err != nil {
+	if err := unix.Mount(volume, dir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
 		m.Skip("needs the right to mount: ", err)
 	}
 	m.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH) })
@@ -35,7 +35,7 @@ func TestDisksThatAreMountedLateGetTheCopiesAndTheVotes(t *testing.T) {
 	m := oneCampus(t)
 	key := m.Put(m.Nodes()[0], []byte("put beneath the mounts")).Key
 	for _, n := range m.Nodes() {
-		m.mountOver(n.DataDir())
+		m.mount(m.TempDir(), n.DataDir())
 	}
 	m.awaitInEveryStore(key)
 	m.awaitPage("/v1/status", `"start": ?"reboot"`)
@@ -49,7 +49,7 @@ func TestVolumesThatAreMountedLateAtTheStoresGetTheCopies(t *testing.T) {
 	m := oneCampus(t)
 	key := m.Put(m.Nodes()[0], []byte("put beneath the mounts")).Key
 	for _, n := range m.Nodes() {
-		m.mountOver(filepath.Join(n.DataDir(), "store"))
+		m.mount(m.TempDir(), filepath.Join(n.DataDir(), "store"))
 	}
 	m.awaitInEveryStore(key)
 }
@@ -65,4 +65,17 @@ func TestOldCopiesThatAreSwappedInUnderRunningNodesLoseNoBlob(t *testing.T) {
 	}
 	m.awaitInEveryStore(key)
 	m.awaitPage("/v1/status", `"start": ?"reboot"`)
+}
+
+func TestALateMountThatShowsTheSameStoreDeletesNoCopy(t *testing.T) {
+	m := oneCampus(t)
+	m.restartAll(func(n *localnet.Node) error { return os.CopyFS(n.DataDir()+".disk", os.DirFS(n.DataDir())) })
+	key := m.Put(m.Nodes()[0], []byte("on the store's own volume")).Key
+	for _, n := range m.Nodes() {
+		m.mount(n.DataDir()+"/store", n.DataDir()+".disk/store")
+		m.mount(n.DataDir()+".disk", n.DataDir())
+	}
+	m.awaitPage("/v1/status", `"start": ?"reboot"`)
+	m.restartAll(func(*localnet.Node) error { return nil }) // which ends the copying
+	m.awaitInEveryStore(key)
 }

@@ -88,16 +88,14 @@ func (n *Node) Reopen(config Config) (*Node, error) {
 }
 
 // handOver brings all but the copies into a folder whose journals are not open yet. The copies follow while the node runs.
+// It deletes nothing, for the old folder may come back, or be another view of the new one.
 func (l legacy) handOver(to *folder) error {
 	if l.folder == nil {
 		return nil
 	}
 	from := l.folder.fs
 	covered := vfs.IsCovered(from.FS) && to.fs.CheckPath() == nil
-	// What was written beneath the node's own disk is deleted once it is on that. Any other old folder may be the one that comes back.
-	_, err := vfs.Identify(to.fs, journalFile)
-	isScratch := covered && err == nil
-	to.store.Inherit(l.folder.store, isScratch)
+	to.store.Inherit(l.folder.store)
 	if from.Hangs() {
 		return vfs.ErrHung
 	}
@@ -105,7 +103,7 @@ func (l legacy) handOver(to *folder) error {
 	if covered && l.standing.HasVotes {
 		errs = append(errs, journal.Move(from, to.fs, journalFile))
 	}
-	courses := func() error { return errors.Join(copyEditions(from, to.fs), pinned.Carry(from, to.fs, isScratch)) }
+	courses := func() error { return errors.Join(copyEditions(from, to.fs), pinned.Carry(from, to.fs)) }
 	return errors.Join(append(errs, copyOrders(from, to.fs), from.Do(courses))...)
 }
 

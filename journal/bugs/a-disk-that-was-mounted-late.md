@@ -13,7 +13,7 @@ It takes its copies, orders, followed courses and remembered editions along. A v
 Two logs cannot be merged, so one is chosen. The log beneath a mount moves to the disk if its run has become a member and no list waits for the disk's own log. Otherwise the disk's stays, and counts as damaged if it is an old copy of the one that was in use.
 A first design moved any log that believed itself a member. One left beneath the mount weeks ago believes that too, and would have replaced the current one.
 
-The old copies are deleted only if they lie beneath a disk that already had a node's log. Any other new folder may be a mistake that is soon taken away.
+[Nothing is deleted](a-late-mount-deleted-the-store.md) from the old folder.
 `service install` adds `RequiresMountsFor`. Free space is counted in `Frsize` on Linux, which differs from `Bsize` on shared folders; that was read, and not run.
 
 **Cost.** One `stat` for each sync of a directory, and a `stat` and an `open` for each of the log, not measured. Reopening took 10 to 20 ms with 120 copies (measured). It closes clients' connections, and counts as a reboot.

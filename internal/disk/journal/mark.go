@@ -67,7 +67,7 @@ func (j *Journal) setMark(synced int64) error {
 	return vfs.WriteFile(j.fs, j.name+markSuffix, encodeMark(synced))
 }
 
-// Move takes a journal that nobody has open to another folder, in place of the one there. The old file gets another name first,
+// Move takes a journal that nobody has open to another folder, in place of the one there, which is kept aside. The old file gets another name first,
 // so that no crash leaves two, and the mark comes last, so that a move which is cut short shows as damage.
 func Move(from, to vfs.FS, name string) error {
 	mark, err := vfs.ReadFile(from, name+markSuffix, markSize)
@@ -89,7 +89,10 @@ func Move(from, to vfs.FS, name string) error {
 		if err := from.SyncDir("."); err != nil && err != vfs.ErrMoved {
 			return err
 		}
-		return vfs.RemoveIfThere(to, name+markSuffix)
+		if err := vfs.RemoveIfThere(to, name+markSuffix); err != nil {
+			return err
+		}
+		return vfs.UnlessAbsent(to.Rename(name, name+".replaced"))
 	})
 	if err != nil {
 		return err

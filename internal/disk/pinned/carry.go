@@ -12,7 +12,7 @@ import (
 const carryLimit = 15 * time.Second
 
 // Carry copies the sets of one data folder into another that lacks their names. Nobody may be using either.
-func Carry(from, to vfs.FS, erase bool) error {
+func Carry(from, to vfs.FS) error {
 	deadline := time.Now().Add(carryLimit)
 	_, sets, err := Open(from)
 	if len(sets) == 0 {
@@ -24,12 +24,8 @@ func Carry(from, to vfs.FS, erase bool) error {
 	}
 	var failures error
 	for _, set := range sets {
-		var err error
 		if !slices.ContainsFunc(present, func(s *Set) bool { return s.Name() == set.Name() }) {
-			err = set.copyTo(folder, deadline)
-		}
-		if failures = errors.Join(failures, err); err == nil && erase {
-			set.Erase()
+			failures = errors.Join(failures, set.copyTo(folder, deadline))
 		}
 	}
 	return failures

@@ -14,33 +14,30 @@ import (
 )
 
 // A stranded copy lies in a folder that no path names any more, so that only this process can still read it.
+// It is never deleted: nothing proves that the store's file of that name is not a second view of the same one.
 type stranded struct {
-	fs     vfs.FS
-	name   string
-	size   int64
-	remove bool // once the store has it
+	fs   vfs.FS
+	name string
+	size int64
 }
 
 // Inherit notes the copies of a store that this one takes the place of, for Rescue. Until then they count as vanished.
-func (s *Store) Inherit(old *Store, remove bool) {
+func (s *Store) Inherit(old *Store) {
 	old.mu.Lock()
 	defer old.mu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for key, c := range old.stranded {
-		c.remove = false // its folder may be this very one
-		s.stranded[key] = c
-	}
+	maps.Copy(s.stranded, old.stranded)
 	for key, size := range old.aside {
-		s.stranded[key] = stranded{old.fs, fileName(key, size), size, remove}
+		s.stranded[key] = stranded{old.fs, fileName(key, size), size}
 	}
 	for key, size := range old.sizes {
-		s.stranded[key] = stranded{old.fs, fileName(key, int64(size)), int64(size), remove}
+		s.stranded[key] = stranded{old.fs, fileName(key, int64(size)), int64(size)}
 	}
 	for key := range s.stranded {
 		if _, has := s.sizes[key]; !has {
 			s.vanished[key] = true
-		} else if !remove {
+		} else {
 			delete(s.stranded, key)
 		}
 	}
@@ -62,9 +59,7 @@ func (s *Store) Rescue(ctx context.Context, rescued func(blob.Key)) {
 			err = s.copyIn(key, c)
 		}
 		if err == nil {
-			if rescued(key); c.remove && s.fs.CheckPath() == nil {
-				_ = c.fs.Remove(c.name) // else it only takes room
-			}
+			rescued(key)
 		} else if !errors.Is(err, spool.ErrCorrupt) {
 			continue
 		}
@@ -104,6 +99,7 @@ func (s *Store) copyIn(key blob.Key, c stranded) error {
 		return err
 	}
 	defer w.Abort()
+	w.rescues = true
 	if _, err := io.Copy(w, io.NewSectionReader(file, 0, c.size)); err != nil {
 		return err
 	}

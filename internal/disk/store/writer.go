@@ -20,6 +20,7 @@ type Writer struct {
 	hasher        *blob.Hasher
 	temp          string
 	file          vfs.File // nil once ended
+	rescues       bool     // a stranded copy, whose own volume may be mounted at the store at any moment
 }
 
 // Create reserves room for a copy, or returns disk.ErrFull.
@@ -89,7 +90,7 @@ func (w *Writer) publish() error {
 	w.file = nil
 	defer s.lockName(w.key)()
 	if err := s.noteWrite(vfs.Publish(&s.committing, file, w.temp, name)); err != nil {
-		if !s.hasFile(w.key) {
+		if !w.rescues && !s.hasFile(w.key) {
 			err = errors.Join(err, vfs.RemoveIfThere(s.fs, name))
 		}
 		s.release(w)
