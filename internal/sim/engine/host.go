@@ -135,7 +135,7 @@ func (h *Host) handle(ev event) {
 	}
 	if from := addrOf(ev.from, ev.fromPort); isTick {
 		h.program.Tick(now)
-	} else if h.Firewall == nil || h.Firewall.Admits(now, from) {
+	} else if h.Firewall == nil || h.Firewall.AtBorder && h.engine.hosts[ev.from].Campus == h.Campus || h.Firewall.Admits(now, from) {
 		h.Bytes += uint64(headerBytes + len(ev.datagram))
 		h.program.Receive(now, from, ev.datagram)
 	}

@@ -82,6 +82,8 @@ const flowLife = 30 * time.Second
 
 // Firewall lets in only datagrams from the very addresses and ports that its machine has lately sent to.
 type Firewall struct {
+	AtBorder bool // it stands around the campus, and so stops nothing from within
+
 	expiry  map[netip.AddrPort]peer.Time
 	sweepAt peer.Time
 }

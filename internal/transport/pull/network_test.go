@@ -55,6 +55,8 @@ type network struct {
 	nodes  map[netip.AddrPort]*node
 	loss   float64
 	jitter time.Duration // the most, each way
+	// reorders lets the jitter change the order of packets.
+	reorders bool
 	// tamper, if set, sees each datagram and says how many copies of it go on.
 	tamper func(from, to *node, datagram []byte) int
 	bytes  int
@@ -194,7 +196,7 @@ func (h *node) Send(addr netip.AddrPort, datagram []byte) {
 	}
 }
 
-// carry takes a packet through both ends' queues, with a little jitter that never reorders.
+// carry takes a packet through both ends' queues, with a little jitter.
 func (h *node) carry(to *node, size int, deliver func()) {
 	if h.gone {
 		return
@@ -202,6 +204,9 @@ func (h *node) carry(to *node, size int, deliver func()) {
 	h.up.pass(h.network, size, func() {
 		if h.bytes += size; h.random.Float64() < h.loss {
 			return
+		}
+		if h.reorders {
+			delete(h.arrival, to)
 		}
 		h.arrival[to] = max(h.arrival[to], h.now+(h.rtt+to.rtt)/2+time.Duration(h.random.Int64N(int64(h.jitter))))
 		h.after(h.arrival[to]-h.now, func() {
