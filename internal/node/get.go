@@ -35,11 +35,8 @@ func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 	return fetched, err
 }
 
-// Local implements api.Node.
+// Local implements api.Node. It tells what is on the disk, and so waits for no order.
 func (n *Node) Local(ctx context.Context, key blob.Key) (io.ReadSeekCloser, error) {
-	if err := n.catchUpOn(ctx, key); err != nil {
-		return nil, err
-	}
 	body, err := n.shelf.OpenDurable(key)
 	if spool.Passes(err) {
 		return nil, explain(err)

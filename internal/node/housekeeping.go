@@ -122,7 +122,7 @@ func (h *housekeeper) mendJournals() {
 		h.loop.enter(h.core.Storage.JournalGone)
 	}
 	if h.isGone(h.orderFile.Journal) {
-		h.loop.enter(func(peer.Time) { h.orderFile.Rewrite(marshalled(h.core.Orders.Orders())) })
+		h.loop.enter(h.rewriteOrders)
 	}
 	h.orderFile.flush()
 }

@@ -64,6 +64,26 @@ func TestJournalsThatAreDeletedUnderAnIdleNodeAreWrittenAgain(t *testing.T) {
 	f.put(n, randomBlob(100))
 }
 
+func TestOrdersThatAreWrittenAgainKeepTheirLists(t *testing.T) {
+	f := newFleet(t).grow(1)
+	var keys []blob.Key
+	for i := range byte(100) {
+		keys = append(keys, blob.KeyOf([]byte{i}))
+	}
+	n, writ := f.nodes[0], member.ErasureOf(keys)
+	writ.Order = f.sign(writ.Order)
+	if err := n.Submit(writ.Marshal()); err != nil {
+		t.Fatal(err)
+	}
+	n.config.Disk.Remove(ordersFile)
+	n.config.Disk.SyncDir(".")
+	f.awaitRecordOf(n, ordersFile, writ.Key())
+	f.interrupt(n)()
+	if allowed := slices.DeleteFunc(keys, f.nodes[0].shelf.IsBanned); len(allowed) > 0 {
+		t.Errorf("after a restart %d keys are no longer down", len(allowed))
+	}
+}
+
 func TestAFileThatWentWhileTheNodeRanIsStillMissedAfterARewriteAndARestart(t *testing.T) {
 	f, data := newFleet(t).grow(3), randomBlob(100)
 	key, n := blob.KeyOf(data), f.nodes[0]

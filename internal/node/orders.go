@@ -49,9 +49,6 @@ func (n *Node) restoreOrders(now peer.Time) error {
 			sheets = append(sheets, slices.Clone(record))
 		}
 	})
-	if err == nil && (damaged > 0 || file.Unmarked()) { // Other nodes have the rest.
-		file.Rewrite(append(marshalled(kept), sheets...))
-	}
 	// They came newest first, and each would have to be put in front of all the others.
 	slices.SortFunc(kept, func(a, b member.Order) int { return cmp.Compare(a.Issued, b.Issued) })
 	for _, order := range kept {
@@ -61,14 +58,22 @@ func (n *Node) restoreOrders(now peer.Time) error {
 		n.core.Orders.RestoreSheet(now, sheet)
 	}
 	n.orderFile.Journal = file
+	if err == nil && (damaged > 0 || file.Unmarked()) { // Other nodes have the rest.
+		n.rewriteOrders(now)
+	}
 	return err
 }
 
-func marshalled(orders []member.Order) (records [][]byte) {
-	for _, order := range orders {
+// rewriteOrders replaces the file with all that the node knows. It runs inside loop.enter.
+func (n *Node) rewriteOrders(peer.Time) {
+	var records [][]byte
+	for _, order := range n.core.Orders.Orders() {
 		records = append(records, order.Marshal())
 	}
-	return records
+	for _, sheet := range n.core.Orders.Sheets() {
+		records = append(records, sheet)
+	}
+	n.orderFile.Rewrite(records)
 }
 
 // orderHost is the node's core.Host.

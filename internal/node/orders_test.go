@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -167,10 +168,29 @@ func TestAHolderThatWasOffServesNoOwnCopyThatWasTakenDown(t *testing.T) {
 		return nil
 	})
 	resume()
-	if body, err := f.nodes[len(f.nodes)-1].Local(t.Context(), blob.KeyOf(data)); err == nil {
+	n := f.nodes[len(f.nodes)-1]
+	if _, err := n.Get(t.Context(), blob.KeyOf(data)); !errors.Is(err, client.ErrGone) {
+		t.Errorf("its first get ends with %v", err)
+	}
+	if body, err := n.Local(t.Context(), blob.KeyOf(data)); err == nil {
 		body.Close()
 		t.Error("it serves its copy")
 	}
+}
+
+func TestALocalReadWaitsForNoOrders(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(1000)
+	f.put(f.nodes[0], data)
+	f.cutPower(f.nodes[2])
+	f.cutPower(f.nodes[1])
+	f.interrupt(f.nodes[0])()
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	body, err := f.nodes[0].Local(impatient, blob.KeyOf(data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	body.Close()
 }
 
 func TestARevokedNodeDoesNotPromiseToPassAnOrderOn(t *testing.T) {

@@ -44,6 +44,7 @@ type lists struct {
 	all     map[blob.Key]*list // by the key of the first sheet
 	partial []*list            // oldest first
 	sheets  map[blob.Key]member.Sheet
+	filed   []member.Sheet        // the same, each after one that names it
 	keys    int                   // on all of them
 	leaves  map[tag][]blob.Key    // the sheets that list a key with that tag
 	above   map[blob.Key]blob.Key // the sheet that first named each
@@ -91,6 +92,7 @@ func (g *Gossip) hasRoomForSheets(now peer.Time, count int) bool {
 
 func (ls *lists) file(key blob.Key, sheet member.Sheet) {
 	ls.sheets[key] = slices.Clone(sheet)
+	ls.filed = append(ls.filed, ls.sheets[key])
 	for _, entry := range sheet.Entries() {
 		_, named := ls.above[entry]
 		switch t := tagOf(entry); {
@@ -141,6 +143,9 @@ func (g *Gossip) SubmitWrit(now peer.Time, writ member.Writ) bool {
 
 // RestoreSheet takes back a sheet from an earlier run. Call it after Restore, in the order in which they were kept.
 func (g *Gossip) RestoreSheet(now peer.Time, sheet member.Sheet) { g.takeSheet(now, sheet) }
+
+// Sheets returns all that the node has, in an order that suits RestoreSheet. The caller must not change them.
+func (g *Gossip) Sheets() []member.Sheet { return g.lists.filed }
 
 // List returns the keys of a list that have come, which the caller must not change, and whether that is all of them.
 func (g *Gossip) List(key blob.Key) (keys []blob.Key, whole bool) {
