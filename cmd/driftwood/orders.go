@@ -24,35 +24,6 @@ const (
 	spreadPatience = 2 * time.Minute
 )
 
-type revokeCommand struct {
-	authorityDir
-	NodeID string `arg:"" name:"node-id" help:"The member to expel, as \"driftwood status\" and DIR/members.log show it."`
-	apiFlags
-}
-
-func (revokeCommand) Help() string {
-	return "No node talks to it again, and the copies that it held are made anew elsewhere. This cannot be undone."
-}
-
-func (c revokeCommand) Run(ctx context.Context) error {
-	id, err := ring.ParseID(c.NodeID)
-	if err != nil {
-		return usageError{err}
-	}
-	issuer, status, err := openFor(ctx, c.Dir, c.apiFlags)
-	if err != nil {
-		return err
-	}
-	if status.ID == id.String() {
-		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", c.API)}
-	}
-	order := member.Revocation(id)
-	if err := giveFinal(ctx, issuer, c.client(), member.Writ{Order: order}); err != nil {
-		return err
-	}
-	return c.reportOrder(status, order)
-}
-
 // openFor opens the authority, to hand its orders to a node.
 func openFor(ctx context.Context, dir string, flags apiFlags) (*authority.Authority, client.Status, error) {
 	issuer, err := authority.Open(dir)

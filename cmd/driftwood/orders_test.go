@@ -40,7 +40,7 @@ func (c *clerk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, `{"error":"no"}`, c.status)
 	case r.URL.Path == "/v1/orders/lacking":
 		_, _ = w.Write(body)
-	case r.Method == http.MethodPost:
+	case r.Method == http.MethodPost && r.URL.Path != "/v1/ok-to-stop":
 		c.given = append(c.given, member.OrderKind(body[0]))
 		fallthrough
 	default:
@@ -67,7 +67,7 @@ func TestASignedOrderIsGivenAtEachContactAndARefusedOneIsNeverSigned(t *testing.
 	expect(&clerk{}, 0, writeOff, member.WriteOff)
 	expect(&clerk{failAt: []string{"/v1/orders"}, status: http.StatusServiceUnavailable}, exitRetryLater, revoke(2))
 	expect(&clerk{}, 0, writeOff, member.Revoke, member.WriteOff, member.WriteOff)
-	expect(&clerk{}, 0, revoke(3), member.Revoke, member.Revoke) // and no write-off
+	expect(&clerk{}, 0, revoke(m.admit()), member.Revoke, member.Revoke) // and no write-off
 
 	issuer, err := authority.Open(m.AuthorityDir())
 	if err != nil {
@@ -121,7 +121,7 @@ func TestATakedownReturnsAfterEveryDiskIsRestored(t *testing.T) {
 	for _, some := range [][]string{keys[:1], keys[1:]} {
 		m.expect(0, "", append([]string{"authority", "takedown", m.AuthorityDir(), "--api", m.Nodes()[0].API}, some...)...)
 	}
-	for _, contact := range [][]string{{"revoke", ring.ID(1).String()}, {"serve", "--listen", "127.0.0.1:0", "--join", m.Nodes()[0].Addr}} {
+	for _, contact := range [][]string{{"vouch", "--withdraw"}, {"revoke", ring.ID(1).String()}, {"serve", "--listen", "127.0.0.1:0", "--join", m.Nodes()[0].Addr}} {
 		m.rebootAll(func(n *localnet.Node) error {
 			return errors.Join(os.RemoveAll(n.DataDir()), os.CopyFS(n.DataDir(), os.DirFS(filepath.Join(backups, n.ID))))
 		})

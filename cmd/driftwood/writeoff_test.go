@@ -56,7 +56,7 @@ func TestAFreshStartUndoesNoOrder(t *testing.T) {
 	t.Parallel()
 	m, banned := members{localtest.Start(t, 3), t}, []byte("banned")
 	m.expect(0, "", "authority", "takedown", m.AuthorityDir(), client.KeyOf(banned), "--api", m.Nodes()[0].API)
-	m.expect(0, "", "authority", "revoke", m.AuthorityDir(), ring.ID(1).String(), "--api", m.Nodes()[0].API)
+	m.expect(0, "", "authority", "revoke", m.AuthorityDir(), m.admit().String(), "--api", m.Nodes()[0].API)
 	ids := m.rebootAll(func(n *localnet.Node) error { return os.RemoveAll(n.DataDir()) })
 	desk := m.Nodes()[0]
 	localtest.Eventually(t, func() error { // until all are keepers

@@ -77,6 +77,9 @@ func (a *Authority) Found(now time.Time, notRestored bool, deliver func(member.O
 	return os.RemoveAll(unfounded)
 }
 
+// Revocations returns all that it has signed.
+func (a *Authority) Revocations() ([]member.Order, error) { return a.signed("revoke") }
+
 // WriteOffs returns all that it has signed.
 func (a *Authority) WriteOffs() ([]member.Order, error) { return a.signed("write") }
 
