@@ -89,9 +89,10 @@ func (c nodeCommand) Run(ctx context.Context) error {
 			stop()
 		}()
 	}
+	var former formerFolder
 	running, err := node.Start(config)
 	for err == nil {
-		if err := c.operate(ctx, running, config, listener, site); err != errMoved {
+		if err := c.operate(ctx, running, config, listener, site, &former); err != errMoved && (err != nil || !running.IsCovered()) {
 			return errors.Join(err, running.Close())
 		}
 		if renewed, err := c.config(log); err == nil && renewed.Credential.ID == config.Credential.ID {
@@ -118,7 +119,7 @@ func isAnothers(data string) bool {
 var errMoved = errors.New("the data folder must be opened again")
 
 // operate runs all that rests on one opening of the data folder. The ports outlast that.
-func (c nodeCommand) operate(ctx context.Context, running *node.Node, config node.Config, listener apiPorts, site publicPort) error {
+func (c nodeCommand) operate(ctx context.Context, running *node.Node, config node.Config, listener apiPorts, site publicPort, former *formerFolder) error {
 	listener, site.listener = listener.lend(ctx), lend(ctx, site.listener)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -126,7 +127,7 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 	if err != nil {
 		return err
 	}
-	server, courses, err := c.gateways(ctx, running, config.Credential, token)
+	server, courses, err := c.gateways(ctx, running, config, token, former)
 	if err != nil {
 		config.Log.Error("starting without the followed courses: put that right, and restart the node", "err", err)
 	}
@@ -170,16 +171,19 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 
 // gateways puts together all that the node serves over HTTP, and follows courses until ctx ends.
 // An error only means that the courses which were followed before cannot be read.
-func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self member.Credential, token string) (*api.Server, *files.Courses, error) {
+func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config node.Config, token string, former *formerFolder) (*api.Server, *files.Courses, error) {
 	data, follower := running.Disk(), follow.New()
 	reader := follows.Before(running, follower)
 	server := api.New(reader, token)
 	api.RegisterOperator(server, running)
 	api.RegisterFleet(server, running)
 	courses := files.NewCourses(names.Config{
-		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Disk: vfs.SmallFiles{FS: data, Dir: disk.EditionsDir}, Follower: follower,
+		Store: files.InProcess(server.Node(), running), Node: running, Self: config.Credential, Disk: vfs.SmallFiles{FS: data, Dir: disk.EditionsDir}, Follower: follower,
 	})
 	courses.Private, courses.Scratch, courses.Library.Kept = c.Private, data, follower.RootOf
+	if err := former.handOver(data, courses.Names()); err != nil {
+		config.Log.Warn("not all courses could be taken over from the former data folder", "err", err)
+	}
 	courses.Catalogue = catalogue.Start(ctx, courses.Names())
 	files.Register(server, courses)
 	search.Register(server, courses)

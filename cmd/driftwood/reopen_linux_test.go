@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
+	"driftwood/internal/localnet/localtest"
 )
 
 func (m members) mount(volume, dir string) {
@@ -76,6 +79,55 @@ func TestALateMountThatShowsTheSameStoreDeletesNoCopy(t *testing.T) {
 		m.mount(n.DataDir()+".disk", n.DataDir())
 	}
 	m.awaitPage("/v1/status", `"start": ?"reboot"`)
-	m.restartAll(func(*localnet.Node) error { return nil }) // which ends the copying
+	m.restartAll(func(*localnet.Node) error { return nil })
 	m.awaitInEveryStore(key)
+}
+
+// endJustAfterAMount signals every node before it can have seen its disk, and starts it again.
+func (m members) endJustAfterAMount(signal unix.Signal) {
+	m.Helper()
+	nodes := m.Nodes()
+	for _, n := range nodes {
+		m.must(n.Process.Signal(unix.SIGSTOP))
+		m.mount(m.TempDir(), n.DataDir())
+		m.must(n.Process.Signal(signal))
+		_ = n.Process.Signal(unix.SIGCONT) // it may have gone
+	}
+	m.everywhere(nodes, func(n *localnet.Node) error {
+		if !n.HasExited() {
+			return errors.New("it does not stop")
+		}
+		return nil
+	})
+	for _, n := range nodes {
+		m.Kill(n) // or else it counts as crashed
+		_, err := m.Add(localtest.Context(m.T), n.Spec)
+		m.must(err)
+	}
+	m.Grow(0) // waits for the ring
+}
+
+func (m members) must(err error) {
+	m.Helper()
+	if err != nil {
+		m.Fatal(err)
+	}
+}
+
+func TestANodeThatIsStoppedJustAfterAMountBringsItsCopiesAlong(t *testing.T) {
+	m := oneCampus(t)
+	key := m.Put(m.Nodes()[0], []byte("put beneath the mounts")).Key
+	m.endJustAfterAMount(unix.SIGTERM)
+	m.awaitInEveryStore(key)
+}
+
+func TestANodeThatIsKilledJustAfterAMountFindsItsCopies(t *testing.T) {
+	members{T: t}.mount(t.TempDir(), t.TempDir())
+	known.Issue(t, "stay beneath the mounts")
+	m := oneCampus(t)
+	key := m.Put(m.Nodes()[0], []byte("put beneath the mounts")).Key
+	m.endJustAfterAMount(unix.SIGKILL)
+	if !slices.ContainsFunc(m.Nodes(), func(n *localnet.Node) bool { return m.holds(n, key) }) {
+		t.Fatal("all copies stay beneath the mounts")
+	}
 }

@@ -120,6 +120,7 @@ func (f *folder) openParts(config Config) (err error) {
 	if f.store, err = store.Open(f.fs, f.spool, disk.Limits{Size: config.StoreSize, Floor: storeFloor}); err != nil {
 		return err
 	}
+	f.store.RecallStranded()
 	limits := disk.Limits{Size: config.CacheSize, Floor: cacheFloor}
 	if config.CacheSize == SpareDisk { // until it is known what kind of machine this is
 		limits.Size = math.MaxInt64

@@ -47,7 +47,7 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod, addresses: addresses}
 	h.mindManners()
 	h.serveCampus()
-	h.shelf.Rescue(h.stopping)
+	h.shelf.Rescue()
 	for n.chores.Set(h.last + chorePeriod); n.chores.Wait(); n.chores.Set(h.last + chorePeriod) {
 		h.doChores()
 	}
@@ -65,7 +65,7 @@ func (h *housekeeper) lookAtDisk() {
 	h.serveCampus()
 	h.shelf.MeasureSpace()
 	h.shelf.Audit()
-	h.shelf.Rescue(h.stopping)
+	h.shelf.Rescue()
 }
 
 func (h *housekeeper) doChores() {

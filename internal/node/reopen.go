@@ -2,12 +2,10 @@ package node
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/journal"
-	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage"
@@ -65,6 +63,12 @@ func tryFolder(config Config) error {
 // Moved is closed once the data folder's path names another folder that the node can use. Its user then calls Reopen.
 func (n *Node) Moved() <-chan struct{} { return n.moved }
 
+// IsCovered reports whether a folder that the node can use has been mounted over its own. A user who is about
+// to stop it calls Reopen first, since no later process could read what lies beneath.
+func (n *Node) IsCovered() bool {
+	return n.folder.fs.Do(n.folder.fs.CheckPath) == vfs.ErrMoved && vfs.IsCovered(n.Disk()) && tryFolder(n.config) == nil
+}
+
 // Disk is the open data folder, for what else is kept there.
 func (n *Node) Disk() vfs.FS { return n.folder.fs.FS }
 
@@ -87,7 +91,7 @@ func (n *Node) Reopen(config Config) (*Node, error) {
 	return start(config, left)
 }
 
-// handOver brings all but the copies into a folder whose journals are not open yet. The copies follow while the node runs.
+// handOver brings the orders, and perhaps the log, into a folder whose journals are not open yet. The copies follow while the node runs.
 // It deletes nothing, for the old folder may come back, or be another view of the new one.
 func (l legacy) handOver(to *folder) error {
 	if l.folder == nil {
@@ -103,8 +107,7 @@ func (l legacy) handOver(to *folder) error {
 	if covered && l.standing.HasVotes {
 		errs = append(errs, journal.Move(from, to.fs, journalFile))
 	}
-	courses := func() error { return errors.Join(copyEditions(from, to.fs), pinned.Carry(from, to.fs)) }
-	return errors.Join(append(errs, copyOrders(from, to.fs), from.Do(courses))...)
+	return errors.Join(append(errs, copyOrders(from, to.fs))...)
 }
 
 func copyOrders(from *vfs.Watchdog, to vfs.FS) error {
@@ -126,22 +129,4 @@ func copyOrders(from *vfs.Watchdog, to vfs.FS) error {
 		}
 	}
 	return errors.Join(orders.Sync(), orders.Close())
-}
-
-// copyEditions leaves a name that the new folder knows as it is there.
-func copyEditions(from, to vfs.FS) (failure error) {
-	err := from.List(disk.EditionsDir, func(name string) {
-		name = disk.EditionsDir + "/" + name
-		if _, err := vfs.Identify(to, name); err == nil {
-			return
-		}
-		text, err := vfs.ReadFile(from, name, math.MaxInt32)
-		if err == nil {
-			err = errors.Join(to.Mkdir(disk.EditionsDir), vfs.WriteFile(to, name, text))
-		}
-		if err != nil {
-			failure = err
-		}
-	})
-	return errors.Join(vfs.UnlessAbsent(err), failure)
 }

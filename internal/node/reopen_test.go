@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"driftwood/internal/blob"
-	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
 )
@@ -67,9 +65,6 @@ func TestANodeTakesAlongWhatItHadAndKnowsAnOldCopyOfItsFolder(t *testing.T) {
 	dir, disk := n.config.DataDir, diskOf(n)
 	f.eventually(func() error { return errors.Join(os.RemoveAll(dir+".old"), os.CopyFS(dir+".old", os.DirFS(dir))) })
 	f.putAndRecord(n, data)
-	followed, _, _ := pinned.Open(n.Disk())
-	course, _ := followed.Create("algebra")
-	f.must(course.Put(blob.KeyOf(data), data), course.Save(nil), n.Disk().Mkdir("editions"), vfs.WriteFile(n.Disk(), "editions/a", data))
 
 	f.must(os.Rename(dir, dir+".away"), os.Rename(dir+".old", dir))
 	f.eventually(func() error {
@@ -88,11 +83,6 @@ func TestANodeTakesAlongWhatItHadAndKnowsAnOldCopyOfItsFolder(t *testing.T) {
 	if diskOf(n) == disk {
 		t.Error("a vouch would cover the old copy")
 	}
-	if _, sets, _ := pinned.Open(n.Disk()); len(sets) != 1 || !sets[0].Has(blob.KeyOf(data)) {
-		t.Error("the followed course stayed behind")
-	}
-	_, err = os.Stat(dir + "/editions/a")
-	f.must(err)
 }
 
 func TestAFolderWhoseLockWasDeletedIsLockedAgain(t *testing.T) {

@@ -157,7 +157,12 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
 			"mend the disk, or delete those that the log names once `driftwood where` finds each on three other machines", files)
 	}
-	if files := n.folder.store.Unaccounted(); files > 0 && n.core.Storage.Role.Draining {
+	if files := n.folder.store.Stranded(); n.folder.store.LostReach() {
+		add("vanished", "%d copies were left in the former data folder, and may be last ones: copy the files of its store into this one's "+
+			"(after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT)", files)
+	} else if files > 0 {
+		add("vanished", "%d copies have yet to come from the former data folder, which only this process may be able to read: do not kill it, and see that the store has room", files)
+	} else if files := n.folder.store.Unaccounted(); files > 0 && n.core.Storage.Role.Draining {
 		add("vanished", "the drain waits for %d blobs whose files have gone from the store, until three other machines are found to have each: "+
 			"if that lasts, mount the store's volume or put the files back; if they are gone for good, the machine can go", files)
 	}

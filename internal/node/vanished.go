@@ -7,7 +7,7 @@ import (
 	"driftwood/internal/peer"
 )
 
-// accounting finds out, for a drain, which blobs can do without the files that have gone from the store.
+// accounting finds out, for a drain or a rescue that may never end, which blobs can do without the files that have gone from the store.
 // A volume that is not mounted looks just like an emptied one, and would leave with the machine.
 type accounting struct {
 	keys   []blob.Key // yet to be asked after, in this pass
@@ -21,7 +21,7 @@ const accountingWidth, longestAccountingGap = 4, time.Minute
 
 func (h *housekeeper) accountForVanished(now peer.Time) {
 	a := &h.accounting
-	if !h.core.Storage.Role.Draining || a.asking > 0 || now < a.nextAt {
+	if !h.core.Storage.Role.Draining && h.folder.store.Stranded() == 0 || a.asking > 0 || now < a.nextAt {
 		return
 	}
 	if a.keys = h.folder.store.Vanished(); len(a.keys) > 0 {

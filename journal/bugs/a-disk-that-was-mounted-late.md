@@ -18,8 +18,8 @@ A first design moved any log that believed itself a member. One left beneath the
 
 **Cost.** One `stat` for each sync of a directory, and a `stat` and an `open` for each of the log, not measured. Reopening took 10 to 20 ms with 120 copies (measured). It closes clients' connections, and counts as a reboot.
 
-**Limits.** A process that dies between the mount and the end of the copying leaves the rest beneath the mount, and so does a machine that is rebooted before its disk is ever mounted. To the network that is a lost disk.
-Only Linux tells a covered folder from a moved one, so elsewhere the log never moves. A name that both folders remember keeps the new folder's edition.
+**Limits.** A process that [dies](a-stop-left-copies-beneath-a-mount.md) between the mount and the end of the copying leaves the rest beneath the mount, and so does a machine that is rebooted before its disk is ever mounted. To the network that is a lost disk.
+Only Linux tells a covered folder from a moved one, so elsewhere the log never moves.
 
 **Tests.** `TestDisksThatAreMountedLateGetTheCopiesAndTheVotes`, `TestVolumesThatAreMountedLateAtTheStoresGetTheCopies`, `TestOldCopiesThatAreSwappedInUnderRunningNodesLoseNoBlob`,
 `TestNoPutIsTakenWhileThePathNamesAnotherFolder`, `TestANodeTakesAlongWhatItHadAndKnowsAnOldCopyOfItsFolder`, `TestAFolderWhoseLockWasDeletedIsLockedAgain` and `TestNothingIsDurableInAFolderThatItsPathNoLongerNames`.

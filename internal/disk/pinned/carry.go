@@ -11,8 +11,8 @@ import (
 // carryLimit bounds the wait of a node that is starting. A set's user fetches the blobs that did not make it anew.
 const carryLimit = 15 * time.Second
 
-// Carry copies the sets of one data folder into another that lacks their names. Nobody may be using either.
-func Carry(from, to vfs.FS) error {
+// Carry copies the sets of one data folder into another that lacks them, or whose states they are ahead of. Nobody may be using either.
+func Carry(from, to vfs.FS, isAhead func(state, other []byte) bool) error {
 	deadline := time.Now().Add(carryLimit)
 	_, sets, err := Open(from)
 	if len(sets) == 0 {
@@ -24,27 +24,33 @@ func Carry(from, to vfs.FS) error {
 	}
 	var failures error
 	for _, set := range sets {
-		if !slices.ContainsFunc(present, func(s *Set) bool { return s.Name() == set.Name() }) {
-			failures = errors.Join(failures, set.copyTo(folder, deadline))
+		var twin *Set
+		var other []byte
+		if i := slices.IndexFunc(present, func(s *Set) bool { return s.Name() == set.Name() }); i >= 0 {
+			twin = present[i]
+			other, _ = twin.State() // any state is ahead of one that cannot be read
 		}
+		state, err := set.State()
+		if err == nil && twin == nil {
+			twin, err = folder.Create(set.Name())
+		}
+		if err == nil && isAhead(state, other) {
+			set.copyBlobs(twin, deadline)
+			err = twin.Save(state)
+		}
+		failures = errors.Join(failures, err)
 	}
 	return failures
 }
 
-func (s *Set) copyTo(folder *Folder, deadline time.Time) error {
-	state, err := s.State()
-	if err != nil {
-		return err
-	}
-	twin, err := folder.Create(s.Name())
-	if err != nil {
-		return err
-	}
+func (s *Set) copyBlobs(twin *Set, deadline time.Time) {
 	for key, size := range s.sizes {
+		if twin.Has(key) {
+			continue
+		}
 		body, err := vfs.ReadFile(s.folder.fs, s.fileName(key, size), size)
 		if time.Now().After(deadline) || err == nil && twin.Put(key, body) != nil {
-			break
+			return
 		}
 	}
-	return twin.Save(state)
 }

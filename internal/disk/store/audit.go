@@ -190,6 +190,7 @@ func (s *Store) SetVanished(key blob.Key, vanished bool) {
 	defer s.mu.Unlock()
 	if s.vanished[key] = true; !vanished {
 		delete(s.vanished, key)
+		delete(s.stranded, key)
 	}
 }
 

@@ -1,11 +1,14 @@
 package store
 
 import (
-	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
+	"math"
+	"slices"
+	"strings"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -16,74 +19,127 @@ import (
 // A stranded copy lies in a folder that no path names any more, so that only this process can still read it.
 // It is never deleted: nothing proves that the store's file of that name is not a second view of the same one.
 type stranded struct {
-	fs   vfs.FS
+	fs   *vfs.Watchdog // nil if that process has ended
 	name string
 	size int64
 }
 
+// strandedFile lists the keys of those copies, so that the next process knows what it lacks.
+const strandedFile = "store.stranded"
+
 // Inherit notes the copies of a store that this one takes the place of, for Rescue. Until then they count as vanished.
 func (s *Store) Inherit(old *Store) {
 	old.mu.Lock()
-	defer old.mu.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.Copy(s.stranded, old.stranded)
+	copies, from := maps.Clone(old.stranded), vfs.Watch(old.fs)
 	for key, size := range old.aside {
-		s.stranded[key] = stranded{old.fs, fileName(key, size), size}
+		copies[key] = stranded{from, fileName(key, size), size}
 	}
 	for key, size := range old.sizes {
-		s.stranded[key] = stranded{old.fs, fileName(key, int64(size)), int64(size)}
+		copies[key] = stranded{from, fileName(key, int64(size)), int64(size)}
 	}
-	for key := range s.stranded {
-		if _, has := s.sizes[key]; !has {
-			s.vanished[key] = true
-		} else {
-			delete(s.stranded, key)
+	old.mu.Unlock()
+	for key, c := range copies {
+		if _, has := s.Size(key); !has {
+			s.strand(key, c)
+		}
+	}
+	s.saveStranded()
+}
+
+func (s *Store) strand(key blob.Key, c stranded) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stranded[key], s.vanished[key] = c, true
+}
+
+// Stranded counts the copies that have yet to come from a former folder.
+func (s *Store) Stranded() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.stranded)
+}
+
+// LostReach reports whether any of those was left by an earlier process, so that Rescue cannot bring it.
+func (s *Store) LostReach() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.stranded {
+		if c.fs == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// RecallStranded reads which copies an earlier process left behind. It comes before Inherit and Rescue.
+func (s *Store) RecallStranded() {
+	text, _ := vfs.ReadFile(s.fs, strandedFile, math.MaxInt32) // the node serves what it has even so
+	s.listed = string(text)
+	for line := range strings.FieldsSeq(s.listed) {
+		key, err := blob.ParseKey(line)
+		if _, has := s.Size(key); err == nil && !has {
+			s.strand(key, stranded{})
 		}
 	}
 }
 
+// saveStranded may fail, for the next Rescue repeats it.
+func (s *Store) saveStranded() {
+	s.mu.Lock()
+	keys := slices.Collect(maps.Keys(s.stranded))
+	s.mu.Unlock()
+	slices.SortFunc(keys, blob.Key.Compare)
+	var text []byte
+	for _, key := range keys {
+		text = fmt.Appendln(text, key)
+	}
+	if string(text) != s.listed && vfs.WriteFile(s.fs, strandedFile, text) == nil {
+		s.listed = string(text)
+	}
+}
+
 // Rescue brings the stranded copies into the store, and tells of each. One that finds no room, or cannot be read, waits for the next call.
-// Calls must not overlap.
-func (s *Store) Rescue(ctx context.Context, rescued func(blob.Key)) {
+// It cannot be called off, since no later process could go on with it. Calls must not overlap.
+func (s *Store) Rescue(rescued func(blob.Key)) {
 	s.lookBeneath()
 	s.mu.Lock()
 	waiting := maps.Clone(s.stranded)
 	s.mu.Unlock()
 	for key, c := range waiting {
-		if ctx.Err() != nil {
-			return
+		if c.fs == nil || c.fs.Hangs() || s.fs.CheckPath() != nil {
+			continue
 		}
 		err := s.Check(key)
 		if err != nil {
-			err = s.copyIn(key, c)
+			err = c.fs.Do(func() error { return s.copyIn(key, c) })
 		}
 		if err == nil {
+			s.SetVanished(key, false)
 			rescued(key)
-		} else if !errors.Is(err, spool.ErrCorrupt) {
-			continue
+		} else if errors.Is(err, spool.ErrCorrupt) {
+			s.mu.Lock()
+			delete(s.stranded, key)
+			s.mu.Unlock()
 		}
-		s.mu.Lock()
-		delete(s.stranded, key)
-		s.mu.Unlock()
 	}
+	s.saveStranded()
 }
 
 // lookBeneath notes the copies that a volume has hidden, which was mounted at the store's own directory after they were written.
 func (s *Store) lookBeneath() {
-	if s.beneath != nil && s.beneath.CheckPath() != vfs.ErrMoved || s.fs.CheckPath() != nil {
+	if s.fs.CheckPath() != nil || s.beneath != nil && s.beneath.CheckPath() != vfs.ErrMoved {
 		return
 	}
+	from := vfs.Watch(s.beneath)
 	note := func(name string) {
 		if key, size, ok := disk.ParseCopyName(name); ok {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.stranded[key] = stranded{fs: s.beneath, name: name, size: size}
+			s.strand(key, stranded{from, name, size})
 		}
 	}
 	if !vfs.IsCovered(s.beneath) || s.beneath.List(".", note) == nil {
 		s.beneath = vfs.Watch(s.fs).Hold(dir)
 	}
+	s.saveStranded()
 }
 
 func (s *Store) copyIn(key blob.Key, c stranded) error {

@@ -46,6 +46,7 @@ type Store struct {
 	limits disk.Limits
 	// beneath is the directory as it was before anything was mounted there, or nil. It belongs to Rescue.
 	beneath vfs.FS
+	listed  string // the text of strandedFile. It belongs to Rescue too
 
 	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
 	// it is striped, and apart from mu.
@@ -294,7 +295,6 @@ func (s *Store) Delete(key blob.Key) error {
 	err := s.remove(key)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.stranded, key)
 	if err == nil {
 		delete(s.retaken, key)
 	} else if !s.retaken[key] {
@@ -374,6 +374,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 	delete(s.aside, key)
 	s.unstick(key)
 	delete(s.vanished, key)
+	delete(s.stranded, key)
 	delete(s.slow, key)
 }
 

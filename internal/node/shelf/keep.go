@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"context"
 	"time"
 
 	"driftwood/internal/blob"
@@ -153,25 +152,28 @@ func (s *Shelf) Audit() {
 }
 
 // Rescue has the store fetch the copies that are stranded in a former folder, if that is due. It does not block.
-func (s *Shelf) Rescue(ctx context.Context) {
+func (s *Shelf) Rescue() {
 	if !s.rescuing.CompareAndSwap(false, true) {
 		return
 	}
 	s.work.Go(func() {
 		defer s.rescuing.Store(false)
-		if time.Now().Before(s.nextRescue) {
-			return
-		}
-		began, copies := time.Now(), 0
-		s.Store.Rescue(ctx, func(key blob.Key) {
-			if copies++; s.IsBanned(key) {
-				s.Delete(key)
-			}
-			s.Enter(func(now peer.Time) { s.Changed(now, key, s.keeps(key)) })
-		})
-		s.nextRescue = time.Now().Add(min(10*time.Since(began), time.Minute)) // so that a disk which is dead or full costs little
-		if copies > 0 {
-			s.Log.Info("took copies over from the former folder", "copies", copies)
+		if !time.Now().Before(s.nextRescue) {
+			s.rescue()
 		}
 	})
+}
+
+func (s *Shelf) rescue() {
+	began, copies := time.Now(), 0
+	s.Store.Rescue(func(key blob.Key) {
+		if copies++; s.IsBanned(key) {
+			s.Delete(key)
+		}
+		s.Enter(func(now peer.Time) { s.Changed(now, key, s.keeps(key)) })
+	})
+	s.nextRescue = time.Now().Add(min(10*time.Since(began), time.Minute)) // so that a disk which is dead or full costs little
+	if copies > 0 {
+		s.Log.Info("took copies over from the former folder, where they still take room", "copies", copies)
+	}
 }

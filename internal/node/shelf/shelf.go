@@ -107,6 +107,8 @@ func New(config Config) *Shelf {
 func (s *Shelf) Close() {
 	s.stop()
 	s.work.Wait()
+	s.rescue() // for the last time that anybody can
+	s.work.Wait()
 }
 
 type shared struct {
