@@ -17,6 +17,9 @@ Three of the backers are off any one campus, so one outlasts the loss of a campu
 Each failed on seven of eight seeds without the fix. `TestARetirementIsToldWhereTheOldListBoreLess` has the rule itself.
 
 **Cost.** Such a change takes one more exchange with each backer, six or more of the 23 followers. No message or file has changed.
-Lists with a margin of 1 or 2 are as before: the loss of a campus within a minute of a change can find them as frail as their predecessors.
 
 An independent check found what looks like the same bug on real processes: a campus and two machines were lost 20 to 28 s after a heal, and 404s ended in 4 runs of 12. With this fix its script held in 9 runs of 9. Its histories were not looked at.
+
+**Margins of 1 and 2** were first left as they were. An independent test of the votes showed the price on real processes: among 5, 5 and 2 labs one died, a campus was lost 40 s later, and its write-off left 72 to 112 of 200 absent keys in a gap for ever.
+The backers are now told wherever the current list has any margin, and the old one had less, or has a member that has ended. That is one more exchange with each backer, which was not measured.
+`TestAListWithOneDeadMemberStaysRetiredWhenACampusOfBarelySpreadKeepersIsLost` failed on two seeds of three without it.

@@ -30,6 +30,23 @@ func TestAListWithDeadMembersStaysRetiredWhenACampusIsLost(t *testing.T) {
 	})
 }
 
+// The new lists have a margin of one. In the old ones the dead machine and the campus are a quorum.
+func TestAListWithOneDeadMemberStaysRetiredWhenACampusOfBarelySpreadKeepersIsLost(t *testing.T) {
+	campuses(t, []int{5, 5, 2}, func(t *testing.T, s *storm) {
+		s.onCampus(0)[1].Destroy()
+		s.demand(PutsWork, s.Await(5*time.Minute, func() error {
+			if !s.Settled() {
+				return errors.New("the old lists are not replaced")
+			}
+			return nil
+		}))
+		s.Run(5 * time.Second)
+		each(s.onCampus(1), destroy)
+		s.Run(10 * time.Second)
+		s.demand(NoOperator, s.Await(serviceTime, s.checkService))
+	})
+}
+
 func (s *storm) loseThoseWhoKnow() {
 	s.demand(PutsWork, s.Await(serviceTime, func() error {
 		if s.Lists().Margin() < 3 || !s.Settled() {

@@ -362,7 +362,7 @@ func (f *follower) lacks(mine, theirs quorum.History, dead func(ring.ID) bool) b
 	return isNews(mine, theirs, f.report.member) || waitsForFrailer(mine, theirs, dead)
 }
 
-// waitsForFrailer reports whether a history has a retired configuration that bears less than the current one's full margin.
+// waitsForFrailer reports whether a history has a retired configuration that bears less than the current one's margin.
 // After the loss of a campus, those who are left could not retire it again. So they must know.
 func waitsForFrailer(mine, theirs quorum.History, dead func(ring.ID) bool) bool {
 	current := mine.Current()
@@ -370,8 +370,8 @@ func waitsForFrailer(mine, theirs quorum.History, dead func(ring.ID) bool) bool 
 		return !slices.Contains(current.Members, m) && (hasID(current.Members, m.ID) || dead(m.ID))
 	}
 	return slices.ContainsFunc(theirs.Active, func(c quorum.Config) bool {
-		return !mine.Knows(c.ConfigID) && current.Margin() == quorum.MaxMargin &&
-			(c.Margin() < quorum.MaxMargin || slices.ContainsFunc(c.Pending(), ended))
+		return !mine.Knows(c.ConfigID) && current.Margin() > 0 &&
+			(c.Margin() < current.Margin() || slices.ContainsFunc(c.Pending(), ended))
 	})
 }
 

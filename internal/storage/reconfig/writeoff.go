@@ -59,10 +59,10 @@ func (w *writeOffs) add(view peer.Keepers, id ring.ID, issued time.Time) {
 	}
 }
 
-// startsAfresh reports whether the write-off of a date is still in force for some voters: one of them has answered it, and that is news.
+// startsAfresh reports whether the write-off of a date has come, and is still in force for some voters: one of them has answered it, and that is news.
 // Any others may lack a history only because those who have it are away.
 func (w *writeOffs) startsAfresh(now peer.Time, date int64, votes []quorum.Vote) bool {
-	return slices.ContainsFunc(votes, func(v quorum.Vote) bool {
+	return w.asOf() >= date && slices.ContainsFunc(votes, func(v quorum.Vote) bool {
 		at, called := w.called[calledRun{date, v.Incarnation}]
 		return called && now-at < orderInForce
 	})
