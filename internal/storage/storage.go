@@ -200,8 +200,9 @@ func (n *Node) beat(now peer.Time) {
 	if n.reconfig.Founding() {
 		class = traffic.ThirdCopy
 	}
-	// A guest keeps nothing. One that drains must still learn that its lists are retired.
-	if n.leeway += n.env.Peers.Leeway(now, class, slowest); n.leeway >= slowest && (!n.env.Overlay.Guest() || n.Role.Draining) {
+	// A guest keeps nothing. But no leader can find it, so it must hand off by itself what it has kept before.
+	takesPart := !n.env.Overlay.Guest() || n.Role.Draining || !n.reconfig.Released()
+	if n.leeway += n.env.Peers.Leeway(now, class, slowest); n.leeway >= slowest && takesPart {
 		n.leeway = 0
 		n.puller.Advance(now)
 		n.reconfig.Beat(now)

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -73,5 +75,23 @@ func learnOfClone(m *whole.Machine) {
 		proposal := quorum.Config{ConfigID: quorum.ConfigID{Epoch: had.Newest().Epoch + 1}, Members: []quorum.Member{clone}}
 		index.Amend(span, func(h quorum.History) quorum.History { return h.With(proposal) })
 		index.Amend(span, func(quorum.History) quorum.History { return had })
+	})
+}
+
+// While the originals are paused their clones become members. They are guests again once the originals resume, and no lookup finds them.
+func TestClonesThatStoodInHandTheirVotesBack(t *testing.T) {
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		labs, originals := slices.Clone(s.Machines), slices.Clone(s.Machines[3:6])
+		each(originals, func(m *whole.Machine) { m.Twin(false).Start() })
+		s.Run(15 * time.Second)
+		each(originals, pause)
+		s.Run(40 * time.Second)
+		each(originals, func(m *whole.Machine) { m.Process.Resume() })
+		s.Run(whole.RingTime)
+		for _, m := range labs {
+			if err := s.answerOf(m.Get, s.NewBlob(1)); !errors.Is(err, env.ErrNotFound) {
+				t.Fatalf("an absent key gets: %v", err)
+			}
+		}
 	})
 }
