@@ -155,3 +155,10 @@ func TestAVouchForRestoredDisksDeniesNothingThatAKeeperUnknownToThemRemembers(t 
 		s.keepAsking(s.Machines, s.restoreAllButAFormerKeeper(false), 2*time.Minute)
 	})
 }
+
+func TestAVouchForRestoredDisksDeniesNothingAtTheFormerKeeperThatRemembersIt(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		blobs := s.restoreAllButAFormerKeeper(false)
+		s.denyNothing(t, s.Machines[9:], blobs)
+	})
+}

@@ -43,6 +43,10 @@ func (s *search) start(now peer.Time) {
 	s.read(now, s.question.Key, s.keepers, func(now peer.Time) {
 		s.read(now, partition.Fallback(s.question.Key), nil, func(now peer.Time) {
 			env.Assert(!s.recorded && s.poll.tally.Covered(), "a 404 rests on a quorum")
+			if _, known := s.Index.Locate(s.question.Key); known || s.Inventory.Has(s.question.Key) { // this node once kept it, and was not asked
+				s.finish(now, errNoHolder)
+				return
+			}
 			s.finish(now, cmp.Or(gapError(s.gap), env.ErrNotFound))
 		})
 	})

@@ -49,7 +49,7 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 		case !l.proved && slices.ContainsFunc(keys, func(key blob.Key) bool { return lone[key] != 0 }):
 			s.list(now, listing{from, true}, max(until, now+budget.Answer), done)
 		default:
-			done(now, s.pageOf(p, keys, writeOffs), nil)
+			done(now, s.pageOf(p, s.withOwnNotes(from, keys), writeOffs), nil)
 		}
 	}
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
@@ -71,6 +71,18 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 	}
 	s.Alarms.SetUnless(max(until, now), p.calls.Closed, end)
 	p.start(now, nil)
+}
+
+// withOwnNotes adds to a page those that this node has recorded. It was not asked if it keeps the label no more.
+func (s *Service) withOwnNotes(from blob.Key, keys []blob.Key) []blob.Key {
+	heard := len(keys)
+	for record := range s.Index.From(from, from.Position()) {
+		if record.Key.Label() != from.Label() || len(keys) == heard+blob.NotesPerPage {
+			break
+		}
+		keys = append(keys, record.Key)
+	}
+	return blob.NotesPage(from, keys)
 }
 
 // pageOf says what a poll has proved of the keys that it brought. writeOffs is the most that any voter has heard of.
