@@ -9,17 +9,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/rollcall"
 )
 
@@ -57,9 +53,12 @@ func (r *replacement) survey(ctx context.Context) (rollcall.Verdict, holdUp, err
 	} else if err != nil {
 		return rollcall.Verdict{}, holdUp{}, err
 	}
-	gone, err := r.writeOffs()
+	gone, err := writtenOff(r.issuer)
 	if err != nil {
 		return rollcall.Verdict{}, holdUp{}, err
+	}
+	for _, id := range r.named { // in a dry run that is not signed
+		gone[id] = r.date.UnixMilli()
 	}
 	// One that has just answered as a keeper still runs, so its name accounts for nothing.
 	running := parseIDs(without(r.keepers.Present, r.keepers.Replaced))
@@ -125,21 +124,6 @@ func (r *replacement) sign(ctx context.Context, orders ...member.Order) error {
 	return signAll(ctx, r.issuer, r.node, orders, r.date)
 }
 
-// writeOffs returns the authority's, and this one even if it is not signed.
-func (r *replacement) writeOffs() (quorum.WriteOffs, error) {
-	gone := quorum.WriteOffs{}
-	earlier, err := r.issuer.WriteOffs()
-	for _, order := range earlier {
-		for _, id := range order.Nodes() {
-			gone[id] = max(gone[id], order.Issued)
-		}
-	}
-	for _, id := range r.named {
-		gone[id] = r.date.UnixMilli()
-	}
-	return gone, err
-}
-
 func (r *replacement) askAgain(ctx context.Context, ids []ring.ID) error {
 	if err := pause(ctx, rollcall.AskEvery); err != nil {
 		return err
@@ -147,28 +131,8 @@ func (r *replacement) askAgain(ctx context.Context, ids []ring.ID) error {
 	return r.ask(ctx, ids)
 }
 
-// ask takes the statements of those of some machines that answer. It fails only if the node does.
 func (r *replacement) ask(ctx context.Context, ids []ring.ID) error {
-	const atOnce = 32
-	var hearing sync.Mutex
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(atOnce)
-	for _, id := range ids {
-		asking.Go(func() (err error) {
-			statement, answered := rollcall.Collect(func(from partition.ID) (rollcall.Statement, bool) {
-				var reply client.Statement
-				reply, err = client.Retry(ctx, rollcall.Patience, func() (client.Statement, error) { return r.node.Summon(ctx, id.String(), uint16(from)) })
-				return rollcall.Parse(id, reply.Page)
-			})
-			if answered {
-				hearing.Lock()
-				defer hearing.Unlock()
-				r.call.Hear(statement)
-			}
-			return err
-		})
-	}
-	return asking.Wait()
+	return takeStatements(ctx, r.node, r.call, ids)
 }
 
 func (h holdUp) ids() []string { return without(idStrings(h.machines)) }

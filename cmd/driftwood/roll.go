@@ -9,10 +9,17 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
 	"driftwood/internal/member/authority"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/rollcall"
 )
 
 // callRoll goes round the ring, and returns the runs of the keepers that answered, even if it fails on the way.
@@ -29,6 +36,42 @@ func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err e
 		}
 		from = page.Next
 	}
+}
+
+// takeStatements hears those of some machines that answer. It fails only if the node does.
+func takeStatements(ctx context.Context, node *client.Client, call *rollcall.Call, ids []ring.ID) error {
+	const atOnce = 32
+	var hearing sync.Mutex
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(atOnce)
+	for _, id := range ids {
+		asking.Go(func() (err error) {
+			statement, answered := rollcall.Collect(func(from partition.ID) (rollcall.Statement, bool) {
+				var reply client.Statement
+				reply, err = client.Retry(ctx, rollcall.Patience, func() (client.Statement, error) { return node.Summon(ctx, id.String(), uint16(from)) })
+				return rollcall.Parse(id, reply.Page)
+			})
+			if answered {
+				hearing.Lock()
+				defer hearing.Unlock()
+				call.Hear(statement)
+			}
+			return err
+		})
+	}
+	return asking.Wait()
+}
+
+// writtenOff returns the write-offs that the authority has signed.
+func writtenOff(issuer *authority.Authority) (quorum.WriteOffs, error) {
+	gone := quorum.WriteOffs{}
+	orders, err := issuer.WriteOffs()
+	for _, order := range orders {
+		for _, id := range order.Nodes() {
+			gone[id] = max(gone[id], order.Issued)
+		}
+	}
+	return gone, err
 }
 
 // listOutOfReach says who did not answer a roll call: keepers, and each campus's machines that may store.

@@ -2,14 +2,20 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"driftwood/client"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/rollcall"
 )
 
 type vouchCommand struct {
@@ -32,6 +38,7 @@ This gives their votes back to those that have rebooted so far. It names the kee
 It does not end the gap that a write-off leaves.
 
 If a disk was restored, write that machine off first. Otherwise blobs that were put since its image would wrongly be "not found".
+The command refuses if a machine in reach can prove such a restore, but often none can.
 
 Examples:
 
@@ -83,6 +90,9 @@ func vouchForReboots(ctx context.Context, issuer *authority.Authority, node *cli
 		if len(more) == 0 && len(without(roll.Running, met)) == 0 {
 			break
 		}
+		if err := refuseRestored(ctx, issuer, node, roll, more); err != nil {
+			return nil, nil, err
+		}
 		runs, met = union(runs, more), union(met, roll.Running)
 		if err := signAll(ctx, issuer, node, member.NamingRuns(member.Vouch, more), time.Now()); err != nil {
 			return nil, nil, err
@@ -92,6 +102,42 @@ func vouchForReboots(ctx context.Context, issuer *authority.Authority, node *cli
 		}
 	}
 	return runs, silent, nil
+}
+
+// refuseRestored fails if some machine in reach can prove that a vouch for one of these runs would be untrue.
+// It asks the keepers, and then as many others as it can in a time that leaves the vouch its deadline.
+func refuseRestored(ctx context.Context, issuer *authority.Authority, node *client.Client, keepers client.Roll, runs []uint32) error {
+	const othersTime = 10 * time.Second
+	if len(runs) == 0 {
+		return nil
+	}
+	byCampus, err := issuer.MayStore()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	gone, err := writtenOff(issuer)
+	if err != nil {
+		return err
+	}
+	call := rollcall.New(slices.Concat(slices.Collect(maps.Values(byCampus))...), nil, gone)
+	if err := takeStatements(ctx, node, call, parseIDs(union(keepers.Present, keepers.Replaced))); err != nil {
+		return err
+	}
+	briefly, cancel := context.WithTimeout(ctx, othersTime)
+	defer cancel()
+	if err := takeStatements(briefly, node, call, call.Unheard()); err != nil && briefly.Err() == nil {
+		return err
+	}
+	suspects := call.Restored(runs)
+	if err := takeStatements(ctx, node, call, suspects); err != nil {
+		return err
+	}
+	proved := slices.DeleteFunc(call.Restored(runs), func(id ring.ID) bool { return !slices.Contains(suspects, id) })
+	if restored := strings.Join(idStrings(proved), " "); restored != "" {
+		return fmt.Errorf("the vouch is refused, since some disks are older than what their machines have told others: "+
+			"first write those off, with `driftwood authority write-off DIR --they-are-gone %s`", restored)
+	}
+	return nil
 }
 
 func (c vouchCommand) stand(ctx context.Context, issuer *authority.Authority, status client.Status) error {

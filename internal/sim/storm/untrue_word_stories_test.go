@@ -121,8 +121,12 @@ func TestAVouchForRestoredDisksDeniesNothingThatOneKeeperInReachRemembers(t *tes
 // restoreAllButAFormerKeeper has one more lab record some blobs and drain, but stay on. All the others then go back to
 // disks from before the puts, under a standing vouch. Those disks name the former keeper, or are from before it came.
 func (s *storm) restoreAllButAFormerKeeper(named bool) []*whole.Blob {
+	s.Machines[0].Process.VouchStanding(true)
+	return s.restoreAllButADrainedLab(named)
+}
+
+func (s *storm) restoreAllButADrainedLab(named bool) []*whole.Blob {
 	labs := slices.Clone(s.Machines)
-	labs[0].Process.VouchStanding(true)
 	s.Run(10 * time.Second)
 	rollBack := snapshot(labs)
 	former := s.enrol(1, whole.Spec{AlwaysOn: true})[0]
@@ -160,5 +164,14 @@ func TestAVouchForRestoredDisksDeniesNothingAtTheFormerKeeperThatRemembersIt(t *
 	university(t, 9, 3, func(t *testing.T, s *storm) {
 		blobs := s.restoreAllButAFormerKeeper(false)
 		s.denyNothing(t, s.Machines[9:], blobs)
+	})
+}
+
+func TestAVouchIsRefusedIfAFormerKeeperCanProveARestore(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		blobs := s.restoreAllButADrainedLab(false)
+		s.Run(20 * time.Second)
+		s.vouch()
+		s.denyNothing(t, s.Machines, blobs)
 	})
 }

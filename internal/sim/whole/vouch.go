@@ -15,6 +15,12 @@ func (p *Process) Vouch() {
 	w.Tell("the operator vouches at %v", p.m)
 	p.giveWriteOffs()
 	o := &order{vouched: p.Storage.Vouchable(p.callRoll())}
+	if restored := p.summonAll(nil).Restored(o.vouched); len(restored) > 0 {
+		if w.Tell("the vouch is refused, for %.4s", restored); len(w.Restored()) == 0 {
+			w.Break(NoNeedlessGap, "a true vouch is refused, for %.4s", restored)
+		}
+		return
+	}
 	for _, m := range w.Machines {
 		if p.reaches(m) {
 			o.reached = append(o.reached, m.run)

@@ -154,3 +154,6 @@ func (c Config) RetirableBy(nodes []Member) bool {
 
 // Includes reports whether m, or the member that it is heir to, is one of the members.
 func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.Members, m.ActsFor) }
+
+// HasHandedOff reports whether a member has, itself or by an heir that is vouched for.
+func (c Config) HasHandedOff(m Member) bool { return c.where(m.Is)&c.HandedOff != 0 }

@@ -130,6 +130,32 @@ func TestOnlyAWholeStatementOfOneRunIsCollected(t *testing.T) {
 	}
 }
 
+func TestOnlyADisksOwnEarlierWordProvesItRestored(t *testing.T) {
+	first, next := list(2, 1, 2, 3), list(3, 3, 4, 5)
+	handedOff := quorum.Vote{Member: runOf(1), History: first.With(next.Current())}.HandOff(quorum.Orders{})
+	for name, c := range map[string]struct {
+		witness        quorum.History
+		rebooted, want ids
+	}{
+		"it has only missed a change":    {first.With(next.Current()), ids{1, 2}, nil},
+		"its hand-off is known":          {handedOff, ids{1, 2}, ids{1}},
+		"the others could retire it":     {next, ids{1}, nil},
+		"they could not":                 {next, ids{1, 2}, ids{1, 2}},
+		"a write-off may have done that": {next.Merge(quorum.History{WrittenOff: true}), ids{1, 2}, nil},
+	} {
+		call := writeOff(nil, nil)
+		call.Hear(states(4, entry(partition.Everything, c.witness, false)))
+		for _, id := range c.rebooted {
+			heir := states(id, entry(partition.Everything, first, false))
+			heir.Member.Incarnation += 10
+			call.Hear(heir)
+		}
+		if got := call.Restored([]uint32{11, 12}); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add(states(3, entry(low, list(2, 1, 2, 3), true), entry(high, list(3, 3, 4, 5), false)).Marshal())
 	f.Fuzz(func(_ *testing.T, text []byte) {
