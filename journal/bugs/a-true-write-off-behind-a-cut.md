@@ -24,7 +24,6 @@ So a third of the write-offs that met a loss did not end it, yet the refusals ar
 
 **A wrong guess.** The model showed that only a fresh start needs to know the founder, so we first let a fresh start leave nobody out. An older test on real processes then failed, for one credential that had been issued and never used.
 So the founder's id travels beside the founding order. It is not signed: a member that lies about it could have a fresh start leave out a founder that has never had a successor. Networks that an older program founded lack it.
-So do the simulated ones, since its twelve bytes would deal every seed anew. With them storm 212 failed, by [a fault of its own](a-storm-counted-the-room-of-laptops.md).
 
 ## Before the fix
 

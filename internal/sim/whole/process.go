@@ -96,7 +96,7 @@ func (m *Machine) Start() {
 		p.noteOrders()
 		if founder {
 			p.journal.flush(len(p.journal.pending)) // as the node does before it spends the founding
-			p.Orders.Submit(now, authority.Order(member.Order{Kind: member.Found}, w.Calendar()))
+			p.Orders.Submit(now, authority.Order(member.Order{Kind: member.Found, Founder: m.ID}, w.Calendar()))
 		}
 	})
 	if m.Host != nil {
