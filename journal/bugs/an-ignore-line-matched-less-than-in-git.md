@@ -4,7 +4,7 @@
 
 **Cause.** The glob library has another dialect than Git. A second byte order mark, or UTF-8 read as UTF-16, became part of a pattern. Nothing said that a line had matched nothing.
 
-**Fix.** `glob.go` matches as Git does. Each line is read both byte by byte, as Git does, and as its writer meant it. It leaves out what either reading matches, and a `!` line lets in only what both do, so no leniency can publish more than Git. Case is ignored where the ignore file also opens under its name in capitals, and in uploads.
+**Fix.** `glob.go` matches as Git does. Each line is read both byte by byte, as Git does, and as its writer meant it. It leaves out what either reading matches, and a `!` line lets in only what both do, so no leniency can publish more than Git. Case is ignored where the ignore file also opens under its name in capitals. Uploads are [read both ways](the-page-let-in-another-case.md).
 Lines that matched nothing are named. `\*`, `\?`, a root that is itself listed, and an unmatched line of a UTF-16 file that looks like another encoding are refused.
 
 No library was found that does this: go-git's was rejected [before](../decisions/publish-leaves-out.md), and sabhiram/go-gitignore has had no release since 2021 and was not tried. Ignoring case everywhere was rejected, since on Linux `build` would drop `BUILD`. The first matcher missed `**\/`, which the random test found.

@@ -31,17 +31,18 @@ type ignoreFile struct {
 	path    string // on the disk
 	folder  string // where it lies: a path from the root that ends in a slash, or is empty
 	toRoot  string // or, if it lies above the root, the path from there to the root, with a slash at its end
-	anyCase bool   // its disk may ignore case, and Git then does
+	anyCase []bool // whether its disk ignores case, as Git then does: both answers, if that is unknown
 	utf16   bool
 }
 
 // A rule is a line of an ignore file. It has two readings. Git's goes byte by byte. The writer's goes by letters, however their
-// accents are spelled, and forgives indentation and "./". A line leaves out what either matches, and lets in only what both do.
+// accents are spelled, and forgives indentation and "./". Each is made once for each of its file's anyCase.
+// A line leaves out what any reading matches, and lets in only what all do.
 type rule struct {
 	file           *ignoreFile
 	number         int
 	text           string
-	asGit, asMeant glob
+	asGit, asMeant []glob
 	letsIn         bool // the line starts with "!"
 	matched        bool
 }
@@ -65,8 +66,12 @@ func (rs rules) decide(path string, isFolder bool) (decisive *rule) {
 			}
 			asGit, asMeant = bytewise(spelled), []rune(composed)
 		}
-		git, meant := r.asGit.matches(asGit, isFolder), r.asMeant.matches(asMeant, isFolder)
-		if git && meant || git != meant && !r.letsIn {
+		some, all := false, true
+		for i := range r.asGit {
+			git, meant := r.asGit[i].matches(asGit, isFolder), r.asMeant[i].matches(asMeant, isFolder)
+			some, all = some || git || meant, all && git && meant
+		}
+		if all || some && !r.letsIn {
 			decisive, r.matched = r, true
 		}
 	}
@@ -78,7 +83,7 @@ func (r *rule) asksForHidden() bool {
 	if r == nil || !r.letsIn || r.file.toRoot != "" {
 		return false
 	}
-	name := path.Base(string(r.asMeant.pattern))
+	name := path.Base(string(r.asMeant[0].pattern))
 	return strings.HasPrefix(name, ".") || !strings.ContainsAny(name, "*?[")
 }
 
@@ -155,7 +160,7 @@ func readRules(dir *os.Root, file ignoreFile) (rules, error) {
 		return nil, err
 	}
 	_, err = dir.Lstat(strings.ToUpper(IgnoreFile))
-	file.anyCase = !errors.Is(err, fs.ErrNotExist)
+	file.anyCase = []bool{!errors.Is(err, fs.ErrNotExist)}
 	return decodeRules(saved, file)
 }
 
@@ -184,32 +189,34 @@ func parseRules(text string, file *ignoreFile) (parsed rules, _ error) {
 			continue
 		}
 		r := &rule{file: file, number: i + 1, text: line}
-		if err := r.parse(); err != nil {
-			return nil, fmt.Errorf("%v: %w", r, err)
+		for _, anyCase := range file.anyCase {
+			if err := r.parse(anyCase); err != nil {
+				return nil, fmt.Errorf("%v: %w", r, err)
+			}
 		}
 		parsed = append(parsed, r)
 	}
 	return parsed, nil
 }
 
-// parse refuses what Git would let match nothing, since the file that was meant would then be published for good.
-func (r *rule) parse() error {
+// parse adds two readings. It refuses what Git would let match nothing, since the file that was meant would then be published for good.
+func (r *rule) parse(anyCase bool) error {
 	line, letsIn := strings.CutPrefix(r.text, "!")
 	r.letsIn = letsIn
-	r.asGit, _ = newGlob(bytewise(trimEnd(line, func(c rune) bool { return c == ' ' })), r.file.anyCase)
+	asGit, _ := newGlob(bytewise(trimEnd(line, func(c rune) bool { return c == ' ' })), anyCase)
 
 	meant := norm.NFC.String(trimEnd(strings.TrimLeftFunc(line, unicode.IsSpace), unicode.IsSpace))
 	if inner := strings.TrimSuffix(meant, "/"); strings.Contains(inner, "/") {
 		meant = "/" + strings.TrimPrefix(path.Clean(inner), "/") + meant[len(inner):]
 	}
-	if r.file.anyCase {
+	if anyCase {
 		meant = strings.ToLower(meant)
 	}
-	asMeant, ok := newGlob([]rune(meant), r.file.anyCase)
+	asMeant, ok := newGlob([]rune(meant), anyCase)
 	switch {
 	case strings.HasPrefix(strings.TrimSpace(r.text), "#") && !strings.ContainsRune(line, 0):
 		r.matched = true // an indented comment, which only Git takes for a name
-		return nil
+		asMeant = glob{}
 	case !utf8.ValidString(line) || strings.ContainsRune(line, 0):
 		return errors.New("save the file as UTF-8")
 	case windowsPath.MatchString(line):
@@ -217,7 +224,7 @@ func (r *rule) parse() error {
 	case !ok:
 		return errors.New(`it has a [ with no ], or an unknown [:class:], or ends in \`)
 	}
-	r.asMeant = asMeant
+	r.asGit, r.asMeant = append(r.asGit, asGit), append(r.asMeant, asMeant)
 	return nil
 }
 

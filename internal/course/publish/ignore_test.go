@@ -142,3 +142,15 @@ func TestEachLineThatMatchedNothingIsNamed(t *testing.T) {
 		t.Errorf("it says %q", got)
 	}
 }
+
+func TestAnUploadLeavesOutWhatEitherKindOfDiskWould(t *testing.T) {
+	for _, text := range []string{"*.pdf\n!L*.pdf", "[!L]a*.pdf", "LAB*"} {
+		plan, err := PlanUpload(t.Context(), []Offer{{Path: IgnoreFile, Text: []byte(text)}, {Path: "Lecture.pdf"}, {Path: "lab-solutions.pdf"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := slices.Collect(plan.Paths()); !slices.Equal(got, []string{"Lecture.pdf"}) {
+			t.Errorf("%q publishes %q", text, got)
+		}
+	}
+}

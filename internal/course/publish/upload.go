@@ -179,7 +179,7 @@ func (o *offered) entries() (entries []fs.DirEntry, _ error) {
 
 func (o *offered) rules(file ignoreFile) (rules, error) {
 	if saved := o.inner[IgnoreFile]; saved != nil {
-		file.anyCase = true // nothing says what disk it lies on
+		file.anyCase = []bool{false, true} // nothing says what disk it lies on
 		return decodeRules(saved.text, file)
 	}
 	return nil, nil
