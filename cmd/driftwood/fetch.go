@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"driftwood/client"
 	"driftwood/internal/course/fetch"
 )
 
@@ -58,6 +59,16 @@ func (c fetchCommand) Run(ctx context.Context) error {
 	options := fetch.Options{Receipts: fetch.UserReceipts(), Edition: from.edition, KeepRemoved: c.KeepRemoved, Patience: c.Retry}
 	if from.edition != nil {
 		options.Course = from.edition.Name + "@" + from.edition.Publisher
+		options.LookUp = func() (client.Edition, error) {
+			for _, leftOut := range []fetch.Notice{fetch.TakenDown, fetch.UnfitName, fetch.NameClash} {
+				delete(bar.notices, leftOut) // they were of the edition that is given up
+			}
+			again, err := c.open(ctx, c.Source)
+			if err == nil {
+				from = again
+			}
+			return *from.edition, err
+		}
 	}
 	result, err := fetch.Key(ctx, from.library, from.key, from.path, c.Output, bar, options)
 	bar.End()

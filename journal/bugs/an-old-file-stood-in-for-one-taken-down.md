@@ -4,8 +4,8 @@
 
 **Cause.** The path counted as fetched, so the old file was neither removed nor kept in the receipt.
 
-**Fix.** It is pruned like any file that the edition lacks. Files beneath a folder that was taken down stay, since nothing says whether they differ.
+**Fix.** It is pruned like any file that the edition lacks. So are the files beneath a folder that was taken down. The first fix kept those, and an independent test of it found two editions side by side.
 
-**Cost.** A file that an earlier program has already dropped from its receipt stays.
+**Cost.** Nothing says which files of such a folder were the same in both editions, so all go that the user has not changed. A file that an earlier program has already dropped from its receipt stays.
 
-**Test.** `TestAnOldFileDoesNotStandInForOneThatWasTakenDown`.
+**Test.** `TestAnOldFileDoesNotStandInForOneThatWasTakenDown`, `TestAnOldFolderDoesNotStandInForOneThatWasTakenDown`.

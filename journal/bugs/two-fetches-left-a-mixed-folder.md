@@ -4,8 +4,8 @@
 
 **Cause.** Nothing locked a copy.
 
-**Fix.** A fetch of a tree locks its folder, and another waits for as long as `--retry`. The merging of receipts is gone.
+**Fix.** A fetch of a tree locks its folder, and another waits for as long as `--retry`.
 
-**Cost.** Fetches of different courses into one folder take turns too. A fetch of one file, or into a folder inside the copy, does not wait, nor does any on a disk without locks. The lock on Windows has not been run.
+**Cost.** Fetches of different courses into one folder take turns too. A fetch of one file, or into a folder inside the copy, does not wait, nor does any on a disk without locks: those are [ordered by their editions](an-older-fetch-undid-a-newer-one.md). The lock on Windows has not been run.
 
-**Test.** `TestTwoFetchesIntoOneFolderTakeTurns`. It replaces a test that ran one fetch inside another, and ends with the same check.
+**Test.** `TestTwoFetchesIntoOneFolderTakeTurns`.

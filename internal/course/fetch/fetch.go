@@ -6,7 +6,9 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -69,6 +71,8 @@ type Options struct {
 	Course string
 	// Edition is what that name led to. One that may be stale only adds files.
 	Edition *client.Edition
+	// LookUp asks for that name again, if another fetch may have written a newer edition since.
+	LookUp func() (client.Edition, error)
 	// KeepRemoved leaves what this edition lacks to a later fetch.
 	KeepRemoved bool
 	// Patience is how long to wait for another fetch into the same folder.
@@ -79,6 +83,19 @@ type Options struct {
 // file goes inside dest if that is a folder. A file that differs is replaced, but is kept under
 // another name unless it is just as a fetch left it.
 func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest string, progress Progress, options Options) (Result, error) {
+	order := newOrder(options)
+	for {
+		result, err := attempt(ctx, library, key, path, dest, progress, options, order)
+		if !errors.Is(err, errOvertaken) {
+			return result, err
+		}
+		if key, err = order.catchUp(); err != nil {
+			return Result{}, err
+		}
+	}
+}
+
+func attempt(ctx context.Context, library *course.Library, key blob.Key, path, dest string, progress Progress, options Options, order *order) (Result, error) {
 	entry, err := library.Open(ctx, key)
 	if err == nil {
 		entry, err = library.Descend(ctx, entry, path)
@@ -100,15 +117,29 @@ func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest 
 	}
 	defer root.Close()
 
+	if entry.IsFolder() {
+		unlock, waited, err := lockCopy(ctx, root, options.Patience)
+		if err != nil {
+			return Result{}, err
+		}
+		defer unlock()
+		if waited && options.LookUp != nil { // perhaps for another login, which has receipts of its own
+			return Result{}, errOvertaken
+		}
+	}
+	mayBeStale, err := order.begin()
+	if err != nil {
+		return Result{}, err
+	}
 	j := newJob(ctx, library, root, progress)
-	j.mayBeStale = options.Edition != nil && options.Receipts.mayBeStale(*options.Edition)
+	j.order, j.mayBeStale = *order, mayBeStale
 	progress.Begin(entry.Size)
 	if entry.IsFolder() {
 		err = j.tree(entry, from, options)
 	} else {
 		err = j.oneFile(name, entry)
 	}
-	if err != nil {
+	if err = cmp.Or(err, order.check()); err != nil {
 		return Result{}, err
 	}
 	return Result{Root: entry, Path: filepath.Join(folder, name), Received: j.received.Load(), Missing: int(j.missing.Load())}, nil
@@ -126,11 +157,12 @@ type job struct {
 	isTree     bool // and not one file
 	prunes     bool
 	mayBeStale bool
+	order      order
 	ledger     *ledger
 	names      *nameIndex
-	leftOut    sync.Map     // the paths that are not fetched
+	leftOut    sync.Map     // the paths that are not fetched, for their names
 	goneFiles  sync.Map     // the paths of the files that were taken down
-	missing    atomic.Int64 // how many of them for their names
+	missing    atomic.Int64 // how many are left out
 	wereEmpty  sync.Map     // the folders whose files may begin without names
 	began      time.Time
 	received   atomic.Int64

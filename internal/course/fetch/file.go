@@ -180,10 +180,10 @@ func (d *download) blame(err error) error {
 	return nil
 }
 
-// abandon keeps the partial file for the next attempt, if there is anything in it.
+// abandon keeps the partial file for the next attempt, if there is anything in it and its edition is still wanted.
 func (d *download) abandon() {
 	defer d.file.Close()
-	if info, err := d.file.Stat(); d.private || err == nil && info.Size() == 0 {
+	if info, err := d.file.Stat(); d.private || d.order.check() != nil || err == nil && info.Size() == 0 {
 		_ = d.root.Remove(d.partial) // at worst an empty file stays
 	}
 }

@@ -161,6 +161,21 @@ func TestNothingIsRemovedThroughALink(t *testing.T) {
 	r.has("saved/a=1 b=2")
 }
 
+func TestWhatTwoFetchesAtOnceWroteIsClearedUpLater(t *testing.T) {
+	fetch.WithoutLocks(t)
+	r := newReader(t)
+	r.write("notes", "mine")
+	r.store.Before(func(call coursetest.Call) error {
+		if call.Method == "Get" && call.Key == blob.KeyOf([]byte("slow")) {
+			r.fetch("b=2", "")
+		}
+		return nil
+	})
+	r.fetch("a=slow", "")
+	r.fetch("c=3", "removed a, removed b")
+	r.has("c=3 notes=mine")
+}
+
 func TestTwoFetchesIntoOneFolderTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReader(t)
@@ -196,6 +211,19 @@ func TestAnOldFileDoesNotStandInForOneThatWasTakenDown(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.has("notes=0")
+}
+
+func TestAnOldFolderDoesNotStandInForOneThatWasTakenDown(t *testing.T) {
+	r := newReader(t)
+	r.fetch("notes=0 week/deep/sheet=1 week/form=1", "")
+	r.write("week/form", "mine")
+	week := r.store.AddFolder("week", r.store.AddSmallFile("sheet", "2"))
+	second := r.store.AddFolder("", r.store.AddSmallFile("notes", "0"), week)
+	r.store.TakeDown(week.Key)
+	if _, err := fetch.Key(t.Context(), course.NewLibrary(r.store), second.Key, "", r.dest, &notices{}, r.options); err != nil {
+		t.Fatal(err)
+	}
+	r.has("notes=0 week/form=mine")
 }
 
 func TestAFileIsNotPutIntoTheFolderThatItUsedToBe(t *testing.T) {

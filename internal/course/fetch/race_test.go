@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/known"
 )
 
 // Each job stands for a process of its own, which sets the user's file aside and puts the course's in its place.
@@ -66,3 +68,22 @@ func TestASaveBetweenTheCheckAndTheRenameIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestASaveIsKeptOnADiskWhoseRenamesAlwaysReplace(t *testing.T) {
+	known.Issue(t, "the answers are lost")
+	atOnce, plain := renameAtOnce, rename
+	defer func() { renameAtOnce, rename = atOnce, plain }()
+	renameAtOnce = cannotRename
+	rename = func(root *os.Root, from, to string) error {
+		return errors.Join(root.WriteFile(to, []byte("answers"), 0o666), root.Rename(from, to))
+	}
+	store, dest := coursetest.NewStore(), filepath.Join(t.TempDir(), "sheet")
+	if _, err := Key(t.Context(), course.NewLibrary(store), store.Add([]byte("questions")), "", dest, silent{}, Options{}); err != nil {
+		t.Fatal(err)
+	}
+	if kept, _ := os.ReadFile(dest + ".~1~"); string(kept) != "answers" {
+		t.Error("the answers are lost")
+	}
+}
+
+func cannotRename[How any](How, *os.Root, string, string) error { return errors.ErrUnsupported }

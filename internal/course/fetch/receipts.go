@@ -238,7 +238,13 @@ func (l *ledger) settle(replaced []source) error {
 	}
 	l.close()
 	own := l.pathOf(l.own)
-	if len(l.current) == 0 || !maps.Equal(readReceipt(own), l.current) {
+	saved := readReceipt(own)
+	for w := range saved {
+		if !l.earlier[l.own][w] { // on a disk without locks, another fetch may have written it meanwhile
+			l.current[w] = true
+		}
+	}
+	if len(l.current) == 0 || !maps.Equal(saved, l.current) {
 		if err := l.current.save(own); err != nil {
 			return err
 		}
@@ -250,6 +256,14 @@ func (l *ledger) settle(replaced []source) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// abandon is for a fetch that fails. On a disk without locks, another may have replaced the receipt that it was adding to.
+func (l *ledger) abandon() {
+	if len(l.current) > 0 {
+		maps.Copy(l.current, readReceipt(l.pathOf(l.own)))
+		_ = l.settle(nil) // which only leaves old files in place
+	}
 }
 
 func (l *ledger) close() { _ = l.log.Close() } // which may be nil, or closed already

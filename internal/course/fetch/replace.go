@@ -26,10 +26,16 @@ func passingName(path string) string {
 // checked is a variable so that a test can save a file just after it was looked at.
 var checked = func(path string) {}
 
+// renameAtOnce and rename are variables so that a test can play a disk that has only the second.
+var renameAtOnce, rename = renameAs, (*os.Root).Rename
+
 // takePlace gives its name to a file whose bytes are safe.
 func (d *download) takePlace() error {
 	d.naming.Lock()
 	defer d.naming.Unlock()
+	if err := d.order.check(); err != nil {
+		return err
+	}
 	for {
 		old, err := d.keepUsersFile(d.path, d.entry.Sum)
 		if err != nil {
@@ -43,7 +49,7 @@ func (d *download) takePlace() error {
 				return err
 			}
 			d.partial, d.private = passing, true
-			if renameAs(exchanging, d.root, passing, d.path) == nil {
+			if renameAtOnce(exchanging, d.root, passing, d.path) == nil {
 				return d.dispose(passing, d.path, old)
 			}
 			if err := d.discard(d.path, old); err != nil && !errors.Is(err, fs.ErrNotExist) { // this disk cannot exchange names
@@ -58,13 +64,13 @@ func (d *download) takePlace() error {
 
 // renameIfFree fails with fs.ErrExist if the name is taken. Where the disk cannot see to that, it looks just before.
 func (j *job) renameIfFree(from, to string) error {
-	if err := renameAs(notReplacing, j.root, from, to); err == nil || errors.Is(err, fs.ErrExist) {
+	if err := renameAtOnce(notReplacing, j.root, from, to); err == nil || errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	if exists(j.root.FS(), to) {
 		return fs.ErrExist
 	}
-	return j.root.Rename(from, to)
+	return rename(j.root, from, to)
 }
 
 // discard removes the file that was found at path. If the user has saved another there since, that is set aside.

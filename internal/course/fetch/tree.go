@@ -14,11 +14,6 @@ import (
 
 // tree fetches a folder into the job's root.
 func (j *job) tree(top manifest.Entry, from source, options Options) error {
-	unlock, err := lockCopy(j.ctx, j.root, options.Patience)
-	if err != nil {
-		return j.window.Close(err)
-	}
-	defer unlock()
 	j.isTree, j.prunes = true, !options.KeepRemoved
 	if options.Receipts != "" {
 		opened, err := options.Receipts.open(j.root, from)
@@ -30,8 +25,8 @@ func (j *job) tree(top manifest.Entry, from source, options Options) error {
 		}
 	}
 	var folders []string
-	gone := func(path string) { j.leaveOut(TakenDown, filepath.FromSlash(path)) }
-	err = j.library.WalkAround(j.ctx, top, gone, func(path string, entry manifest.Entry) error {
+	gone := func(path string) { j.notify(TakenDown, filepath.FromSlash(path)) } // the edition lacks it, so it is pruned
+	err := j.library.WalkAround(j.ctx, top, gone, func(path string, entry manifest.Entry) error {
 		path = filepath.FromSlash(path)
 		if entry.IsFolder() {
 			folders = append(folders, path)
@@ -43,6 +38,7 @@ func (j *job) tree(top manifest.Entry, from source, options Options) error {
 		err = j.prune()
 	}
 	if err != nil {
+		j.ledger.abandon()
 		return err
 	}
 	folders = slices.DeleteFunc(folders, j.isLeftOut)
@@ -101,9 +97,7 @@ func (j *job) skipIfUnfit(path string, err error) error {
 
 func (j *job) leaveOut(why Notice, path string) {
 	j.leftOut.Store(path, why)
-	if why != TakenDown {
-		j.missing.Add(1)
-	}
+	j.missing.Add(1)
 	j.notify(why, path)
 }
 

@@ -1,0 +1,14 @@
+package fetch
+
+import (
+	"errors"
+	"os"
+	"testing"
+)
+
+// WithoutLocks plays a disk that cannot lock a folder, until the test ends.
+func WithoutLocks(t *testing.T) {
+	usual := lockFolder
+	lockFolder = func(*os.File) error { return errors.ErrUnsupported }
+	t.Cleanup(func() { lockFolder = usual })
+}
