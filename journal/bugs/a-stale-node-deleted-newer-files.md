@@ -7,6 +7,6 @@
 **Fix.** `Found.CheckListable` refuses `PROPFIND` and the first page of `ListObjects` by name while the edition is in doubt. `fetch` then fails rather than replace or remove anything.
 A gap may last for ever, so there listings work, and so does `fetch` unless this user has already fetched a higher number. Refusing only empty S3 pages would not do, since a sync of the whole bucket also deletes.
 
-**Cost.** Offline, a followed course cannot be mounted or listed by name, and `fetch` cannot bring an older copy up to it. `GetObject` by name still serves the edition in reach, and in a gap rclone can still go back to an older edition.
+**Cost.** Offline, a followed course cannot be mounted or listed by name, and `fetch` cannot bring an older copy up to it. `GetObject` by name still serves the edition in reach, [except to rclone](rclone-synced-from-an-edition-in-doubt.md), which can [go back in a gap](rclone-goes-back-in-a-gap.md).
 
 **Test.** `TestAnEditionInDoubtIsNotListedForProgramsThatSync`, `TestAnEditionThatMayBeStaleOnlyAdds`. `TestWhatIsServedWithoutAQuorumSaysSo` had demanded the listing, and now demands the 503.

@@ -22,6 +22,7 @@ import (
 	"driftwood/internal/course/names"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
+	"driftwood/internal/gateway/api"
 	"driftwood/internal/room"
 )
 
@@ -87,7 +88,16 @@ func (c *Courses) CheckListable(ctx context.Context, f Found) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: an edition newer than %d may be out of reach: try again, or list this one by its key, %s", client.ErrRetryLater, f.Edition.Number, f.Edition.Key)
+	return fmt.Errorf("%w: an edition newer than %d may be out of reach: try again, or ask for this one by its key, %s", client.ErrRetryLater, f.Edition.Number, f.Edition.Key)
+}
+
+// checkSyncable is CheckListable for what others read in doubt, but rclone syncs from. It lets a HEAD pass,
+// since rclone takes a listed file whose HEAD fails for one to delete.
+func (c *Courses) checkSyncable(r *http.Request, f Found) error {
+	if !api.IsRclone(r) || r.Method != http.MethodGet {
+		return nil
+	}
+	return c.CheckListable(r.Context(), f)
 }
 
 // Child returns an entry of a folder, as if it had been found in the same way.

@@ -8,19 +8,23 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
+	"driftwood/internal/known"
 )
 
 func serverOf(store course.Store) *api.Server {
@@ -140,6 +144,60 @@ func TestAZipOfTooLongPathsIsRefusedAtOnce(t *testing.T) {
 				t.Errorf("with %d files: %d", count, answer.Code)
 			}
 		}
+	})
+}
+
+func TestAZipOfTooLongPathsIsRefusedOverASlowLinkToo(t *testing.T) {
+	known.Issue(t, "it was broken off")
+	synctest.Test(t, func(t *testing.T) {
+		store := coursetest.NewStore()
+		folder := copiesOf(store, 4000, store.AddSmallFile("", ""))
+		for range 60 {
+			folder.Name = strings.Repeat("a", 250)
+			folder = store.AddFolder("", folder)
+		}
+		store.Before(func(coursetest.Call) error { time.Sleep(200 * time.Millisecond); return nil })
+		if visit(serverOf(store), folder, "?zip", func() {}).Code == 0 {
+			t.Error("it was broken off")
+		}
+	})
+}
+
+// The film has as many parts as one of some gigabytes.
+func TestZipsThatHaveBegunFindRoomForAHugeFile(t *testing.T) {
+	known.Issue(t, "a zip was broken off")
+	synctest.Test(t, func(t *testing.T) {
+		store, content := coursetest.NewStore(), make([]byte, 4000)
+		film := store.AddFile(content, slices.Collect(slices.Chunk(content, 1))...)
+		film.Name = "b"
+		entries := []manifest.Entry{store.AddSmallFile("a", strings.Repeat("a", 70_000)), film}
+		for i := range 500 {
+			entries = append(entries, store.AddSmallFile(fmt.Sprintf("c%04d", i), ""))
+		}
+		folder, server := store.AddFolder("", entries...), serverOf(store)
+		ended := make(chan struct{})
+		store.Before(func(call coursetest.Call) error {
+			if call.Key == blob.KeyOf(content[:1]) {
+				<-ended
+				return client.ErrNotFound
+			}
+			return nil
+		})
+		var students sync.WaitGroup
+		var broken atomic.Bool
+		for range 160 {
+			students.Go(func() {
+				if visit(server, folder, "?zip", func() { time.Sleep(time.Second) }).Code == 0 {
+					broken.Store(true)
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		if broken.Load() {
+			t.Error("a zip was broken off")
+		}
+		close(ended)
+		students.Wait()
 	})
 }
 

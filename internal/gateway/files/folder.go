@@ -34,6 +34,10 @@ var alsoEscaped = strings.NewReplacer(":", "%3A", "&", "%26", "+", "%2B")
 
 // serveFolder answers with a folder's own index.html, or else with a list of its entries.
 func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Found) {
+	if err := c.checkSyncable(r, folder); err != nil {
+		api.WriteError(w, err)
+		return
+	}
 	entries, err := c.List(r.Context(), folder)
 	if err != nil {
 		api.WriteError(w, err)

@@ -14,6 +14,8 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/names"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
@@ -155,6 +157,38 @@ func TestAnEditionInDoubtIsNotListedForProgramsThatSync(t *testing.T) {
 				t.Errorf("%s, in a gap %t: %s", call, inGap, got.Status)
 			}
 		}
+	}
+}
+
+func TestRcloneIsGivenNothingOfAnEditionInDoubt(t *testing.T) {
+	own, site := start(t, Config{})
+	key := own.Publish("site", own.Store.AddSmallFile("index.html", "<a href=a.txt>")).Key
+	own.Store.Outage()
+	for call, want := range map[string]int{
+		"GET /files/tides/": 503, "GET /files/site/": 503, "GET /files/tides/a.txt": 503, "GET /s3/tides/a.txt": 503,
+		"HEAD /files/tides/a.txt": 200, "HEAD /s3/tides/a.txt": 200, "GET /files/" + key + "/": 200,
+	} {
+		method, path, _ := strings.Cut(call, " ")
+		if got := site.Do(method, path, "", "User-Agent", "rclone/v1.60.1"); got.StatusCode != want {
+			t.Errorf("%s: %s", call, got.Status)
+		}
+	}
+}
+
+func TestRcloneDoesNotGoBackAnEditionInAGap(t *testing.T) {
+	known.Issue(t, "rclone is given the older file")
+	var elsewhere names.Config
+	g := filestest.Start(t, func(_ *api.Server, courses *files.Courses) { elsewhere = courses.Names().Config })
+	elsewhere.Disk = vfs.SmallFiles{FS: vfs.NewMem(1 << 20), Dir: "editions"}
+	g.Publish("tides", g.Store.AddSmallFile("a.txt", "first"))
+	second, err := names.New(elsewhere).Publish(t.Context(), names.Name{Title: "tides"}, g.Store.AddFolder("", g.Store.AddSmallFile("a.txt", "second")).Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.Store.Outage(second.Record)
+	g.Store.WriteOff()
+	if g.Do("GET", "/files/tides/a.txt", "", "User-Agent", "rclone/v1.60.1").Text == "first" {
+		t.Error("rclone is given the older file")
 	}
 }
 

@@ -26,7 +26,7 @@ func goesBySizeAlone(r *http.Request, q query) bool {
 			return false
 		}
 	}
-	return strings.HasPrefix(r.UserAgent(), "rclone/")
+	return api.IsRclone(r)
 }
 
 // editionFolder is a folder as its own only entry.
