@@ -1,6 +1,7 @@
 package names
 
 import (
+	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -11,7 +12,9 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/known"
 )
 
 // ok returns the result of a change that must succeed.
@@ -155,4 +158,38 @@ func TestNoEditionIsConfirmedOnceTheOtherPublishersHasSupersededIt(t *testing.T)
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestAnAssistantsEditionKeepsItsTitle(t *testing.T) {
+	known.Issue(t, "was confirmed as .* and now as")
+	inWorld(t, func(w world) {
+		ctx, alice, bob, student := w.Context(), w.member(true), w.member(true), w.member(false)
+		w.publish(alice, algebra, 1)
+		w.ok(alice.Share(ctx, algebra, bob.Self.ID, nil))
+		late := &postsLater{Store: alice.Store}
+		alice.Store = late
+		w.refused(client.ErrRetryLater)(alice.Revise(ctx, algebra, Revision{Title: new("Refused")}))
+		w.publish(bob, algebra, 2)
+		before := w.ok(student.Resolve(ctx, algebra))
+		if err := late.post(); err != nil {
+			w.Fatal(err)
+		}
+		if after := w.ok(student.Resolve(ctx, algebra)); before.Confirmed && after.Confirmed && before.ID() == after.ID() && before.Title != after.Title {
+			w.Errorf("edition %s was confirmed as %q and now as %q", after.ID(), before.Title, after.Title)
+		}
+	})
+}
+
+// postsLater refuses a record, which post stores after all.
+type postsLater struct {
+	course.Store
+	post func() error
+}
+
+func (s *postsLater) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
+	if label != editionsLabel(algebra.Title) {
+		return s.Store.PostNote(ctx, label, serial, text)
+	}
+	s.post = func() error { return s.Store.PostNote(context.WithoutCancel(ctx), label, serial, text) }
+	return client.ErrRetryLater
 }
