@@ -66,7 +66,12 @@ func (f *faculty) fetch(at *localnet.Node, tree coursetest.Tree, says string) {
 // awaitEdition waits until every node confirms an edition, and lets none confirm another meanwhile.
 func (f *faculty) awaitEdition(want client.Edition) {
 	f.Helper()
-	f.everywhere(f.Nodes(), func(n *localnet.Node) error {
+	f.awaitEditionAt(f.Nodes(), want)
+}
+
+func (f *faculty) awaitEditionAt(nodes []*localnet.Node, want client.Edition) {
+	f.Helper()
+	f.everywhere(nodes, func(n *localnet.Node) error {
 		got, err := n.Client.Course(f.Context(), "algebra")
 		if err == nil && got.Confirmed && got.Number != want.Number {
 			f.Fatalf("%s confirms %+v, and not %+v", n.Name, got, want)
@@ -140,9 +145,6 @@ func TestPublishingAgainMendsACourseThatLostAFileOrItsRecord(t *testing.T) {
 func TestACourseIsReadButNotChangedWhileMostMachinesAreOff(t *testing.T) {
 	t.Parallel()
 	f := newFaculty(t, 9)
-	wrong := coursetest.Tree{"exam": []byte("wrong")}
-	first := f.publish(wrong)
-	f.awaitEdition(first)
 	f.everywhere(f.labs, func(n *localnet.Node) error { // or the four that stay may be all of a young network's list
 		status, err := n.Client.Status(t.Context())
 		if err == nil && !status.Voting {
@@ -150,8 +152,25 @@ func TestACourseIsReadButNotChangedWhileMostMachinesAreOff(t *testing.T) {
 		}
 		return err
 	})
-	f.fetch(f.lecturer, wrong, "") // its holders may all go off
+	wrong := coursetest.Tree{"exam": []byte("wrong")}
+	first := f.publish(wrong)
+	localtest.Eventually(t, func() error { // one holder of the record stays
+		notes, err := f.lecturer.Client.Notes(t.Context(), "course/algebra", "")
+		if len(notes.Keys) == 0 {
+			return fmt.Errorf("no record is listed: %v", err)
+		}
+		placement, err := f.lecturer.Client.Where(t.Context(), notes.Keys[0])
+		for i, lab := range f.labs {
+			if slices.ContainsFunc(placement.Holders, func(p client.Peer) bool { return p.ID == lab.ID }) {
+				f.labs[2], f.labs[i] = lab, f.labs[2]
+				return nil
+			}
+		}
+		return fmt.Errorf("%+v, %v", placement, err)
+	})
 	stay := slices.Clone(f.labs[:4])
+	stranger := stay[1] // which is first asked for the course when there is no quorum
+	f.awaitEditionAt(slices.DeleteFunc(f.Nodes(), func(n *localnet.Node) bool { return n == stranger }), first)
 	for _, lab := range f.labs[4:] {
 		f.Kill(lab)
 	}
@@ -161,7 +180,8 @@ func TestACourseIsReadButNotChangedWhileMostMachinesAreOff(t *testing.T) {
 		t.Fatalf("without a quorum: %+v, %v", got, err)
 	}
 
-	f.fetch(f.lecturer, wrong, "unconfirmed")
+	f.expect(0, "", "publish", wrong.Write(t), "--api", f.lecturer.API) // with no name, as the files' holders may all be off
+	f.fetch(stranger, wrong, "unconfirmed")
 	if got, err := f.lecturer.Client.SetCourse(t.Context(), "algebra", first.Key); !errors.Is(err, client.ErrRetryLater) {
 		t.Errorf("an edition was signed without a quorum: %+v, %v", got, err)
 	}
