@@ -19,15 +19,16 @@ The seven marked tests that no list named have their rows back.
 | Test | Now |
 |---|---|
 | `TestRepairKeepsUpInAnOverload` | As before 2d2efdd1, and marked: seed 1 fails. The later test of shares and order stays, as `TestRepairHasItsShareAndItsOrderInAnOverload`. |
-| Patch night | The allowance of 6,500 B/s is gone. `TestUpkeepStaysUnderItsLimitOnAPatchNight` demands 5,000, and is marked: 7 seeds of 8 miss, by up to 6,461. |
+| Patch night | `TestUpkeepStaysUnderItsLimitOnAPatchNight` demands 5,000, and is marked: 7 seeds of 8 miss, by up to 6,461. |
 | `searches` | Its allowance is gone. It missed nothing on 8 seeds. |
 | `TestOverdueWorkTakesNoMinutePastTheLimit` | Back, against today's `Patience`, and marked. It passes the limit in its 13th second. |
-| Late answers on a small host | The guard of 15.5 s is gone. It demands ten seconds and the bytes' time, and is marked. It now tries up to 256 seeds, since the first 88 passed. |
+| Late answers on a small host | It demands ten seconds and the bytes' time, and is marked. It now tries up to 256 seeds, since the first 88 passed. |
 | Tiny gets beside a repair, and beside proofs | Back, on hosts that are sized by the calm, and marked: 25% and 78% of the gets are in time. |
 | The cut body, and thousands of separate takedowns | Back as they were, and marked. |
 | Busy uplinks, the relay, the radio, takedowns' upkeep, repair's share | Already marked at their old limits. |
 
-Two marked tests thus no longer notice a figure that gets worse: patch night and the late answers.
+An independent check found that the first marks of patch night and the late answers took any figure, however bad. So each mark now matches only a figure under the former guard.
+It also noted that `busy-hosts`, the flood of lectures and the test of repair's shares keep their hosts of a fixed size. Each has a marked test on smaller hosts beside it.
 
 ## Limits that stay
 

@@ -59,13 +59,17 @@ func (s *storm) addRoom() {
 	}
 }
 
-// isDueToKeep is false for a laptop beside plenty of labs. It goes by the labs that really run, and not by any node's view.
+// isDueToKeep is false for a laptop beside plenty of labs. It goes by the labs that really run, and shares no rule with the nodes.
 func (s *storm) isDueToKeep(m *whole.Machine) bool {
-	labs := peer.Keepers{Arc: ring.Whole}
-	for _, lab := range s.Select(func(m *whole.Machine) bool { return member(m) && m.AlwaysOn }) {
-		labs.List = append(labs.List, peer.Info{Campus: peer.Campus(lab.Campus), Role: peer.Role{Stable: true}})
+	plenty, campuses := 12, map[int]bool{}
+	if slices.Contains(s.Keepers(), m) {
+		plenty = 16
 	}
-	return m.AlwaysOn || placement.StableScarce(labs, float64(len(s.Members())), peer.Campus(m.Campus), slices.Contains(s.Keepers(), m))
+	labs := s.Select(func(m *whole.Machine) bool { return member(m) && m.AlwaysOn })
+	for _, lab := range labs {
+		campuses[lab.Campus] = true
+	}
+	return m.AlwaysOn || len(labs) < plenty || len(campuses) < 3 && !campuses[m.Campus]
 }
 
 // readLost asks for the blobs that are lost, which must still not be called absent.

@@ -206,8 +206,8 @@ func TestAnOverloadedNodeAnswersWithinTenSeconds(t *testing.T) {
 // A get in some thousands is late, which is about one seed in twenty.
 func TestAnOverloadedNodeOnASmallerHostAnswersWithinTenSeconds(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `a get is answered after`)
-	const smaller = 0.00167 // cores for each node
+	known.Issue(t, `a get is answered after (1[0-4]\.|15\.[0-4])`) // from 15.5 s on it has got worse
+	const smaller = 0.00167                                        // cores for each node
 	searchSeeds(t, 256, func(f *fleet) error {
 		if longest := f.floodWithLectures(smaller); longest > lectureLimit {
 			return fmt.Errorf("a get is answered after %v", longest)

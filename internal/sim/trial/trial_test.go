@@ -55,7 +55,7 @@ func isPatchNightUpkeep(v verdict) bool { return v.of == upkeepRate && v.phase =
 
 func TestUpkeepStaysUnderItsLimitOnAPatchNight(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `a node takes \d+ B/s`)
+	known.Issue(t, `a node takes (5\d|6[0-4])\d\d B/s`) // from 6,500 on it has got worse
 	outages := All[slices.IndexFunc(All, func(trial Trial) bool { return trial.Name == "outages" })]
 	for seed := uint64(1); seed <= 8; seed++ {
 		for _, v := range missedOn(t, outages, seed) {
