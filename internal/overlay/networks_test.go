@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/fleet"
@@ -15,7 +14,6 @@ import (
 
 // Two machines that have two addresses each would otherwise hint to each other for ever.
 func TestAHintFromASecondAddressDrawsNoHint(t *testing.T) {
-	known.Issue(t, "hints were answered by hints")
 	hints := 0
 	b := newBare(5, func(message []byte) {
 		if gossip.Kind(message[0]) == gossip.CloneHint {
@@ -43,7 +41,6 @@ func TestAHintFromASecondAddressDrawsNoHint(t *testing.T) {
 }
 
 func TestLaptopsThatOnlyTheirOwnCampusCanDialAreGuests(t *testing.T) {
-	known.Issue(t, "laptops behind a border firewall are on the ring")
 	const campuses = 3
 	w := newWorld(t, 1, 0)
 	on := func(campus int, firewall *network.Firewall) *fleet.Node {

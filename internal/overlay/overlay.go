@@ -159,7 +159,8 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 
 // heard lets every table take the sender's own word about itself.
 func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
-	if known, ok := o.displacedBy(m); ok && known.Addr != m.From.Addr {
+	// A hint draws no hint, or two machines with two addresses each would never stop.
+	if known, ok := o.displacedBy(m); ok && known.Addr != m.From.Addr && m.Kind != gossip.CloneHint {
 		o.clones.Hint(now, m, known.Addr)
 	}
 	if o.port.Standing == gossip.Member {

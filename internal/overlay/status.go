@@ -47,9 +47,14 @@ func (o *Overlay) Successor() ring.ID { return o.table.Successor() }
 // RandomMember picks a member that has been heard from lately, for other layers to gossip with.
 // It is a neighbour or a finger, so news spreads over the ring in O(log N) steps.
 func (o *Overlay) RandomMember() (peer.Info, bool) {
-	d, ok := o.table.Random()
+	return o.preferMember(func(peer.Info) bool { return true })
+}
+
+// preferMember is RandomMember, but picks one that suits if it can.
+func (o *Overlay) preferMember(suits func(peer.Info) bool) (peer.Info, bool) {
+	d, ok := o.table.Prefer(suits)
 	if ok && o.port.Ceiling.WasShort(o.now, d.ID) {
-		d, ok = o.table.Random()
+		d, ok = o.table.Prefer(suits)
 	}
 	return d.Info, ok
 }

@@ -147,12 +147,18 @@ func (t *Table) Successor() ring.ID {
 }
 
 // Random picks a neighbour or a finger, if there is one. It tries to avoid those that have missed.
-func (t *Table) Random() (d gossip.Descriptor, ok bool) {
+func (t *Table) Random() (gossip.Descriptor, bool) {
+	return t.Prefer(func(peer.Info) bool { return true })
+}
+
+// Prefer is Random, but picks a peer that suits if any such has been answering.
+func (t *Table) Prefer(suits func(peer.Info) bool) (d gossip.Descriptor, ok bool) {
 	near, far := t.Ring.Members(), t.Fingers.Members()
 	count := len(near) + len(far)
 	if count == 0 {
 		return d, false
 	}
+	answering := false
 	for start, i := t.port.Rand.IntN(count), 0; i < count; i++ {
 		var e *tman.Entry
 		if at := (start + i) % count; at < len(near) {
@@ -160,8 +166,11 @@ func (t *Table) Random() (d gossip.Descriptor, ok bool) {
 		} else {
 			e = &far[at-len(near)]
 		}
-		if d = e.Descriptor; !e.Missed() {
-			break
+		if !e.Missed() && suits(e.Info) {
+			return e.Descriptor, true
+		}
+		if !answering {
+			d, answering = e.Descriptor, !e.Missed()
 		}
 	}
 	return d, true

@@ -47,7 +47,7 @@ func (t *Tester) Receive(now peer.Time, m *gossip.Message) {
 		t.confirmed(now, m, &e)
 	case m.Kind == gossip.DialAsk:
 		e.dial, e.asker = m.From.Addr, m.From.ID
-		t.help(now, &e, m.ReplyTo)
+		t.help(now, &e, m.ReplyTo, m.From.Campus)
 	case !gossip.Dialable(e.dial):
 	case m.Kind == gossip.DialRelay:
 		t.probe(&e)
@@ -72,8 +72,8 @@ func (t *Tester) confirm(now peer.Time, e *errand) {
 }
 
 // help prefers a third member, because some NATs let in any port of a host that has been sent to.
-func (t *Tester) help(now peer.Time, e *errand, replyTo peer.Contact) {
-	if third, ok := t.host.Third(); ok && !e.alone && third.ID != e.asker {
+func (t *Tester) help(now peer.Time, e *errand, replyTo peer.Contact, campus peer.Campus) {
+	if third, ok := t.host.Third(campus); ok && !e.alone && third.ID != e.asker {
 		t.relayed = slices.DeleteFunc(t.relayed, func(r relayed) bool { return r.asker == e.asker }) // one each
 		t.relayed = append(t.relayed[max(0, len(t.relayed)+1-maxErrands):], relayed{*e, replyTo})
 		t.port.Send(now, third, gossip.DialRelay, e.write)

@@ -1,7 +1,8 @@
 // Package reach finds out whether others can dial a node, and at which address.
 //
 // The node asks a helper, which has a third member send a probe from a socket that the node has never
-// sent to. One probe that arrives makes it a member. It is a guest only on positive evidence: helpers
+// sent to, and from another campus, since a firewall at a campus's border stops nothing from within.
+// One probe that arrives makes it a member. It is a guest only on positive evidence: helpers
 // keep confirming that probes were sent, so the path works, and yet none arrives. Silence proves nothing,
 // and so a cut cannot make a guest of a member.
 package reach
@@ -47,8 +48,8 @@ type Host interface {
 	Keeper() (peer.Contact, bool)
 	// Owns reports whether the link answers calls to an address.
 	Owns(netip.AddrPort) bool
-	// Third picks a live member to send a probe for somebody else.
-	Third() (peer.Contact, bool)
+	// Third picks a live member to send a probe for somebody else: one outside that node's campus, if it knows any.
+	Third(outside peer.Campus) (peer.Contact, bool)
 	// SendProbe sends from the second socket.
 	SendProbe(to netip.AddrPort, datagram []byte)
 	// Judged gives the outcome of each test. For a member, addr is where the probe reached it.
