@@ -49,6 +49,7 @@ type Reader struct {
 	near, far  *congestion.Trunk
 	usage      congestion.Usage
 	floors     congestion.Floors
+	reordering reordering
 	queue      traffic.Queue
 	spare      congestion.Pacer // keeps spare copies from filling a link that the machine's user may want
 	fetches    []*Fetch         // by when they are due
@@ -147,7 +148,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	}
 	s := &stream{
 		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces,
-		trunk: trunk, floor: floor, aliveAt: now,
+		trunk: trunk, floor: floor, reordering: &r.reordering, aliveAt: now,
 		window: congestion.NewWindow(first, cmp.Or(source.RTT, floor.Least(guess)), f.class),
 		gap:    time.Duration(float64(time.Second) / rate),
 	}

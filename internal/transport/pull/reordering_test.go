@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 )
 
 func TestReorderingIsNotLoss(t *testing.T) {
-	known.Issue(t, "want all within")
 	t.Parallel()
-	for _, c := range []struct{ rtt, jitter time.Duration }{{2 * ms, 8 * ms}, {12 * ms, 10 * ms}, {40 * ms, 8 * ms}} {
+	for _, c := range []struct{ rtt, jitter time.Duration }{{2 * ms, 8 * ms}, {12 * ms, 10 * ms}, {40 * ms, 8 * ms}, {2 * ms, 20 * ms}} {
 		for seed := range uint64(3) {
 			n := newNetwork(seed)
 			reader, source := n.add(laptop, 0), n.warm(lab, c.rtt)

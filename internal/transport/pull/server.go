@@ -244,7 +244,7 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 }
 
 // authenticate accepts only a pull that is newer than all before it. One that was overtaken is no
-// loss, for the next has repeated it.
+// loss, for the later ones repeat it.
 func (s *Server) authenticate(now peer.Time, datagram []byte) (g *grant, h header, p pull, ok bool) {
 	r := wire.NewReader(datagram)
 	h, _ = parseHeader(r.Raw(headerSize))

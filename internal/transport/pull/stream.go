@@ -78,10 +78,14 @@ type stream struct {
 	passed      int      // how many of asks lie at or before the latest answer
 	outstanding int      // how many are not settled
 
+	reordering *reordering
+	forsaken   []forsaken // by number
+
 	runs     []run        // the asks of the next pull
 	repeated [repeats]int // how many of runs each pull added, newest first
 	pulls    uint32
 	pulledAt peer.Time
+	agedAt   peer.Time // when repeated last moved on
 
 	arrived, lost, reported uint32
 	gauged                  uint32        // the losses that the downlink knows of
@@ -237,7 +241,11 @@ func (s *stream) askAgain(a ask) {
 // settle returns when an ask was made, or false if it was settled before or was for another chunk.
 func (s *stream) settle(now peer.Time, number uint32, chunk int) (peer.Time, bool) {
 	i := int64(number) - int64(s.firstAsk)
-	if i < 0 || i >= int64(len(s.asks)) || s.asks[i].settled || s.asks[i].chunk != chunk {
+	if i < 0 {
+		s.cameAfterAll(now, number)
+		return 0, false
+	}
+	if i >= int64(len(s.asks)) || s.asks[i].settled || s.asks[i].chunk != chunk {
 		return 0, false
 	}
 	s.asks[i].settled = true
@@ -269,9 +277,10 @@ func (s *stream) findLosses(now peer.Time) {
 		if a.settled {
 			continue
 		}
-		if now-a.overtaken < s.window.Base()/16 {
+		if now-a.overtaken < max(s.window.Base()/16, s.reordering.allowance(now)) {
 			break
 		}
+		s.forsake(now, s.firstAsk, a.overtaken)
 		s.outstanding--
 		s.lost++
 		s.trunk.Lost(s.id, a.at, a.level)
@@ -314,8 +323,18 @@ func (s *stream) pull(now peer.Time, scratch []byte, done bool) []byte {
 	p.write(&w)
 
 	s.pulledAt, s.reported, s.queueSum = now, s.arrived, 0
-	s.runs = s.runs[s.repeated[repeats-1]:]
-	copy(s.repeated[1:], s.repeated[:])
-	s.repeated[0] = 0
+	s.ageRuns(now)
 	return s.sealer.seal(w, pullClear)
+}
+
+// ageRuns counts a pull toward its asks' repeats. A source drops a pull that was overtaken, so pulls that
+// may overtake each other count as one.
+func (s *stream) ageRuns(now peer.Time) {
+	if together := s.repeated[0] + s.repeated[1]; now-s.agedAt < s.reordering.allowance(now) && together <= maxRuns/repeats {
+		s.repeated[1] = together
+	} else {
+		s.runs, s.agedAt = s.runs[s.repeated[repeats-1]:], now
+		copy(s.repeated[1:], s.repeated[:])
+	}
+	s.repeated[0] = 0
 }
