@@ -165,6 +165,7 @@ func (h *host) UploadRate() int64 { return 100e6 / 8 }
 func (h *host) Writable() bool    { return true }
 func (h *host) Received() int64   { return 0 }
 func (h *host) Add(env.Source)    {}
+func (h *host) Trails() bool      { return false }
 func (h *host) Cancel()           {}
 
 func (h *host) Check(key blob.Key, done func(peer.Time, bool)) {

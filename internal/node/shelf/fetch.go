@@ -51,6 +51,7 @@ type fetch struct {
 
 	sink      watchedWriter
 	inMemory  bool // is where that leads
+	trails    atomic.Bool
 	shares    []env.Share
 	firstByte time.Duration // after the transfer began
 }
@@ -99,6 +100,8 @@ func (f *fetch) Add(source env.Source) {
 func (f *fetch) Cancel() { f.cancel() }
 
 func (f *fetch) Received() int64 { return f.sink.written.Load() }
+
+func (f *fetch) Trails() bool { return f.trails.Load() }
 
 // forClient answers before it caches: the client waits for no disk.
 func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
@@ -218,7 +221,7 @@ func (f *fetch) pull(w io.Writer, had int) error {
 		return f.blame(spool.ErrBusy)
 	}
 
-	request := bulk.Request{Key: f.key, Size: blob.ChainSize(f.size), Had: had, Sources: f.sources, Class: f.purpose.Class(), Prompt: f.inMemory}
+	request := bulk.Request{Key: f.key, Size: blob.ChainSize(f.size), Had: had, Sources: f.sources, Class: f.purpose.Class(), Prompt: f.inMemory, Trails: &f.trails}
 	report, err := f.Transport.Fetch(f.ctx, request, &f.sink)
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {

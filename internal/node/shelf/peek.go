@@ -98,5 +98,6 @@ func (s *Shelf) takeEnclosed(key blob.Key, size int64, from env.Source, done fun
 type arrived int64
 
 func (arrived) Add(env.Source)    {}
+func (arrived) Trails() bool      { return false }
 func (arrived) Cancel()           {}
 func (a arrived) Received() int64 { return int64(a) }

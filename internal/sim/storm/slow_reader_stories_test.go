@@ -3,13 +3,11 @@ package storm
 import (
 	"testing"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
 // The home offers the blob while it is still fetching it, but soon has all of it. The rest of the time is the reader's own link's.
 func TestACampussFirstReaderOfALargeBlobIsServedOnASlowLink(t *testing.T) {
-	known.Issue(t, "is refused after .* taking too long")
 	h := hallReading(t, 24<<20, 2, 1, whole.Spec{})
 	h.students[0].LimitDownload(10 * oneMegabit)
 	waiting := 1

@@ -71,6 +71,10 @@ func timeFor(size, rate int64) time.Duration { return time.Duration(size * int64
 
 func (t *transfer) Received() int64 { return t.received }
 
+func (t *transfer) Trails() bool {
+	return t.received > 0 && slices.ContainsFunc(t.asked, func(senders uint8) bool { return senders > 0 })
+}
+
 func (t *transfer) Cancel() { t.end(errCancelled) }
 
 func (t *transfer) Add(source env.Source) {

@@ -139,6 +139,8 @@ type Transfer interface {
 	Cancel()
 	// Received counts the bytes that it has brought and proven.
 	Received() int64
+	// Trails reports whether a source had more to send when the latest bytes came.
+	Trails() bool
 }
 
 // Body is the host's handle on a body that it has checked. Storage only passes it on.

@@ -29,6 +29,7 @@ func (h *host) Fetch(_ blob.Key, _ int64, _ env.Purpose, first env.Source, done 
 }
 
 func (h *host) Add(s env.Source)                         { h.sources = append(h.sources, s.ID) }
+func (h *host) Trails() bool                             { return false }
 func (h *host) Cancel()                                  {}
 func (h *host) Send(peer.Time, peer.Contact, []byte) int { return 0 }
 

@@ -100,9 +100,10 @@ func (f *Fetch) BorrowToo(source env.Source, afar bool) {
 	}
 }
 
-// Relayed reports whether such a source was still fetching the body when it made its offer.
+// Relayed reports whether such a source was still fetching the body when it made its offer, and sets the pace:
+// the transfer has had all that it could send.
 func (f *Fetch) Relayed() bool {
-	return slices.ContainsFunc(f.borrowed, func(c candidate) bool { return c.Arriving })
+	return f.transfer != nil && !f.transfer.Trails() && slices.ContainsFunc(f.borrowed, func(c candidate) bool { return c.Arriving })
 }
 
 // Borrows reports whether a node is such a source.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"driftwood/internal/blob"
@@ -64,6 +65,8 @@ type Request struct {
 	Class traffic.Class
 	// Prompt says that the writer never waits for a disk, so that the goroutine which receives a piece may write it.
 	Prompt bool
+	// Trails, if not nil, is told with each piece whether a source has more to send.
+	Trails *atomic.Bool
 }
 
 // Report says how a fetch went, whether or not it succeeded.

@@ -39,7 +39,7 @@ func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Re
 	if request.Size < 0 || request.Size > blob.MaxChainSize {
 		return Report{}, fmt.Errorf("no blob has %d bytes", request.Size)
 	}
-	c := &call{downloads: d, sink: w, prompt: request.Prompt, woken: make(chan struct{}, 1)}
+	c := &call{downloads: d, sink: w, prompt: request.Prompt, trails: request.Trails, woken: make(chan struct{}, 1)}
 	d.calls.Add(1)
 	defer d.calls.Add(-1)
 	d.do(func(now peer.Time) {
@@ -71,6 +71,7 @@ type call struct {
 	*downloads
 	fetch   *pull.Fetch
 	prompt  bool
+	trails  *atomic.Bool
 	woken   chan struct{}
 	sources []peer.Contact
 
@@ -151,6 +152,9 @@ func (c *call) writeSome() (over bool) {
 	c.do(func(peer.Time) {
 		for len(pieces) < mostAtOnce && c.fetch.Ready() {
 			pieces = append(pieces, c.fetch.Take())
+		}
+		if len(pieces) > 0 && c.trails != nil {
+			c.trails.Store(c.fetch.Trails())
 		}
 		stalled, last, more = c.fetch.Stalled(), c.fetch.Taken(), c.fetch.Ready()
 	})

@@ -294,3 +294,22 @@ func TestHeavyLossWithNoQueueDoesNotHoldAllTransfersToACrawl(t *testing.T) {
 	}
 	endsWithin(t, last, time.Second)
 }
+
+func TestAReaderKnowsWhetherItOrItsRelayIsTheSlowOne(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ trunk, link float64 }{{laptop / 10, laptop}, {laptop / 10, laptop / 50}, {lab, laptop / 10}} {
+		n := newNetwork(1)
+		site, holder := n.campus(c.trunk), n.warm(lab, 30*ms)
+		tr := site.add(lab).get(2*twoMB, holder).relay()(site.add(c.link))
+		trailing := 0
+		tr.grew = func() {
+			if tr.Trails() {
+				trailing++
+			}
+		}
+		tr.wait()
+		if slow := c.link < c.trunk; !tr.whole() || slow && trailing < tr.pieces*3/4 || !slow && trailing > tr.pieces/4 {
+			t.Errorf("%+v: it trailed at %d of %d pieces, and got %d bytes", c, trailing, tr.pieces, tr.got)
+		}
+	}
+}

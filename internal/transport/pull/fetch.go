@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -69,6 +70,11 @@ const (
 
 // Taken reports whether the caller has had all the pieces.
 func (f *Fetch) Taken() bool { return f.taken == f.pieces }
+
+// Trails reports whether a source has pieces that are yet to be asked for, or has them all. If none has, relays set the pace.
+func (f *Fetch) Trails() bool {
+	return slices.ContainsFunc(f.streams, func(s *stream) bool { return s.has(min(f.fresh, f.pieces-1)) })
+}
 
 // Stalled reports that the fetch has failed: no source moves it forward.
 func (f *Fetch) Stalled() bool { return f.stalled }
