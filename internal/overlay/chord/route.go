@@ -26,12 +26,19 @@ func (t *Table) Route(target ring.ID, avoid, dead []ring.ID) Hop {
 		return Hop{To: t.port.Self, Owner: true}
 	}
 	if !t.Ring.Arc().Contains(target) && owner.ID != target {
-		self := t.port.Self.ID
-		if e := t.lastBefore(target, avoid, dead); e != nil && e.ID.DistanceTo(target) < self.DistanceTo(target) {
-			return Hop{To: e.Info}
+		if step, ok := t.Toward(target, avoid, dead); ok {
+			return Hop{To: step}
 		}
 	}
 	return Hop{To: owner.Info, Owner: true, Silent: owner.Silent()}
+}
+
+// Toward finds the peer nearest before a target, if that is nearer than the node itself.
+func (t *Table) Toward(target ring.ID, avoid, dead []ring.ID) (peer.Info, bool) {
+	if e := t.lastBefore(target, avoid, dead); e != nil && e.ID.DistanceTo(target) < t.port.Self.ID.DistanceTo(target) {
+		return e.Info, true
+	}
+	return peer.Info{}, false
 }
 
 // Neighbour finds a member of the ring view, unless it has missed a request.

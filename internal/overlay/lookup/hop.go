@@ -114,6 +114,12 @@ func (r *Router) next(now peer.Time, h *hop) peer.Info {
 		case !next.Owner && r.Peers.Silent(now, next.To.ID):
 			h.avoid = append(h.avoid, next.To.ID)
 		case next.Owner && (next.Silent || slices.Contains(h.failed, next.To.ID)) && h.passOver(next.To.ID):
+		case next.Owner && next.To.ID == h.from:
+			// It has just passed the query on, so this node's view has a gap, as a newcomer's does. Sent back, the query would go in a circle.
+			if step, ok := r.Routes.Toward(target, h.avoid, h.dead); ok {
+				return step
+			}
+			return next.To
 		default:
 			return next.To
 		}

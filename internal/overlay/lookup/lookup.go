@@ -37,6 +37,7 @@ const (
 type Routes interface {
 	Placed() bool
 	Route(target ring.ID, avoid, dead []ring.ID) chord.Hop
+	Toward(target ring.ID, avoid, dead []ring.ID) (peer.Info, bool)
 	Relay(target ring.ID, avoid []ring.ID) (peer.Info, bool)
 	Neighbour(id ring.ID) (peer.Info, bool)
 	Doubt(now peer.Time, id ring.ID)

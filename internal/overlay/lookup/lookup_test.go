@@ -50,6 +50,13 @@ func (r *rig) Neighbour(ring.ID) (peer.Info, bool)        { return peer.Info{}, 
 func (r *rig) Doubt(peer.Time, ring.ID)                   {}
 func (r *rig) Relay(ring.ID, []ring.ID) (peer.Info, bool) { return peer.Info{}, false }
 
+// nearer is the rig's peer nearest before any target.
+const nearer = 500
+
+func (r *rig) Toward(_ ring.ID, avoid, _ []ring.ID) (peer.Info, bool) {
+	return info(nearer), !slices.Contains(avoid, nearer)
+}
+
 func (r *rig) Route(_ ring.ID, avoid, dead []ring.ID) chord.Hop {
 	id := ring.ID(1)
 	for slices.Contains(slices.Concat(dead, r.dropped), id) || !r.owners && slices.Contains(avoid, id) {
@@ -125,6 +132,14 @@ func TestASilentHopIsReplacedAfterOneTimeout(t *testing.T) {
 	r.ack(7) // from a peer that was never asked
 	r.run(r.Peers.Timeout(0))
 	r.expectSentTo(t, 1, 2)
+}
+
+func TestAQueryDoesNotGoBackToAPresumedOwnerThatPassedItOn(t *testing.T) {
+	r := newRig()
+	r.owners = true
+	q := query{question: question{target: 5000}, id: 1, origin: info(7).Contact}
+	r.receive(1, rpc.Query, q.Write)
+	r.expectSentTo(t, nearer)
 }
 
 func TestAMemberThatSwallowsALookupIsGoneRound(t *testing.T) {
