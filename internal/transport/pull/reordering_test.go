@@ -3,7 +3,6 @@ package pull
 import (
 	"testing"
 	"time"
-
 )
 
 func TestReorderingIsNotLoss(t *testing.T) {
