@@ -97,7 +97,7 @@ func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
 	}
 	n.Overlay = overlay.New(now, c)
 	n.Link.Resent = n.Overlay.CountResent
-	n.attach(mux.Overlay, n.Overlay)
+	n.attach(mux.Overlay, overheard{n.Overlay, n})
 	n.attach(mux.Lookups, n.Overlay.Router())
 }
 
@@ -105,7 +105,7 @@ func (n *Node) addStorage(self peer.Identity, c storage.Config) {
 	c.Self, c.Overlay, c.Wall = self, n.Overlay, n.Link.Wall
 	c.Rand, c.Ceiling, c.Peers = n.config.NewRand(), n.Mux.Ceiling, n.peers
 	c.Sender = n.sender(mux.Storage)
-	c.InformedOf = func(now peer.Time, key blob.Key) bool { return n.Orders.InformedOf(now, key) }
+	c.InformedOf = func(now peer.Time, key blob.Key) bool { return n.Orders.MayOffer(now, key) }
 	c.Briefed = func(now peer.Time) bool { return n.Orders != nil && n.Orders.Briefed(now) }
 	n.Storage, n.searches = storage.New(c), map[blob.Key]*search{}
 	n.Storage.Health.Warranted = func(now peer.Time, id ring.ID, warrant []byte) bool {
@@ -120,7 +120,7 @@ func (n *Node) Start(now peer.Time, boot storage.Boot) {
 	n.Storage.Inventory.LogStored()
 	n.Orders = orders.New(now, orders.Config{
 		Network: n.config.Authority, Sender: n.sender(mux.Orders), Rand: n.config.NewRand(), Ceiling: n.Mux.Ceiling,
-		Partner: n.Overlay.RandomMember, Founder: boot.Founding == keyindex.Founder,
+		Partner: n.Overlay.RandomMember, Calling: n.Link.Calling, Founder: boot.Founding == keyindex.Founder,
 		Keep: n.config.Host.KeepOrder, KeepSheet: n.config.Host.KeepSheet, Obey: n.obey,
 	})
 	n.attach(mux.Storage, n.Orders.Guard(n.Storage))

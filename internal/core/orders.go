@@ -24,8 +24,7 @@ type Host interface {
 }
 
 const (
-	// A call waits this long at most for the node to catch up with the orders. That usually takes one
-	// round trip, and with no network the node gives up sooner than this.
+	// A call waits this long for the node to catch up with the orders. That usually takes one round trip.
 	catchUpPatience = 4 * time.Second
 	catchUpPoll     = 10 * time.Millisecond
 	longestPoll     = catchUpPatience / 2
@@ -77,6 +76,19 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 	}
 }
 
+// overheard tells the orders who speaks to a layer. Gossip is the first sign that a member is in reach.
+type overheard struct {
+	peer.Layer
+	node *Node
+}
+
+func (l overheard) Receive(now peer.Time, from peer.Identity, message []byte) {
+	l.Layer.Receive(now, from, message)
+	if n := l.node; n.Orders != nil && from.ID != n.Link.Credential.ID {
+		n.Orders.Overhear(now, from.Contact)
+	}
+}
+
 // CatchUp holds a client back while the node may be missing an order other than a takedown. It calls done once.
 func (n *Node) CatchUp(now peer.Time, done func(peer.Time, error)) {
 	n.awaitOrders(now, catchUpPatience, n.Orders.Briefed, done)
@@ -88,11 +100,12 @@ func (n *Node) CatchUpOn(now peer.Time, key blob.Key, done func(peer.Time, error
 }
 
 // awaitOrders counts no gap between two polls as over longestPoll, so that a sleep does not use its patience up.
+// Nor does the time in which the node finds out that it is alone.
 func (n *Node) awaitOrders(now peer.Time, patience time.Duration, knows func(peer.Time) bool, done func(peer.Time, error)) {
 	switch {
 	case knows(now) || n.Orders.Offline(now):
 		done(now, nil)
-	case patience <= 0:
+	case patience <= 0 && !n.Orders.SeemsAlone(now):
 		done(now, ErrCatchingUp)
 	default:
 		n.Orders.Hasten(now)

@@ -59,6 +59,10 @@ type numbered struct {
 
 func (c *call) over(now peer.Time) bool { return now-c.startedAt > 2*callLife }
 
+func (c *call) latelyChallenged(now peer.Time) bool {
+	return c.challenges > 0 && now-c.startedAt <= 10*callLife
+}
+
 func (l *Link) callTo(now peer.Time, to peer.Contact) *call {
 	for _, c := range l.calls {
 		if c.to == to && now-c.startedAt <= callLife {

@@ -114,6 +114,15 @@ func (l *Link) Met(now peer.Time, with peer.Contact) bool {
 	return false
 }
 
+// Calling reports whether some hello may yet be answered, and whether one has lately had a challenge but no welcome.
+// Somebody is there then, though the handshake may take several tries on a slow link.
+func (l *Link) Calling(now peer.Time) (waiting, challenged bool) {
+	for _, c := range l.calls {
+		waiting, challenged = waiting || !c.over(now), challenged || c.latelyChallenged(now)
+	}
+	return waiting, challenged
+}
+
 // Send transmits a message of 1 to MaxSealed bytes, which only the member to.ID will accept.
 // It returns the IP bytes that it cost, or will once it has left. A link does not deliver to itself,
 // but does to a clone: another process with the same credential.

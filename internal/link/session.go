@@ -124,7 +124,7 @@ func (l *Link) sweep(now peer.Time) {
 		return
 	}
 	l.nextSweep = now + sweepInterval
-	l.calls = slices.DeleteFunc(l.calls, func(c *call) bool { return c.over(now) })
+	l.calls = slices.DeleteFunc(l.calls, func(c *call) bool { return c.over(now) && !c.latelyChallenged(now) })
 	l.releaseStale(now)
 	wall := l.Wall(now)
 	for s := range l.sessions.all {

@@ -37,6 +37,7 @@ type pendingAsk struct {
 	probe    bool // it is for the holes below one that was just filled
 	induced  bool // the partner began this exchange
 	repeat   bool
+	peek     bool // it is for the newest takedowns, amid other orders
 }
 
 // hasRoom reports whether the ceiling allows for a full page of a span. If not, orders go one at a time, and seldom:
@@ -81,30 +82,35 @@ func (g *Gossip) chargeAsk(now peer.Time, a pendingAsk, bytes int) {
 // ask sends a ladder, or that of the whole book if there is none.
 func (g *Gossip) ask(now peer.Time, a pendingAsk) {
 	if len(g.asks) == maxAsks {
-		g.asks = slices.Delete(g.asks, 0, 1)
+		g.giveUpOn(max(0, slices.IndexFunc(g.asks, func(a pendingAsk) bool { return !a.promised })))
 	}
 	if a.whole = a.ladder == nil; a.whole {
-		a.ladder = g.book.ladder()
+		a.ladder, a.peek = g.book.ladder(), false
 	}
 	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
 	g.asks = append(g.asks, a)
 	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now, a.ladder[0].span), a.ladder}.encode()))
 }
 
-// expire drops the asks that got no answer. A search that is on the track of news outlives one lost datagram.
+// giveUpOn stops waiting for an ask. Its answer is taken all the same.
+func (g *Gossip) giveUpOn(i int) {
+	a := g.asks[i]
+	a.download = false // which goes on without it
+	g.asks, g.overdue = slices.Delete(g.asks, i, i+1), append(g.overdue[max(0, len(g.overdue)+1-maxOverdue):], a)
+}
+
+// expire gives up on the asks that got no answer. A search that is on the track of news outlives one lost datagram.
 func (g *Gossip) expire(now peer.Time) {
-	all := g.asks
-	g.asks = nil
-	for _, a := range all {
-		if now-a.sentAt <= askLife {
-			g.asks = append(g.asks, a)
-		} else if a.promised && !a.repeat && !a.download && g.mayHurry(now) {
+	for len(g.asks) > 0 && now-g.asks[0].sentAt > g.stretch(askLife) {
+		a := g.asks[0]
+		if g.giveUpOn(0); a.promised && !a.repeat && !a.download && g.mayHurry(now) {
 			if a.repeat = true; a.whole {
 				a.ladder = nil
 			}
 			g.ask(now, a)
 		}
 	}
+	g.overdue = slices.DeleteFunc(g.overdue, func(a pendingAsk) bool { return now-a.sentAt > staleAfter })
 }
 
 // askInTurn asks a node that has spoken first.
@@ -238,11 +244,16 @@ func (g *Gossip) take(now peer.Time, orders []member.Order, tell bool) (news []m
 
 // receivePage reports whether the page answers an ask.
 func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
-	i := slices.IndexFunc(g.asks, func(a pendingAsk) bool { return a.nonce == p.nonce && a.to.ID == from.ID })
+	isAnswered := func(a pendingAsk) bool { return a.nonce == p.nonce && a.to.ID == from.ID }
+	among := &g.asks
+	if !slices.ContainsFunc(g.asks, isAnswered) {
+		among = &g.overdue
+	}
+	i := slices.IndexFunc(*among, isAnswered)
 	if i < 0 {
 		return false
 	}
-	asked := g.asks[i]
+	asked := (*among)[i]
 	backlog := p.more || asked.download && asked.ladder[0].ofTakedowns() // which is no rumour
 	learnt, genuine := g.take(now, p.orders, !backlog)
 	news := 0
@@ -254,20 +265,17 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 	}
 	if g.chargeAsk(now, asked, from.Cost); !genuine {
 		// The ask stays open, and unanswerable, so that a forger is not soon asked again: each forgery costs a signature check.
-		g.asks[i].nonce, g.asks[i].promised = g.config.Rand.Uint32(), false
+		(*among)[i].nonce, (*among)[i].promised = g.config.Rand.Uint32(), false
 		return true
 	}
-	g.asks = slices.Delete(g.asks, i, i+1)
-	g.heard(now)
+	*among = slices.Delete(*among, i, i+1)
 	g.noteLeads(now, from.Contact, p)
-	if asked.whole && p.informed {
-		g.witness(now, from.ID, asked.ladder, p.agreed)
-	}
+	g.noteAnswer(now, asked, p)
 	// A download ends here unless this page shows that there is more. A partner that is itself behind is no judge of that.
-	if asked.download && (p.informed && !p.lacking || p.rung < len(asked.ladder) || now-g.learntAt > promiseLife) {
+	if asked.download && (p.informed && !p.lacking || p.rung < len(asked.ladder) || !g.isPatient(now)) {
 		g.missing, g.settleAt, g.witnessed = span{}, now+settleTime, nil
 	}
-	next := pendingAsk{to: asked.to, follows: true, promised: true, induced: asked.induced}
+	next := pendingAsk{to: asked.to, follows: true, promised: true, induced: asked.induced, peek: asked.peek}
 	switch {
 	case p.rung >= len(asked.ladder) && asked.probe && !g.downloading() && g.mayHurry(now):
 		next.promised = false
@@ -281,7 +289,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 			break
 		}
 		// A partner that keeps saying so, and gives nothing, holds the node up only for a while.
-		next.download, next.promised = asked.download, now-g.learntAt < promiseLife
+		next.download, next.promised = asked.download, g.isPatient(now)
 		next.ladder = g.book.split(s)
 		g.ask(now, next)
 	case p.more && len(p.orders) == 0: // the partner has no room for a large takedown
@@ -300,11 +308,45 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		next.promised = news > 0
 		g.ask(now, next)
 	}
+	g.peek(now, asked, p, news > 0)
 	if asked.download && !g.downloading() && !g.informed {
 		g.nextAsk = now
 	}
 	g.notice(now)
 	return true
+}
+
+// noteAnswer takes what an answer shows of how far the node has caught up.
+func (g *Gossip) noteAnswer(now peer.Time, asked pendingAsk, p page) {
+	if asked.whole && p.rung >= len(asked.ladder) {
+		g.comparedAt = max(g.comparedAt, asked.sentAt)
+	}
+	if asked.sentAt < g.awakeSince {
+		return
+	}
+	g.heard(now)
+	g.noteTrip(now, now-asked.sentAt)
+	if delete(g.owing, asked.to.ID); !g.informed && !g.briefed {
+		g.answered[asked.to.ID] = true
+	}
+	if asked.whole && p.informed {
+		g.witness(now, asked.to.ID, asked.ladder, p.agreed)
+	}
+}
+
+// peek asks for the newest takedowns alone. A partner names only the first rung that differs, so a backlog of other orders hides them.
+func (g *Gossip) peek(now peer.Time, asked pendingAsk, p page, hadNews bool) {
+	short := p.has - g.book.takedowns()
+	isHidden := p.rung < len(asked.ladder) && !asked.ladder[p.rung].ofTakedowns() && (p.more || asked.ladder[p.rung].count > 0)
+	gap := calmPeriod // as many takedowns need not be the same ones
+	if short > 0 {
+		gap = pulse
+	}
+	if isHidden && p.has > 0 && now-g.peekedAt >= gap || asked.peek && hadNews && short > 0 && short <= recent {
+		g.peekedAt = now
+		newest := slices.DeleteFunc(slices.Clone(g.book.ladder()), func(r rung) bool { return !r.ofTakedowns() || r.count > 2*recent })
+		g.ask(now, pendingAsk{to: asked.to, ladder: newest, follows: true, induced: asked.induced, peek: true})
+	}
 }
 
 // download goes on with a span of which a page has come. The node fetches one at a time, the other kinds before takedowns.
@@ -314,7 +356,7 @@ func (g *Gossip) download(now peer.Time, next pendingAsk, rest span, news int) {
 		return
 	}
 	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.download })
-	g.missing, g.resumeAt, g.witnessed = rest, now+resumeAfter, nil
+	g.missing, g.resumeAt, g.witnessed = rest, now+g.stretch(resumeAfter), nil
 	if news >= pageRoom/2 && g.hasRoom(now, rest) {
 		next.download, next.ladder = true, g.book.split(rest)
 		g.ask(now, next)
@@ -326,7 +368,7 @@ func (g *Gossip) overtakes(a pendingAsk) bool { return g.downloading() && !a.dow
 
 // searching reports whether a search among the takedowns is under way, and likely to bring some. A second would find the same.
 func (g *Gossip) searching(now peer.Time) bool {
-	return now-g.learntAt < promiseLife && slices.ContainsFunc(g.asks, func(a pendingAsk) bool {
+	return g.isPatient(now) && slices.ContainsFunc(g.asks, func(a pendingAsk) bool {
 		return a.ladder[0].ofTakedowns() && now-a.sentAt < eagerPeriod
 	})
 }
@@ -341,7 +383,7 @@ func (g *Gossip) resume(now peer.Time) {
 	}
 	if partner, ok := g.partner(now); ok {
 		g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.download })
-		g.resumeAt = now + resumeAfter
+		g.resumeAt = now + g.stretch(resumeAfter)
 		g.ask(now, pendingAsk{to: partner, ladder: g.book.split(g.missing), follows: true, download: true})
 	}
 }

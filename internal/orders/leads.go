@@ -22,8 +22,10 @@ const (
 	slowLeadGap = 20 * time.Second
 	// lagPatience is how long an informed node serves while it fetches. A few hundred keys have mostly come by then.
 	lagPatience = 3 * time.Second
-	// leadTries is how often a key's leads are asked before it does without their word. That takes a second and a half.
+	// leadTries is how often a key's leads are asked before it does without their word.
 	leadTries = 6
+	// leadPatience is how long it awaits them at the least.
+	leadPatience = leadTries * eagerPeriod
 )
 
 type lead struct {

@@ -75,7 +75,7 @@ func (ls *lists) hurry(now peer.Time) {
 }
 
 // catchUp is for a node that may have missed lists. It is behind for as long as there is a sign that their sheets will come.
-func (ls *lists) catchUp(now peer.Time) { ls.behindUntil = max(ls.behindUntil, now+listPatience) }
+func (ls *lists) catchUp(until peer.Time) { ls.behindUntil = max(ls.behindUntil, until) }
 
 func (ls *lists) isBehind(now peer.Time) bool { return len(ls.partial) > 0 && now < ls.behindUntil }
 

@@ -55,6 +55,8 @@ const (
 	// askLife and maxAsks bound the exchanges under way. A node seldom has more than two.
 	askLife = 2 * time.Second
 	maxAsks = 16
+	// maxOverdue bounds those whose answers are still taken, for staleAfter. It is eight seconds of eager rounds.
+	maxOverdue = 8 * maxAsks
 )
 
 // Config joins a Gossip to its surroundings.
@@ -65,6 +67,8 @@ type Config struct {
 	Ceiling *upkeep.Ceiling
 	// Partner draws a live member. It is cheapest if the link has a session with it.
 	Partner func() (peer.Info, bool)
+	// Calling is link.Link.Calling.
+	Calling func(peer.Time) (waiting, challenged bool)
 	// Founder says that the node starts a new network, so there is nothing that it can have missed.
 	Founder bool
 
@@ -83,6 +87,16 @@ type Gossip struct {
 	lists  lists
 	asks   []pendingAsk
 
+	overdue  []pendingAsk  // nothing waits for these any more
+	trip     time.Duration // the longest that an answer has lately taken, at tripAt
+	tripAt   peer.Time
+	owing    map[ring.ID]peer.Time // when each last spoke, of the members that were asked and are not among the answered
+	answered map[ring.ID]bool      // while it was not briefed
+	spokenAt peer.Time             // when any member last spoke, likewise
+
+	freezingSince peer.Time // when the latest row of short sleeps began
+	comparedAt    peer.Time // when it last asked a partner that had nothing more
+
 	missing  span           // of the download, or zero
 	resumeAt peer.Time      // when to go on with it, unless a page comes
 	haste    peer.Allowance // bytes of asks that the ceiling has no room for
@@ -96,6 +110,7 @@ type Gossip struct {
 	nextPulse peer.Time
 	nextAsk   peer.Time
 	askedAt   peer.Time
+	peekedAt  peer.Time
 	rumours   int // partners yet to be told
 	hastened  int // asks, since it last fell behind
 
@@ -115,7 +130,7 @@ type Gossip struct {
 
 // New returns a Gossip that knows no orders.
 func New(now peer.Time, config Config) *Gossip {
-	g := &Gossip{config: config, lists: newLists(), nextPulse: now, awakeSince: now, alone: config.Founder}
+	g := &Gossip{config: config, lists: newLists(), nextPulse: now, awakeSince: now, freezingSince: peer.Never, alone: config.Founder}
 	g.haste = peer.Allowance{Rate: 100, Burst: 4000}                      // a rumour at once, and a quarter of what the ceiling leaves over
 	g.trickle = peer.Allowance{Rate: 250, Burst: 2000}                    // an order every few seconds, so that they never stop
 	g.hashing = peer.Allowance{Rate: 8 * MaxOrders, Burst: 8 * MaxOrders} // a few hundredths of a core
@@ -143,6 +158,8 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 	g.obey(now, order)
 	if order.Kind == member.TakedownList && g.informed {
 		g.lists.newUntil = now + newFor
+	} else if order.Kind == member.TakedownList {
+		g.lists.catchUp(now + g.stretch(listPatience))
 	}
 	if !order.IsTakedown() { // there may be more
 		g.briefAt = now + settleTime
@@ -195,61 +212,31 @@ func (g *Gossip) Informed(now peer.Time) bool {
 	return g.informed || g.alone
 }
 
-// Guard returns a layer that hears nothing until the node is briefed. To others it is still asleep,
-// which is always safe. Whoever speaks to it meanwhile is asked for the news.
-// The layer must hand out no blob without InformedOf.
-func (g *Gossip) Guard(layer peer.Layer) peer.Layer { return guarded{layer, g} }
-
-type guarded struct {
-	peer.Layer
-	gossip *Gossip
-}
-
-func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
-	g := l.gossip
-	briefed := g.Briefed(now)
-	if g.heard(now); briefed {
-		l.Layer.Receive(now, from, message)
-	} else if !g.downloading() {
-		g.askInTurn(now, from.Contact)
-	}
-}
-
-// Offline reports that the node has tried for some seconds to catch up, in vain. Its own user may
-// then as well read what it has.
-func (g *Gossip) Offline(now peer.Time) bool {
-	patience := offlineAfter
-	if g.lacks() {
-		patience = staleAfter
-	}
-	return !g.Informed(now) && now-max(g.awakeSince, g.heardAt) > patience
-}
-
 // notice comes first in every call, since any of them may be the first after a sleep.
 func (g *Gossip) notice(now peer.Time) {
 	switch {
 	case now > g.nextPulse+oversleep:
-		g.nextPulse, g.awakeSince, g.asks = now, now, nil
-		g.fallBehind(now)
+		g.wake(now)
 	case (g.informed || g.briefed) && now-g.heardAt > staleAfter:
 		g.fallBehind(now)
 	case !g.informed:
 		if !g.briefed {
 			g.lists.hurry(now)
-			g.lists.catchUp(now)
+			g.lists.catchUp(now + g.stretch(listPatience))
 		}
-		settled := g.briefers.enough(now) || now >= g.briefAt && g.expects(bottom)
+		owed := g.isOwed(now)
+		settled := g.briefers.enough(now) || now >= g.briefAt && g.expects(bottom) && !owed
 		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || settled && !g.expects(middle)
 		g.behindAt = now
 		// Amid a large takedown all partners may be behind alike, and the rest still to come.
-		settled = now >= g.settleAt && !g.expects(bottom) && (len(g.witnessed) > 0 || now >= g.slowUntil)
+		settled = now >= g.settleAt && !g.expects(bottom) && (len(g.witnessed) > 0 || now >= g.slowUntil && !owed)
 		g.informed = !g.hasLeads(now) && !g.downloading() && (len(g.witnessed) == witnesses || settled)
 	}
 }
 
 // believes reports whether a partner's mere word that it has more takedowns still holds the node up.
 func (g *Gossip) believes(now peer.Time) bool {
-	return now-g.learntAt <= promiseLife || now < g.slowUntil
+	return g.isPatient(now) || now < g.slowUntil
 }
 
 // lacks reports whether the node knows that there are orders which it has yet to fetch.
@@ -271,7 +258,7 @@ func (g *Gossip) heard(now peer.Time) {
 }
 
 func (g *Gossip) fallBehind(now peer.Time) {
-	g.hastened = 0
+	g.hastened, g.owing, g.answered = 0, map[ring.ID]peer.Time{}, map[ring.ID]bool{}
 	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
 	g.briefed, g.briefers, g.briefAt, g.inquiries, g.learntAt = false, tally{}, peer.Never, map[tag]*inquiry{}, now
 }
@@ -302,7 +289,7 @@ func (g *Gossip) Tick(now peer.Time) {
 	}
 	switch g.askedAt = now; {
 	case (g.rumours > 0 || behind) && g.mayHurry(now):
-		g.nextAsk = now + eagerPeriod
+		g.nextAsk = now + max(eagerPeriod, g.trip/4)
 	case g.rumours > 0 || !g.informed || now-g.heardAt > 2*calmPeriod:
 		g.nextAsk = now + pulse
 	default:

@@ -39,6 +39,7 @@ type fleet struct {
 type letter struct {
 	from, to *node
 	message  []byte
+	dueAt    peer.Time
 }
 
 type node struct {
@@ -46,6 +47,8 @@ type node struct {
 	fleet          *fleet
 	id             ring.ID
 	asleep, cutOff bool
+	calling        bool
+	delay          time.Duration // of its link, each way
 	kept, obeyed   []member.Order
 	sheets         []member.Sheet
 	bytes          int // sent and received, with the headers of IPv4 and of a session
@@ -77,6 +80,7 @@ func (n *node) start(founder bool) {
 			id := (int(n.id) + 1 + f.dice.IntN(max(others, 1))) % len(f.nodes)
 			return peer.Info{Contact: peer.Contact{ID: ring.ID(id)}}, others > 0
 		},
+		Calling:   func(peer.Time) (bool, bool) { return n.calling, false },
 		Keep:      func(o member.Order) { n.kept = append(n.kept, o) },
 		KeepSheet: func(s member.Sheet) { n.sheets = append(n.sheets, s) },
 		Obey:      func(_ peer.Time, o member.Order) { n.obeyed = append(n.obeyed, o) },
@@ -95,7 +99,7 @@ func (n *node) Send(_ peer.Time, to peer.Contact, message []byte) int {
 	}
 	receiver, cost := n.fleet.nodes[to.ID], 28+link.Overhead+1+len(message)
 	n.bytes, receiver.bytes = n.bytes+cost, receiver.bytes+cost
-	n.fleet.flying = append(n.fleet.flying, letter{n, receiver, bytes.Clone(message)})
+	n.fleet.flying = append(n.fleet.flying, letter{n, receiver, bytes.Clone(message), n.fleet.now + max(n.delay, receiver.delay)})
 	return cost
 }
 
@@ -104,7 +108,9 @@ func (f *fleet) step() {
 	letters := f.flying
 	f.flying = nil
 	for _, l := range letters {
-		if !l.to.asleep && !l.to.cutOff && !l.from.cutOff && f.dice.Float64() >= f.loss {
+		if l.dueAt > f.now {
+			f.flying = append(f.flying, l)
+		} else if !l.to.asleep && !l.to.cutOff && !l.from.cutOff && f.dice.Float64() >= f.loss {
 			l.to.Receive(f.now, peer.Identity{Contact: peer.Contact{ID: l.from.id, Addr: somewhere}, Cost: 28 + link.Overhead + 1 + len(l.message)}, l.message)
 		}
 	}

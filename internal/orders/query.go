@@ -74,7 +74,7 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 		return true
 	}
 	q := g.inquiries[tagOf(key)]
-	if q == nil || now-q.beganAt > inquiryLife {
+	if q == nil || g.isOver(now, q) {
 		if q == nil && len(g.inquiries) == maxInquiries {
 			return false
 		}
@@ -85,10 +85,14 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 		return true
 	}
 	// With leads it knows where the longest book is, and need not go on looking for a partner that has all.
-	witnessed := q.enough(now) || len(q.lacking.ids) > 0 && now-q.lacking.firstAt >= inquiryPatience ||
+	witnessed := q.enough(now) || len(q.lacking.ids) > 0 && now-q.lacking.firstAt >= g.stretch(inquiryPatience) ||
 		len(g.leads.proved) > 0 && q.whole && len(q.ids)+len(q.lacking.ids) >= witnesses
 	unheard := slices.DeleteFunc(slices.Clone(g.leads.all()), func(l lead) bool { return slices.Contains(q.heard, l.ID) })
-	if witnessed && (len(unheard) == 0 || q.rounds > leadTries) {
+	patience := reachTime
+	if q.whole { // so the leads probably boast
+		patience = leadPatience
+	}
+	if witnessed && (len(unheard) == 0 || now-q.beganAt >= g.stretch(patience) && q.rounds > leadTries) {
 		g.leads.giveUp(now, unheard)
 		q.done = true
 		return true
@@ -108,6 +112,15 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 	return false
 }
 
+// isOver leaves an inquiry the time to hear one partner, and then to wait for a better one, or for its leads.
+func (g *Gossip) isOver(now peer.Time, q *inquiry) bool {
+	life := max(inquiryLife, 5*g.trip)
+	if !q.done && !q.whole {
+		life += reachTime
+	}
+	return now-q.beganAt > life
+}
+
 func (g *Gossip) query(now peer.Time, q *inquiry, to peer.Contact) {
 	m := query{nonce: q.nonce, tag: tagIn(q.nonce)}
 	m.sheets = len(g.lists.leaves[m.tag])
@@ -124,7 +137,7 @@ func tagIn(nonce uint32) tag { return tag{byte(nonce >> 8), byte(nonce)} }
 func (g *Gossip) ClientBytes() int64 { return g.clientBytes }
 
 func (g *Gossip) forgetInquiries(now peer.Time) {
-	maps.DeleteFunc(g.inquiries, func(_ tag, q *inquiry) bool { return now-q.beganAt > inquiryLife })
+	maps.DeleteFunc(g.inquiries, func(_ tag, q *inquiry) bool { return g.isOver(now, q) })
 }
 
 func (g *Gossip) answerQuery(now peer.Time, asker peer.Contact, q query) (cost int) {

@@ -1,6 +1,6 @@
 # A takedown waited behind other orders
 
-**Open.** All figures are simulated, at 80059352.
+All figures are simulated, at 80059352.
 
 **How it showed.** Storm 53002663 broke "takedowns hold". A takedown was given behind a cut, 26 s before the calm. 115 s into the calm some of the 88 nodes still lacked it.
 
@@ -18,6 +18,7 @@ No node served the blob once it had the order, and nothing was lost.
 
 **What ends it.** Time. Every node had the order, and no copy was left, 125 s into the calm. That is 10 s after the judge gave up. The rest of the storm kept every promise.
 
-**A fix that was not tried.** Let the newest 16 takedowns, which have a rung of their own once there are many, go before a backlog of other orders. They would hold a revocation up by a few pages.
+**Fix.** When an answer shows a backlog of other orders, the node also asks for the newest takedowns alone: once a second if the partner counts more, and otherwise every five.
+That costs one small exchange each time, and no message changes.
 
 **Test.** `TestATakedownCrossesAHealedCutInTimeBehindManyOtherOrders` puts 200 write-offs ahead of a takedown, and keeps every node's room used up. It failed on 4 seeds of 4, and without the write-offs passed on 3 of 3.

@@ -32,3 +32,6 @@ Only that seed shows it: 66 others passed just before. Nodes that share a proces
 
 **Cost.** In an overload a get that would have brought its blob after ten seconds or more now gets 503, and what it had received is lost. That holds for a file that is being played, too.
 A get during which the node itself was paused for over a second may get 503. No format or message has changed.
+
+**The test's own host still fails about one seed in 128.** Of seeds 1 to 128, seed 110 failed (11.0 s) before a change to the orders, and seed 8 (10.7 s) after it. A later change elsewhere dealt them anew, and the test's sixteen pass again. So any change of protocol may fail it.
+The late gets had not waited for orders. They began with no lag, and their node then stood still for seconds. To end a get sooner when its alarms ring late changed nothing, and was not kept.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
@@ -14,7 +13,6 @@ import (
 
 // See journal/bugs/a-takedown-waited-behind-other-orders.md.
 func TestATakedownCrossesAHealedCutInTimeBehindManyOtherOrders(t *testing.T) {
-	known.Issue(t, "lacks the takedown")
 	const otherOrders = 200
 	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
 	b := s.Stock(1, stockedBlob)[0]

@@ -1,0 +1,115 @@
+package orders
+
+import (
+	"maps"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// A slow partner is in reach. So an answer counts however late it is, every wait stretches with the round trips
+// that the node has seen, and no timer ends a comparison while a member that has spoken has yet to answer.
+
+const (
+	// reachTime is the longest round trip: a member that is silent for longer is out of reach. The link gives a handshake no longer.
+	reachTime = 6 * time.Second
+	// longestFreeze is the longest sleep of a node that keeps freezing, and its longest time awake.
+	longestFreeze = 10 * time.Second
+)
+
+// noteTrip takes the time that an answer took. The longest of late counts.
+func (g *Gossip) noteTrip(now peer.Time, took time.Duration) {
+	if took = min(took, reachTime); took >= g.trip || now-g.tripAt > staleAfter {
+		g.trip, g.tripAt = took, now
+	}
+}
+
+// stretch makes a wait long enough for a handshake and an answer.
+func (g *Gossip) stretch(wait time.Duration) time.Duration { return max(wait, 2*g.trip) }
+
+// isPatient reports whether a promise that has brought no order still holds. It outlasts the longest search.
+func (g *Gossip) isPatient(now peer.Time) bool { return now-g.learntAt <= max(promiseLife, 7*g.trip) }
+
+// Overhear is told of a member that speaks to another layer. A node that is not briefed asks it for the news, and awaits the answer.
+func (g *Gossip) Overhear(now peer.Time, speaker peer.Contact) {
+	if g.Briefed(now) {
+		return
+	}
+	if now-g.spokenAt > promiseLife { // a cut has healed
+		g.learntAt = now
+	}
+	if g.spokenAt = now; !g.downloading() && !g.answered[speaker.ID] {
+		g.askInTurn(now, speaker)
+	}
+	if g.awaits(speaker.ID) && !g.answered[speaker.ID] {
+		g.owing[speaker.ID] = now
+	}
+}
+
+// isOwed reports whether an answer may still be on its way from a member in reach.
+func (g *Gossip) isOwed(now peer.Time) bool {
+	maps.DeleteFunc(g.owing, func(_ ring.ID, spokeAt peer.Time) bool { return now-spokeAt > reachTime })
+	waiting, challenged := g.config.Calling(now)
+	awake := now - g.awakeSince // which bounds the wait, as anybody on the path can forge a challenge
+	return len(g.owing) > 0 && g.isPatient(now) || waiting && awake <= reachTime || challenged && awake <= staleAfter
+}
+
+// wake begins the comparison anew. Answers to earlier asks still bring orders, but say nothing of the time since.
+func (g *Gossip) wake(now peer.Time) {
+	if now-g.nextPulse > longestFreeze || g.nextPulse-g.awakeSince > longestFreeze || g.freezingSince == peer.Never {
+		g.freezingSince = now
+	}
+	for len(g.asks) > 0 {
+		g.giveUpOn(0)
+	}
+	g.nextPulse, g.awakeSince = now, now
+	g.fallBehind(now)
+}
+
+// keepsUp reports whether the node has kept freezing for a while, and still compares orders. It may never be awake for a
+// whole comparison, but it lags no more than a node on a slow link. So it works for other nodes, or it would repair nothing.
+func (g *Gossip) keepsUp(now peer.Time) bool {
+	return g.comparedAt >= g.freezingSince && g.awakeSince-g.freezingSince > longestFreeze && now-g.comparedAt <= staleAfter &&
+		!g.lacks() && !g.lists.isBehind(now)
+}
+
+// MayOffer is InformedOf for a blob that goes to another node, which checks the key against its own orders too.
+func (g *Gossip) MayOffer(now peer.Time, key blob.Key) bool {
+	return g.InformedOf(now, key) || g.keepsUp(now)
+}
+
+// Guard returns a layer that hears nothing until the node is briefed, unless it keeps up. To others it is still asleep,
+// which is always safe. The layer must hand out no blob without MayOffer.
+func (g *Gossip) Guard(layer peer.Layer) peer.Layer { return guarded{layer, g} }
+
+type guarded struct {
+	peer.Layer
+	gossip *Gossip
+}
+
+func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
+	g := l.gossip
+	if g.Briefed(now) {
+		g.heard(now)
+	} else if g.Overhear(now, from.Contact); !g.keepsUp(now) {
+		return
+	}
+	l.Layer.Receive(now, from, message)
+}
+
+// SeemsAlone reports that nobody has spoken for some seconds, and the node will be Offline unless a first answer is on its way.
+func (g *Gossip) SeemsAlone(now peer.Time) bool {
+	return now-max(g.awakeSince, g.spokenAt, g.heardAt) > offlineAfter && now-g.awakeSince <= reachTime
+}
+
+// Offline reports that the node has tried for some seconds to catch up, and nobody is in reach. Its own user may
+// then as well read what it has.
+func (g *Gossip) Offline(now peer.Time) bool {
+	patience := g.stretch(offlineAfter)
+	if g.lacks() {
+		patience = staleAfter
+	}
+	return !g.Informed(now) && now-max(g.awakeSince, g.heardAt) > patience && !g.isOwed(now)
+}

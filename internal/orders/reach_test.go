@@ -1,0 +1,113 @@
+package orders
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// onSlowLinks tries some delays each way.
+func onSlowLinks(t *testing.T, test func(*testing.T, time.Duration)) {
+	for _, delay := range []time.Duration{700 * time.Millisecond, 1200 * time.Millisecond, 2800 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) { test(t, delay) })
+	}
+}
+
+func TestEveryKindOfOrderCrossesASlowLinkBothWays(t *testing.T) {
+	onSlowLinks(t, func(t *testing.T, delay time.Duration) {
+		for desk := range 2 {
+			f := newFleet(7)
+			f.nodes[0].delay = delay
+			orders := append(member.WriteOffsOf([]ring.ID{90}), member.Revocation(91), member.WithdrawalOf(1), member.TakedownOf(blob.Key{1}))
+			for _, order := range orders {
+				f.nodes[desk].Submit(f.now, f.sign(order))
+			}
+			writ := f.erasure(someKeys(100))
+			f.nodes[desk].SubmitWrit(f.now, writ)
+			t.Log(f.await(t, 40*time.Second, func(n *node) bool { return n.Len() == len(orders)+1 && hasList(writ)(n) }))
+		}
+	})
+}
+
+// The oldest of many takedowns comes last, so the node must ask about that key.
+func TestANodeThatReturnsOnASlowLinkServesNothingThatWasTakenDown(t *testing.T) {
+	onSlowLinks(t, func(t *testing.T, delay time.Duration) {
+		for _, all := range [][]member.Order{takedowns(0, 1), backlog()} {
+			f := newFleet(6)
+			f.restoreEverywhere(all)
+			n, began := f.add(), f.now
+			n.delay, n.calling = delay, true
+			for !n.Offline(f.now) && !n.InformedOf(f.now, all[0].Key()) {
+				if f.step(); f.now-began > time.Minute {
+					t.Fatalf("with %d takedowns it never answers", len(all))
+				}
+			}
+			if !n.book.has(all[0]) {
+				t.Errorf("with %d takedowns it serves the blob after %v", len(all), f.now-began)
+			}
+			f.await(t, 30*time.Second, func(n *node) bool { return n.InformedOf(f.now, blob.Key{0, 200}) })
+		}
+	})
+}
+
+func TestAMemberThatSpeaksAndNeverAnswersHoldsANodeUpOnlyForAWhile(t *testing.T) {
+	f := newFleet(2)
+	n, began := f.nodes[0], f.now
+	f.nodes[1].asleep = true
+	for n.start(false); !n.Offline(f.now); f.step() {
+		if n.Guard(new(listener)).Receive(f.now, peer.Identity{Contact: peer.Contact{ID: 1}}, nil); n.Briefed(f.now) {
+			t.Fatal("it is briefed, and has compared its orders with nobody")
+		}
+		if f.now-began > promiseLife+pulse {
+			t.Fatal("its own user still waits")
+		}
+	}
+}
+
+func TestANodeThatKeepsFreezingHearsOthersAndStillLearnsOrders(t *testing.T) {
+	f := newFleet(6)
+	n := f.nodes[0]
+	hearsAfter := func(sleep time.Duration) bool {
+		n.asleep = true
+		f.run(sleep)
+		n.asleep = false
+		var layer listener
+		n.Guard(&layer).Receive(f.now, peer.Identity{Contact: peer.Contact{ID: 1}}, nil)
+		if n.InformedOf(f.now, blob.Key{}) {
+			t.Error("it serves its own user before it has asked anybody")
+		}
+		f.run(4 * step)
+		return layer.heard > 0
+	}
+	const freeze = 3500 * time.Millisecond
+	for i, want := range []bool{false, false, false, true, true} {
+		f.nodes[1].Submit(f.now, f.sign(member.Revocation(ring.ID(90+i))))
+		if got := hearsAfter(freeze); got != want || n.Len() != i+1 {
+			t.Errorf("after freeze %d it has %d orders, and hears: %v", i+1, n.Len(), got)
+		}
+	}
+	if hearsAfter(15 * time.Second) {
+		t.Error("it hears at once after a long sleep")
+	}
+}
+
+// The node's other partners are near, and as far behind as it is.
+func TestALeadThatHasBecomeSlowIsAwaited(t *testing.T) {
+	f := amidTakedowns(0)
+	n, order := f.nodes[1], backlog()[1000]
+	for _, other := range f.nodes[1:] {
+		if other.book.has(order) {
+			t.Fatal("the order has spread already")
+		}
+	}
+	f.nodes[0].delay = 1200 * time.Millisecond
+	f.await(t, 10*time.Second, func(m *node) bool { return m != n || n.InformedOf(f.now, order.Key()) })
+	if !n.book.has(order) {
+		t.Error("it would serve a blob that is down")
+	}
+}
