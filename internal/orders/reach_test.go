@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -109,5 +110,17 @@ func TestALeadThatHasBecomeSlowIsAwaited(t *testing.T) {
 	f.await(t, 10*time.Second, func(m *node) bool { return m != n || n.InformedOf(f.now, order.Key()) })
 	if !n.book.has(order) {
 		t.Error("it would serve a blob that is down")
+	}
+}
+
+func TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown(t *testing.T) {
+	known.Issue(t, "it would serve the blob")
+	f := newFleet(6)
+	f.restoreEverywhere(takedowns(0, 1))
+	n := f.add()
+	n.delay, n.calling = 3250*time.Millisecond, true
+	f.await(t, time.Minute, func(m *node) bool { return m.Offline(f.now) || m.Len() == 1 })
+	if n.Len() == 0 {
+		t.Error("it would serve the blob")
 	}
 }

@@ -1,4 +1,4 @@
-# A returning node served a taken-down blob
+# A returning node served a taken-down blob (partly open)
 
 **Found by** an independent test on real processes.
 
@@ -18,6 +18,6 @@ A lead is awaited for six seconds, unless a partner that has every order has ans
 
 **Cost.** A node with no network serves its own user after six seconds, where it took three. After a power cut of everybody, nodes that greet a dead machine settle after six seconds, where they took two. A get may wait six seconds for a dead lead. No message changes.
 
-**Left.** Members that send nothing for six seconds look like no network, and the link gives up a hello then. At round trips of 5.6 s one real run of two served the blob for half a second, just after those six. That was not traced. All runs at 1.4 to 4 s held.
+**Left.** Members that send nothing for six seconds look like no network, and the link gives up a hello then. At round trips of 5.6 s one real run of two served the blob for half a second, just after those six. That was not traced. All runs at 1.4 to 4 s held. The marked test is `TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown`.
 
 **Tests.** `TestALabThatReturnsOnASlowLinkServesNothingThatWasTakenDown`, and `reach_test.go` in `internal/orders`.
