@@ -32,6 +32,7 @@ const (
 // folder is the open data folder.
 type folder struct {
 	fs    *vfs.Watchdog
+	mount vfs.Mount
 	spool *spool.Spool
 	store *store.Store
 	cache *cache.Cache
@@ -60,7 +61,7 @@ func claimFolder(config Config) (_ *folder, err error) {
 			return nil, err
 		}
 	}
-	f := &folder{fs: vfs.Watch(config.Disk)}
+	f := &folder{fs: vfs.Watch(config.Disk), mount: vfs.MountOf(config.Disk, ".")}
 	if err := disk.CheckFormat(f.fs); err != nil { // first, since a folder of format 1 is always another network's too
 		return nil, err
 	}
@@ -78,6 +79,9 @@ func claimFolder(config Config) (_ *folder, err error) {
 // check returns nil if the folder is still the one that its path names, and still this process's alone.
 func (f *folder) check() error {
 	err := f.fs.CheckPath()
+	if err != nil && f.mount.Check() == vfs.ErrUnmounted {
+		err = vfs.ErrUnmounted
+	}
 	if err == nil && !f.fs.Hangs() {
 		err = f.keepLocked()
 	}

@@ -14,13 +14,15 @@ import (
 // A node works on the folder that it opened. If the path of the data folder comes to name another, as when a disk is mounted
 // late or comes back, no sync succeeds any more (vfs.ErrMoved). The node then starts anew on that other folder, and takes along what it had.
 
-// absentDiskPatience is how long an empty folder that was not mounted there is taken for the bare mount point of a disk that will come back.
+// absentDiskPatience is how long an empty folder that was not mounted there is left alone, since the old one may come back.
+// What is known to be a bare mount point is never taken.
 const absentDiskPatience = time.Minute
 
 // folderWatch belongs to the one goroutine that looks at the path.
 type folderWatch struct {
-	lostAt  time.Time
-	refusal string
+	lostAt     time.Time
+	refusal    string
+	bequeathed bool
 }
 
 // watchFolder does not block, and does not wait for the old disk: that may hang for good while the path names a sound one.
@@ -37,6 +39,15 @@ func (n *Node) watchFolder() {
 		} else if w.lostAt.IsZero() {
 			w.lostAt = time.Now()
 			n.log.Warn("taking no puts until the data folder can be opened again", "why", lost)
+		}
+		if lost == vfs.ErrUnmounted {
+			if !w.bequeathed {
+				w.bequeathed = true
+				if bare, err := vfs.OS(n.config.DataDir); err == nil { // or else no node can start there either
+					n.folder.store.Bequeath(bare)
+				}
+			}
+			return
 		}
 		if time.Since(w.lostAt) < absentDiskPatience && !disk.IsClaimedAt(n.config.DataDir) && !vfs.IsCovered(n.Disk()) {
 			return

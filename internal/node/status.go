@@ -151,14 +151,14 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	} else if n.journal.failure != nil {
 		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)
 	} else if !n.shelf.Writable() {
-		add("disk", "the store refuses new files, so this node takes no copies: check the volume of the data folder for inodes, rights and errors")
+		add("disk", "the store refuses new files, so this node takes no copies: check the volume of the data folder for inodes, rights and errors, and that the store's is mounted")
 	}
 	if files := n.folder.store.Unreadable(); files > 0 && n.core.Storage.Role.Draining {
 		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
 			"mend the disk, or delete those that the log names once `driftwood where` finds each on three other machines", files)
 	}
 	if files := n.folder.store.Stranded(); n.folder.store.LostReach() {
-		add("vanished", "%d copies were left in the former data folder, and may be last ones: copy the files of its store into this one's "+
+		add("vanished", "%d copies were left in the former data folder, and may be last ones: mount its disk, or copy the files of its store into this one's "+
 			"(after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT)", files)
 	} else if files > 0 {
 		add("vanished", "%d copies have yet to come from the former data folder, which only this process may be able to read: do not kill it, and see that the store has room", files)

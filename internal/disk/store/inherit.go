@@ -46,6 +46,12 @@ func (s *Store) Inherit(old *Store) {
 	s.saveStranded()
 }
 
+// Bequeath leaves the keys of the copies in another folder, so that a process which starts there knows what it lacks.
+func (s *Store) Bequeath(to vfs.FS) {
+	heir := Store{fs: to, stranded: map[blob.Key]stranded{}, vanished: map[blob.Key]bool{}}
+	heir.Inherit(s)
+}
+
 func (s *Store) strand(key blob.Key, c stranded) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

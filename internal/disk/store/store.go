@@ -44,6 +44,7 @@ type Store struct {
 	fs     vfs.FS
 	spool  *spool.Spool
 	limits disk.Limits
+	mount  vfs.Mount
 	// beneath is the directory as it was before anything was mounted there, or nil. It belongs to Rescue.
 	beneath vfs.FS
 	listed  string // the text of strandedFile. It belongs to Rescue too
@@ -98,7 +99,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	if err := errors.Join(err, unsynced); err != nil {
 		return nil, err
 	}
-	s.beneath = vfs.Watch(fsys).Hold(dir)
+	s.beneath, s.mount = vfs.Watch(fsys).Hold(dir), vfs.MountOf(fsys, dir)
 	return s, nil
 }
 
