@@ -238,6 +238,9 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	}
 	n.tellHours(&remembered.Uptime, time.Now())
 	n.core.Start(now, storage.Boot{Founding: part, Damaged: damaged, Unmarked: n.journal.inDoubt, Note: n.run.left, Former: left.standing})
+	for _, key := range n.folder.store.Vanished() { // those that are stranded in a former folder are news to this one's log
+		n.core.Storage.Inventory.Miss(key)
+	}
 	restarted := n.core.Storage.Index.Start == keyindex.Restart
 	if !restarted || n.run.anchor == "" {
 		n.run.bind(replaceRunFile(n.folder.fs))

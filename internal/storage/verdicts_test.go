@@ -125,18 +125,29 @@ func TestHealthFailsWhileUnderThreeKeepersHaveRoom(t *testing.T) {
 	}
 }
 
+// keepPutting puts 300 blobs a second.
+func (b *bench) keepPutting(now peer.Time) {
+	for i := range 6 {
+		b.hosts[i%5].Blobs.Put(now, blob.KeyOf(fmt.Append(nil, now, i)), 1, false, func(peer.Time, []ring.ID, error) {})
+	}
+	b.later(b.keepPutting)
+}
+
+func TestAMachineMayGoWhilePutsKeepEveryDigestFromAgreeing(t *testing.T) {
+	b := benchOf(8, 4)
+	b.restartWith(4000, 0)
+	b.keepPutting(b.now)
+	b.run(2 * time.Second)
+	if ruling := b.okToWipe(b.hosts[0]); ruling.Safety != client.Safe {
+		t.Errorf("%+v", ruling)
+	}
+}
+
 func TestPutsNeitherHideALossNorRaiseAnAlarm(t *testing.T) {
 	for lost := range 2 {
 		b := benchOf(5, 3)
 		b.restartWith(60_000, 20*lost)
-		var put func(peer.Time)
-		put = func(now peer.Time) {
-			for i := range 6 {
-				b.hosts[i%5].Blobs.Put(now, blob.KeyOf(fmt.Append(nil, now, i)), 1, false, func(peer.Time, []ring.ID, error) {})
-			}
-			b.later(put)
-		}
-		b.later(put)
+		b.keepPutting(b.now)
 		b.run(3 * time.Second)
 		if h := b.health(); h.Blobs.Lost != int64(20*lost) || len(h.Findings) != lost {
 			t.Errorf("with %d lost: %+v, %+v", 20*lost, h.Blobs, h.Findings)

@@ -9,9 +9,12 @@
 **Fix.** For each of its blobs, the machine has one that stays hash its copy, by the call that a drain uses. For each file that its journal names and its store lacks, it searches for a copy that stays and has just been read.
 A full store takes longer than a call, so the machine answers "reading", and goes on when the same question is repeated. A ruling ends the question.
 
+The machine first lists its store, since files that were put back by hand are not yet in its inventory.
+An independent test of this fix found that a node which had reopened on a bare mount point knew its dropped disk's copies only in memory. Their blobs were called lost, a sound wipe got no yes, and after a restart a fatal one did. They now go into the new folder's log.
+
 A cache of recent readings was the first idea. It would give a yes to a second question, after the copies had rotted since the first. Dropping each machine's result once it has answered fails too: two machines that end at different times would never both be done.
 
 **Cost** (reckoned, not measured). As many bytes are hashed as the machines hold, at 256 MiB/s for each at most: 17 minutes or more for 260 GB. A machine with a missing file whose blob is lost everywhere gets no yes until that blob is published again, as with `drain`.
 A machine that runs an older release still answers without reading. Without `--for-good` nothing is read.
 
-**Tests.** `TestNoDiskMayBeWipedUntilACopyThatStaysHasBeenRead`, `TestAReadingThatOutlastsACallGoesOnAndServesOneRuling`, `TestAStoreThatIsNotMountedMayBeWipedOnlyIfOthersHaveItsBlobs`.
+**Tests.** `TestNoDiskMayBeWipedUntilACopyThatStaysHasBeenRead`, `TestAReadingThatOutlastsACallGoesOnAndServesOneRuling`, `TestAStoreThatIsNotMountedMayBeWipedOnlyIfOthersHaveItsBlobs`, `TestNoDiskMayBeWipedWithALastCopyThatWasJustPutThere`, `TestTheCopiesOfADiskThatDroppedOffCountAsAway`.

@@ -267,9 +267,16 @@ func (v *Inventory) Lost(key blob.Key) {
 // Mislaid is Lost for a copy whose volume may only be away. The log goes on telling of it.
 func (v *Inventory) Mislaid(key blob.Key) {
 	if v.Has(key) {
+		v.Lost(key)
+		v.Miss(key)
+	}
+}
+
+// Miss makes a copy Unfound that the store lacks, such as one on the disk that the node had before this one.
+func (v *Inventory) Miss(key blob.Key) {
+	if !v.Has(key) && !v.missing[key] {
 		v.missing[key] = true
 		v.log.Append(Entry(key, nil)) // a rewrite under way would pass it over
-		v.Lost(key)
 		v.noteIfEmptied()
 	}
 }

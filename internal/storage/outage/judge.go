@@ -18,8 +18,12 @@ import (
 	"driftwood/internal/upkeep"
 )
 
-// maxLooks is how often a blob is asked after, since its other copies may be on their way.
-const maxLooks = 3
+const (
+	// maxLooks is how often a blob is asked after, since its other copies may be on their way.
+	maxLooks = 4
+	// maxDoubtful is a full lab's store. Under heavy puts no digest agrees, and every blob is asked after.
+	maxDoubtful = 1 << 17
+)
 
 // A hearing is one machine's look at a plan that stops it.
 type hearing struct {
@@ -226,7 +230,7 @@ func (h *hearing) judgeCopy(key blob.Key, others []ring.ID) {
 	case shown:
 	case believed == 0 && !h.Inventory.Putting(key):
 		h.object(Strands)
-	case len(h.doubtful) < keyset.MaxKeys:
+	case len(h.doubtful) < maxDoubtful:
 		h.doubtful = append(h.doubtful, key)
 	default:
 		h.object(Unsettled)
@@ -248,10 +252,12 @@ func (h *hearing) askAfterDoubtful(now peer.Time, looks int) {
 	}
 	questions, found := map[ring.ID]keyset.Keys{}, map[blob.Key]bool{}
 	for _, key := range h.doubtful {
-		for _, id := range h.Inventory.Others(key) {
-			if _, stays := h.stayers[id]; stays {
-				questions[id] = append(questions[id], key)
-			}
+		holders := h.stayingWith(key)
+		if len(h.doubtful) > keyset.MaxKeys && len(holders) > 0 { // one holder will do for nearly all
+			holders = []ring.ID{holders[h.Rand.IntN(len(holders))]}
+		}
+		for _, id := range holders {
+			questions[id] = append(questions[id], key)
 		}
 	}
 	one := rpc.Countdown(now, len(questions), func(now peer.Time) {
@@ -262,11 +268,26 @@ func (h *hearing) askAfterDoubtful(now peer.Time, looks int) {
 		h.Alarms.Set(now, func(now peer.Time) { h.askAfterDoubtful(now, looks-1) })
 	})
 	for _, id := range slices.Sorted(maps.Keys(questions)) {
-		rpc.Call(h.Calls, now, h.stayers[id].Contact, rpc.Muster, muster{keys: questions[id]}, func(now peer.Time, m presence, _ rpc.Reply) {
-			for i, key := range questions[id] {
-				found[key] = found[key] || m.has.Has(i)
-			}
-			one(now)
-		})
+		h.askAfter(now, h.stayers[id].Contact, questions[id], found, one)
 	}
+}
+
+// stayingWith lists the stayers that are thought to hold a blob.
+func (h *hearing) stayingWith(key blob.Key) []ring.ID {
+	return slices.DeleteFunc(slices.Clone(h.Inventory.Others(key)), func(id ring.ID) bool { _, stays := h.stayers[id]; return !stays })
+}
+
+// askAfter marks the keys that a stayer has, a page at a time.
+func (h *hearing) askAfter(now peer.Time, holder peer.Contact, keys keyset.Keys, found map[blob.Key]bool, done func(peer.Time)) {
+	page := keys[:min(len(keys), keyset.MaxKeys)]
+	rpc.Call(h.Calls, now, holder, rpc.Muster, muster{keys: page}, func(now peer.Time, m presence, reply rpc.Reply) {
+		for i, key := range page {
+			found[key] = found[key] || m.has.Has(i)
+		}
+		if reply.OK && len(page) < len(keys) {
+			h.askAfter(now, holder, keys[len(page):], found, done)
+		} else {
+			done(now)
+		}
+	})
 }

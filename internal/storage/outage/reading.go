@@ -123,10 +123,7 @@ func (h *hearing) readRound(now peer.Time, keys []blob.Key, done func(peer.Time)
 	}
 	shares := map[ring.ID]keyset.Keys{}
 	for _, key := range keys {
-		holders := slices.DeleteFunc(slices.Clone(h.Inventory.Others(key)), func(id ring.ID) bool {
-			_, stays := h.stayers[id]
-			return !stays || h.refused[copyAt{key, id}]
-		})
+		holders := slices.DeleteFunc(h.stayingWith(key), func(id ring.ID) bool { return h.refused[copyAt{key, id}] })
 		if len(holders) == 0 {
 			h.answer(now, Unread)
 			return
