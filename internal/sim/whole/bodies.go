@@ -118,6 +118,7 @@ func (s *bodies) describe(key blob.Key) (env.Offer, bool) {
 		return env.Offer{}, false
 	}
 	offer := env.Offer{Size: held.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove, Arriving: !held.Whole()}
+	offer.Busy = offer.Busy || s.p.Storage.Role.Resting
 	offer.Engaged = m.uplink.freeAt > m.w.now && m.uplink.rate < twoReaders
 	if m.Conduct.boasts() && m.w.Chance(0.25) {
 		offer.Size = blob.MaxSize

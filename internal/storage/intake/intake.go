@@ -264,7 +264,13 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
 
 // refusal is Stored if there is none.
 func (n *Intake) refusal(r Request) Receipt {
-	switch used, limit := n.Bodies.Space(); {
+	used, limit := n.Bodies.Space()
+	if r.Reason == placement.Night { // those that are on their way could fill the room that it must leave
+		for _, l := range n.loads {
+			used += l.bytes
+		}
+	}
+	switch {
 	case n.Inventory.Banned(r.Key):
 		return Banned
 	case !n.Role.TakesCopies():

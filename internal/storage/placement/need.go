@@ -73,9 +73,13 @@ func ChoiceAmong(keepers []peer.Info) (c Choice) {
 	return c
 }
 
-// With adds a campus to the choice.
-func (c Choice) With(campus peer.Campus) Choice {
-	c.campuses = append(slices.Clip(c.campuses), campus)
+// After is the choice once a holder has deleted a copy, and its store is so full. What would then be asked of it is no surplus.
+// Its campus is to be had at any fill, since even a full store takes a copy for that.
+func (c Choice) After(holder peer.Info, fill float64) Choice {
+	c.campuses = append(slices.Clip(c.campuses), holder.Campus)
+	if holder.Keeper && StaysOn(holder.Role) && fill < Full {
+		c.stayOn = append(slices.Clip(c.stayOn), holder)
+	}
 	return c
 }
 
@@ -120,6 +124,15 @@ func NeedOf(copies []Copy, choice Choice) Need {
 		return Need{Reason: Routine, stayOn: true}
 	}
 	return Need{}
+}
+
+// SafeUnlessLostAsleep reports whether a blob has enough copies if those that seem asleep are.
+func SafeUnlessLostAsleep(copies []Copy) bool {
+	present := 0
+	for _, c := range copies {
+		present += count(c.State >= Leaving)
+	}
+	return present >= SafeCopies
 }
 
 func mostAsleepOnOneCampus(copies []Copy) (most int) {

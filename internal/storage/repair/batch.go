@@ -50,8 +50,8 @@ func (b *batch) decide(now peer.Time) {
 		counted := a.copies
 		if a.priority == shedding { // the others must be enough without this node
 			counted = liveOthers(a.copies)
-			if a.need = b.needWithout(counted); a.need.Reason != placement.None {
-				a.need.Reason = b.wouldShed(a.copies)
+			if a.need = b.needWithout(key, counted); a.need.Reason != placement.None {
+				a.need.Reason = b.wouldShed(key, a.copies)
 			}
 		} else if b.Role.Draining && a.need.Reason != placement.None {
 			a.need.Reason = max(a.need.Reason, placement.Drain)
@@ -142,10 +142,18 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 
 // copy chooses the keeper for one more copy. If there is none, a drain makes do with three, and any other step has failed for now.
 func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placement.Copy) {
-	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason}
-	class := b.working[key].class
+	size, class := b.Bodies.Size(key), b.working[key].class
+	// However urgent, a copy for the night may not take the room that a store keeps for puts and for certain losses.
+	forNight := a.need.Reason >= placement.Urgent && placement.SafeUnlessLostAsleep(counted) && !b.Role.Draining
+	requestTo := func(k peer.Info) intake.Request {
+		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason}
+		if forNight && !b.stores[k.ID].isRoomy(k, size) {
+			r.Reason = placement.Night
+		}
+		return r
+	}
 	unfit := func(k peer.Info) bool {
-		return b.Peers.Silent(now, k.ID) || !b.mayAsk(now, k, r) || b.stores[k.ID].awaits(key, class) ||
+		return b.Peers.Silent(now, k.ID) || !b.mayAsk(now, k, requestTo(k)) || b.stores[k.ID].awaits(key, class) ||
 			slices.ContainsFunc(a.copies, func(c placement.Copy) bool { return c.ID == k.ID })
 	}
 	var targets []peer.Info
@@ -168,7 +176,8 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	if others := slices.DeleteFunc(slices.Clone(targets), fetching); len(others) > 0 {
 		targets = others
 	}
-	to := b.stores.choose(now, targets, r.Reason)
+	to := b.stores.choose(now, targets, a.need.Reason)
+	r := requestTo(to)
 	if b.sendsTicket(now, r) {
 		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact, MayStore: true})
 		r.Ticket = offer.Ticket
@@ -203,8 +212,9 @@ func (r *Repairer) mayAsk(now peer.Time, k peer.Info, m intake.Request) bool {
 
 // sendsTicket reports whether the keeper is to fetch a body from this node without asking. Another holder may be dripping it,
 // or drop the question as stale. But a holder that may lack the blob's takedown answers only once it knows.
+// And one that rests is asked with the other holders, so that it sends only what none of them can.
 func (r *Repairer) sendsTicket(now peer.Time, m intake.Request) bool {
-	return !r.mayBeDown(now, m.Key, m.Reason) && (m.Size < ticketBelow || r.late[m.Key] > 0 || r.Peers.Lagging(now))
+	return !r.Role.Resting && !r.mayBeDown(now, m.Key, m.Reason) && (m.Size < ticketBelow || r.late[m.Key] > 0 || r.Peers.Lagging(now))
 }
 
 // send tries a keeper that has not answered lately with one blob first, for a long request to a dead one is dear.

@@ -65,6 +65,8 @@ type Repairer struct {
 	frail   keyset.Table[keyset.None] // the blobs whose records wait to be replaced
 	waking  bool
 	stores  stores
+	returns returns
+	freeing int64 // the room of the deletions that are under way
 
 	startAt   peer.Time
 	changedAt peer.Time // the last change among the partners that it has taken up
@@ -190,6 +192,7 @@ func (r *Repairer) Beat(now peer.Time) {
 	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest
 		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0
 	}
+	r.returns.beat(now)
 	r.Inventory.TakeChanged(2*sweepStep, func(key blob.Key, left []ring.ID) {
 		tell := func(peer.Time) {
 			for _, id := range left {
@@ -200,6 +203,9 @@ func (r *Repairer) Beat(now peer.Time) {
 			r.Alarms.Set(now+budget.Settle, tell)
 		} else {
 			tell(now)
+		}
+		if r.Inventory.Has(key) {
+			r.returns.stored(now, key)
 		}
 		r.review(now, key)
 	})
@@ -269,7 +275,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	}
 	a.need = placement.NeedOf(a.copies, r.choice)
 	primary := r.isPrimary(key, a) && r.late[key] == 0 // or it stands in for itself, after all other work
-	unwanted := r.wouldShed(a.copies) != placement.None
+	unwanted := r.wouldShed(key, a.copies) != placement.None
 	switch reason := a.need.Reason; {
 	case primary && reason != placement.None:
 		a.priority = priorityOf[reason]

@@ -28,23 +28,30 @@ func liveOthers(copies []placement.Copy) []placement.Copy {
 	return slices.DeleteFunc(slices.Clone(copies[1:]), func(c placement.Copy) bool { return c.State != placement.Live })
 }
 
-// needWithout is what a blob would lack with only the others' copies. Unless this node is draining, its campus is
-// one to be had, however full: or it would delete that campus's only copy, have room again, and be sent it back.
-func (r *Repairer) needWithout(others []placement.Copy) placement.Need {
+// needWithout is what a blob would lack with only the others' copies, once the deletions that are under way have ended too.
+func (r *Repairer) needWithout(key blob.Key, others []placement.Copy) placement.Need {
 	if r.Role.Draining {
 		return placement.NeedOf(others, r.choice)
 	}
-	return placement.NeedOf(others, r.choice.With(r.Self.Campus))
+	used, limit := r.Bodies.Space()
+	if used -= r.freeing; !r.Inventory.Leaving(key) {
+		used -= r.roomOf(key)
+	}
+	return placement.NeedOf(others, r.choice.After(r.Overlay.Self(), placement.Fill(used, limit)))
 }
 
+func (r *Repairer) roomOf(key blob.Key) int64 { return max(r.Bodies.Size(key), block) }
+
 // wouldShed says why this node wants to be rid of its copy, if it does.
-func (r *Repairer) wouldShed(copies []placement.Copy) placement.Reason {
+func (r *Repairer) wouldShed(key blob.Key, copies []placement.Copy) placement.Reason {
 	if r.Role.Draining {
 		return placement.Drain
 	}
-	switch fill := placement.Fill(r.Bodies.Space()); {
+	used, limit := r.Bodies.Space()
+	switch fill := placement.Fill(used, limit); {
 	case fill < placement.Crowded:
-	case len(copies) > placement.Copies && r.needWithout(liveOthers(copies)).Reason == placement.None,
+	case r.returns.keeping && used <= limit: // nothing comes back to a store that is beyond its limit
+	case len(copies) > placement.Copies && r.needWithout(key, liveOthers(copies)).Reason == placement.None,
 		fill >= placement.Overfull && r.choice.HasRoom():
 		return placement.MakeRoom
 	}
@@ -85,6 +92,7 @@ func (b *batch) trim(now peer.Time, key blob.Key, others []placement.Copy) {
 // A deletion waits for the other holders' word.
 type deletion struct {
 	key             blob.Key
+	room            int64
 	began, asked    peer.Time // the first round of calls, and the latest
 	enough, waiting int
 	vouched         []placement.Copy
@@ -97,7 +105,9 @@ func (b *batch) giveUp(now peer.Time, key blob.Key, others []placement.Copy, eno
 		return
 	}
 	b.Inventory.SetLeaving(key, true)
-	b.ask(now, &deletion{key: key, began: now, enough: enough}, others)
+	d := &deletion{key: key, room: b.roomOf(key), began: now, enough: enough}
+	b.freeing += d.room
+	b.ask(now, d, others)
 }
 
 func (b *batch) ask(now peer.Time, d *deletion, others []placement.Copy) {
@@ -139,15 +149,18 @@ func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*dele
 }
 
 func (b *batch) conclude(now peer.Time, d *deletion) {
-	safe := len(d.vouched) >= d.enough && (d.enough < placement.Copies || b.needWithout(d.vouched).Reason == placement.None)
+	safe := len(d.vouched) >= d.enough && (d.enough < placement.Copies || b.needWithout(d.key, d.vouched).Reason == placement.None)
 	switch {
 	case !safe || !b.Inventory.Leaving(d.key) || now-d.began >= budget.Refresh:
 		b.Inventory.SetLeaving(d.key, false)
+		b.freeing -= d.room
 		b.postpone(now, d.key)
 	case now-d.asked > budget.Call:
 		b.ask(now, d, d.vouched)
 	default:
 		b.Inventory.Delete(d.key)
+		b.returns.deleted(now, d.key)
+		b.Alarms.Set(now+budget.Call, func(peer.Time) { b.freeing -= d.room }) // the disk takes a moment
 		b.stats.Deleted, b.retryGap = b.stats.Deleted+1, 0
 		b.release(now, d.key)
 	}

@@ -44,6 +44,11 @@ func (s *store) hasRoom(k peer.Info, r intake.Request) bool {
 	return placement.Takes(r.Reason, r.Size, s.used+s.promised, s.limit)
 }
 
+// isRoomy reports whether both its gossip and its own word say that one more copy leaves it short of full.
+func (s *store) isRoomy(k peer.Info, size int64) bool {
+	return k.Weight > 0 && (s == nil || !s.known || placement.Fill(s.used+s.promised+size, s.limit) < placement.Full)
+}
+
 // delay is how long one more copy seems likely to wait there.
 func (s *store) delay(now peer.Time) time.Duration {
 	if s == nil || s.load == 0 {
