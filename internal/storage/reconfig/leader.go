@@ -61,7 +61,8 @@ type follower struct {
 	calling  bool
 	calledAt peer.Time
 	silent   bool
-	tries    int // since it last agreed
+	uncalled bool // it counts as silent only because it left the view with many others
+	tries    int  // since it last agreed
 	notUntil peer.Time
 	floor    uint32 // the leader's highest, when tries was last reset
 
@@ -273,6 +274,7 @@ func (l *leader) holdRound(now peer.Time) {
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.heardAt == 0 && !f.announced && l.wentWithOthers(now, f.ID):
 			l.heard(now, f, nil)
+			f.uncalled = true
 		case !f.listed && f.silent && !l.maySearch(now, f):
 		default:
 			l.contact(now, f)
@@ -452,7 +454,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		l.searchAfresh()
 	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
-	f.disbelieved, f.stale, f.changedAt = f.disbelieved && f.silent, false, 0
+	f.disbelieved, f.stale, f.uncalled, f.changedAt = f.disbelieved && f.silent, false, false, 0
 	mine, floor := l.Index.In(l.span), uint32(0)
 	for _, run := range mine {
 		floor = max(floor, run.Value.History.Floor)
@@ -509,6 +511,12 @@ func (l *leader) overhear(now peer.Time, from peer.Contact, theirs *report) {
 	}
 }
 
+// waitsInVainFor reports whether a member is silent, or is no longer that member.
+func (l *leader) waitsInVainFor(m quorum.Member) bool {
+	f := find(l.followers, m.ID)
+	return f != nil && (f.silent || f.report != nil && !f.report.member.ActsFor(m)) || m.ID == l.Self.ID && !l.Index.Member.ActsFor(m)
+}
+
 // absentees are the members that the leader waits for in vain, where that causes doubt or stops puts.
 func (l *leader) absentees() (ids []ring.ID) {
 	if l.doubting+l.refusing == 0 {
@@ -516,8 +524,7 @@ func (l *leader) absentees() (ids []ring.ID) {
 	}
 	for _, run := range l.Index.In(l.span) {
 		for _, m := range run.Value.History.Pending() {
-			f := find(l.followers, m.ID)
-			if f != nil && (f.silent || f.report != nil && !f.report.member.ActsFor(m)) || m.ID == l.Self.ID && !l.Index.Member.ActsFor(m) {
+			if l.waitsInVainFor(m) {
 				ids = append(ids, m.ID)
 			}
 		}

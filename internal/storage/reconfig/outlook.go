@@ -49,9 +49,18 @@ func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
 	}
 	pieces := l.pieces()
 	heard := pieces[slices.IndexFunc(pieces, func(heard piece) bool { return heard.span.Contains(p) })]
+	if heard.obstacle() == env.NoQuorum && !slices.ContainsFunc(heard.history().Pending(), l.foundMissing) {
+		return env.Outlook{} // its own calls are behind, as when many labs resign at once. They still vote
+	}
 	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
 	changing := now-max(l.movedAt, l.openedAt) < budget.Settle
 	return env.Outlook{Obstacle: heard.obstacle(), Passing: unheard || changing || l.standingBy}
+}
+
+// foundMissing reports whether the leader knows of a member's absence from a call of its own.
+func (l *leader) foundMissing(m quorum.Member) bool {
+	f := find(l.followers, m.ID)
+	return l.waitsInVainFor(m) && (f == nil || !f.uncalled)
 }
 
 func (p piece) obstacle() env.Obstacle {
