@@ -32,6 +32,12 @@ func StableScarce(known peer.Keepers, population float64, own peer.Campus, was b
 	return estimate < fewStable || estimate < fewStableShare*population
 }
 
+// StayersBearANight reports whether the labs that stay on can spread and serve new blobs until the others open again.
+func StayersBearANight(known peer.Keepers, population float64) bool {
+	stayers, campuses := stableAmong(slices.DeleteFunc(slices.Clone(known.List), func(k peer.Info) bool { return k.Nightly || k.Weight == 0 }))
+	return campuses >= Campuses && float64(stayers)/known.Arc.Share() >= fewStableShare*population
+}
+
 // StayersSuffice reports whether the labs that stay on can do without those that close at night. fill is that of the judge,
 // which is one of the latter, and was is its previous verdict.
 func StayersSuffice(known peer.Keepers, population float64, own peer.Campus, fill float64, was bool) bool {

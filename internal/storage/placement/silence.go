@@ -14,8 +14,8 @@ const (
 	OutAfter = 12 * time.Hour
 	// longestNight bounds a usual absence. A machine that has missed a day is not just asleep.
 	longestNight = 18 * time.Hour
-	// longestWeekend is how long labs that closed together at their usual hour are waited for.
-	longestWeekend = 66 * time.Hour
+	// LongestWeekend is how long labs that closed together at their usual hour are waited for.
+	LongestWeekend = 66 * time.Hour
 	// closingTakes is how long the first machine to fall silent is believed asleep before the others must follow.
 	closingTakes = 20 * time.Second
 	// A campus that has closed leaves no more than one machine in so many on.
@@ -48,7 +48,7 @@ func (h Habit) IsClosed(role peer.Role, silent time.Duration, now time.Time, fel
 	if h.Told.Until != 0 {
 		return h.ExpectsOff(since) && h.ExpectsOff(now)
 	}
-	if silent >= longestWeekend || !h.Off.has(since) && !h.Off.has(since.Add(time.Hour)) {
+	if silent >= LongestWeekend || !h.Off.has(since) && !h.Off.has(since.Add(time.Hour)) {
 		return false
 	}
 	isNight := h.Off.has(now) || !role.Keeper && h.Off.has(now.Add(time.Hour))
@@ -82,7 +82,7 @@ func StateOfSilent(role peer.Role, habit Habit, silent, outAfter time.Duration, 
 		return Asleep
 	case silent < outAfter:
 		return Down
-	case silent >= longestWeekend:
+	case silent >= LongestWeekend:
 	case habit.ExpectsOff(now.Add(-silent)) && habit.closed(fellows), habit.Told.Until != 0 && habit.IsClosed(role, silent, now, fellows):
 		return Down
 	}

@@ -5,9 +5,11 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // A lab that is switched off hands nothing off, and comes back without its votes. So one that closes at night keeps
@@ -22,6 +24,7 @@ type nights struct {
 	handedOver  bool
 	hadRelief   bool      // enough labs stay on. If some of them then die, it is no help for the few minutes left
 	closingFrom peer.Time // or zero
+	search      *search   // nil until it closes
 }
 
 // Spared reports whether the node is a lab that closes at night, and is not needed.
@@ -69,10 +72,79 @@ func (r *Role) judgeClosing(now peer.Time) {
 	}
 	if n.closingFrom == 0 { // a process that starts in the closed hours takes no votes, unless it is the founder's
 		n.closingFrom, n.handedOver = now, !r.current.Keeper && now >= r.draft.stayUntil
+		n.search = &search{last: r.env.Self.ID}
 	}
 	if now-n.closingFrom >= budget.Settle {
-		stayers := slices.DeleteFunc(slices.Clone(r.env.Overlay.Keepers().List), func(k peer.Info) bool { return !placement.StaysOn(k.Role) || k.Failing })
-		n.hadRelief = n.hadRelief || len(stayers) >= quorum.MinMembers
-		n.handedOver = n.hadRelief
+		view := r.env.Overlay.Keepers()
+		n.hadRelief = n.hadRelief || len(withStayers(n.search.stayers, view.List)) >= quorum.MinMembers
+		if n.handedOver = n.hadRelief; !n.hadRelief && view.Arc.Share() < 1 {
+			r.searchOn(now, n.search)
+		}
 	}
+}
+
+// A search goes once round the ring for labs that stay on, since they may be too far apart for any one view.
+type search struct {
+	stayers []peer.Info
+	last    ring.ID   // the keeper that it has come to
+	nextAt  peer.Time // never, while a lookup is under way and once it is round
+}
+
+// searchOn takes one step in budget.Call, which passes ten thousand labs in the time of a hand-over.
+func (r *Role) searchOn(now peer.Time, s *search) {
+	if now < s.nextAt || !r.env.Ceiling.Fits(now, upkeep.Routine, budget.LookupBytes) {
+		return
+	}
+	s.nextAt = peer.Never
+	take := func(now peer.Time, found peer.Found) {
+		r.env.Calls.Wasted(now, budget.LookupBytes)
+		if s.nextAt = now + budget.Call; found.Hearsay || len(found.Window) == 0 {
+			return
+		}
+		self, last := r.env.Self.ID, found.Window[len(found.Window)-1].ID
+		if self.DistanceTo(last) <= self.DistanceTo(s.last) {
+			s.nextAt = peer.Never
+		}
+		s.stayers, s.last = withStayers(s.stayers, found.Window), last
+	}
+	r.env.Ceiling.Bill(func() { r.env.Overlay.Lookup(now, s.last+1, true, take) })
+}
+
+// withStayers adds those of the keepers that can take votes for the night.
+func withStayers(stayers, keepers []peer.Info) []peer.Info {
+	stayers = slices.Clip(stayers)
+	for _, k := range keepers {
+		if placement.StaysOn(k.Role) && !k.Failing && !placement.Includes(stayers, k.ID) {
+			stayers = append(stayers, k)
+		}
+	}
+	return stayers
+}
+
+// labs counts the stable keepers of a view.
+type labs struct {
+	staying, nightly int
+	closedAt         peer.Time // when those that close were first missed, or zero
+}
+
+func labsIn(view peer.Keepers) (l labs) {
+	for _, k := range view.List {
+		if placement.StaysOn(k.Role) {
+			l.staying++
+		} else if k.Stable {
+			l.nightly++
+		}
+	}
+	return l
+}
+
+// onlyClosed reports whether labs are scarce just because some have closed, and the rest can do without them.
+// Laptops are then not drafted: they would outvote those that stay on, and go home together as the building closes.
+func (r *Role) onlyClosed(now peer.Time) bool {
+	view, day := r.env.Overlay.Keepers(), &r.draft.byDay
+	if left := labsIn(view); left.nightly >= day.nightly || left.staying < day.staying {
+		return false
+	}
+	day.closedAt = cmp.Or(day.closedAt, now)
+	return now-day.closedAt < placement.LongestWeekend && placement.StayersBearANight(view, r.env.Overlay.Population())
 }

@@ -47,6 +47,7 @@ type draft struct {
 	scarceFrom     peer.Time // since when the view has said so, or zero
 	stayUntil      peer.Time // it will not resign before
 	stay           time.Duration
+	byDay          labs // in the last view that had enough
 }
 
 const (
@@ -178,9 +179,11 @@ func (r *Role) judgeScarcity(now peer.Time) {
 	d.stable = stable
 	switch scarce := placement.StableScarce(overlay.Keepers(), overlay.Population(), r.env.Self.Campus, d.needed); {
 	case !scarce:
-		d.scarceFrom, d.hadPlenty = 0, true
+		d.scarceFrom, d.hadPlenty, d.byDay = 0, true, labsIn(overlay.Keepers())
 		d.needed = d.needed && now < d.stayUntil
 	case d.needed:
+	case r.onlyClosed(now):
+		d.scarceFrom = 0
 	case r.env.Peers.Congested(now):
 		d.scarceFrom = now // a node that is late does not trust its view, and is in no state to take on more
 	case first && stable == 0 && len(overlay.Keepers().List) > 0: // only laptops store
