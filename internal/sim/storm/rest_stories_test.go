@@ -1,0 +1,74 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/placement"
+)
+
+// Stories in which repair must come to rest.
+
+func (s *storm) copiesMadeIn(d time.Duration) (copies int64) {
+	each(s.Members(), func(m *whole.Machine) { copies -= m.Process.Storage.Stats().RepairedCopies })
+	s.Run(d)
+	each(s.Members(), func(m *whole.Machine) { copies += m.Process.Storage.Stats().RepairedCopies })
+	return copies
+}
+
+func TestSmallLabsThatStayOnComeToRest(t *testing.T) {
+	s, staying, _ := ringOfLabs(t, 9, 0, 1, 2)
+	each(staying, func(m *whole.Machine) { m.StoreSize = 100 * stockedBlob })
+	s.stocked(300)
+	s.Run(3 * time.Minute)
+	if copies := s.copiesMadeIn(12 * time.Minute); copies > 0 {
+		t.Errorf("an idle network has made %d more copies", copies)
+	}
+	for _, m := range staying {
+		if fill := m.Fill(0); fill < placement.Crowded || fill >= placement.Overfull {
+			t.Errorf("%v meets the night %.0f%% full", m, 100*fill)
+		}
+	}
+}
+
+// A holder behind the cut sees too few copies, and the third campus sees too many.
+func TestACutBetweenTwoCampusesLetsTheCrowdedStoresOfAThirdComeToRest(t *testing.T) {
+	campuses(t, []int{1, 2, 2}, func(t *testing.T, s *storm) {
+		s.stocked(200)
+		each(s.onCampus(2), fillTo(0.75))
+		heal := s.Sever(func(from, to *whole.Machine) bool { return from.Campus+to.Campus == 1 })
+		if s.copiesMadeIn(2*time.Minute) == 0 {
+			t.Fatal("the cut has called for no copy")
+		}
+		if copies := s.copiesMadeIn(2 * time.Minute); copies > 0 {
+			t.Fatalf("an idle network has made %d more copies", copies)
+		}
+		heal()
+		s.Run(5 * time.Minute)
+		for _, b := range s.Blobs {
+			for _, m := range b.Holders() {
+				if b.Sound > placement.Copies && m.Fill(0) >= placement.Crowded {
+					t.Fatalf("%v is crowded, and still has a surplus copy of %v", m, b)
+				}
+			}
+		}
+	})
+}
+
+func TestALaptopThatRestsLeavesItsBlobsToTheOtherHolders(t *testing.T) {
+	campuses(t, []int{6}, func(t *testing.T, s *storm) {
+		laptop := s.enrol(1, whole.Spec{})[0]
+		s.Run(time.Minute)
+		s.Stock(100, 400_000)
+		s.Run(time.Minute)
+		held, before := int64(laptop.Process.Storage.Inventory.Len()), laptop.BodyBytesNear
+		rest(laptop.Process)
+		if copies := s.copiesMadeIn(time.Minute); held == 0 || copies < held {
+			t.Errorf("%d of its %d copies were replaced", copies, held)
+		}
+		if sent := laptop.BodyBytesNear - before; sent > 0 {
+			t.Errorf("it has uploaded %d bytes", sent)
+		}
+	})
+}
