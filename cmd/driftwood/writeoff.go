@@ -134,6 +134,9 @@ func (c writeOffCommand) rehearse(ctx context.Context) error {
 	if err == nil {
 		held.print(os.Stderr)
 	}
+	if err == nil && len(held.machines) > 0 {
+		fmt.Fprintln(os.Stderr, "Guests cannot answer this dry run. Those that run will answer the write-off itself, so do not name them.")
+	}
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
@@ -46,6 +47,15 @@ func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewBeforeTheListIsStill(t *te
 	s.newcomer()
 	s.Run(reconfig.DefaultWaits().Still)
 	mustHaveHeirs(t, heirless)
+}
+
+// See journal/bugs/three-limits-of-a-history.md.
+func TestAPowerCutJustAfterKeepersHaveGivenUpTheirHeirsNeedsOnlyAVouch(t *testing.T) {
+	known.Issue(t, `leads \d+ partitions in doubt`)
+	s, _ := storyOfHeirless(t)
+	s.Run(200 * time.Millisecond)
+	s.rebootAllAndVouch(nil)
+	s.demand(NoOperator, s.Await(serviceTime, s.checkUnaidedService))
 }
 
 func mustHaveHeirs(t *testing.T, machines []*whole.Machine) {

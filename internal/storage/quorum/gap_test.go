@@ -3,6 +3,7 @@ package quorum
 import (
 	"testing"
 
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
@@ -16,11 +17,13 @@ func oneCampus(size int) History {
 }
 
 // afterReboots has the first few members reboot. All then hand off to a new configuration.
-func afterReboots(h History, count int) History {
+func afterReboots(h History, count int) History { return afterRebootsOf(h, 1<<count-1) }
+
+func afterRebootsOf(h History, rebooted Set) History {
 	epoch := h.Newest().Epoch + 1
 	next := Config{ConfigID: ConfigID{Epoch: epoch, Nonce: 1}, Open: true}
 	for i, m := range h.Newest().Members {
-		if i < count {
+		if rebooted.has(i) {
 			m.Incarnation = 100*epoch + uint32(i)
 		}
 		next.Members = append(next.Members, m)
@@ -99,5 +102,18 @@ func TestAStandInForTooManyMachinesTakesAnyWriteOffsForTheirs(t *testing.T) {
 	h = h.Folded(1000)
 	if len(h.Active) != 2 || gapAfter(h, nil, true) != NoGap || gapAfter(h, WriteOffs{129: 1}, true) != GapAfterWriteOff {
 		t.Error(describe(h))
+	}
+}
+
+// Each night another third of nine reboots. One of each third is written off, so every list could be retired without them.
+// See journal/bugs/three-limits-of-a-history.md.
+func TestFiveGapsAfterRebootsEndAsFourDo(t *testing.T) {
+	known.Issue(t, "after 5 nights a vouch leaves a gap")
+	h := oneCampus(9)
+	for night := range uint32(5) {
+		h = afterRebootsOf(h, 0b111<<(night%3*3)).Folded(1_000_000 + 32*night)
+		if gapAfter(h, WriteOffs{1: 1, 4: 1, 7: 1}, true) != NoGap {
+			t.Fatalf("after %d nights a vouch leaves a gap", night+1)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -75,6 +76,26 @@ func TestALongHistoryGrowsOnlyToKeepPutsGoingAndNotWithoutEnd(t *testing.T) {
 		if got := pieceWith(c.doubts, c.voters).hasRoom(); got != c.want {
 			t.Errorf("with %d in doubt and %d voters it has room: %t", c.doubts, c.voters, got)
 		}
+	}
+}
+
+// Each list loses half of its members before it is replaced, so it always leaves a quorum and is never retired.
+// See journal/bugs/three-limits-of-a-history.md.
+func TestAQuorumCanReplaceItsListHoweverManyEarlierOnesAreInDoubt(t *testing.T) {
+	known.Issue(t, "list 32 cannot be replaced")
+	const lists, size = 40, 12
+	all := members((lists + 2) * size / 2)
+	h := quorum.Found(config(1, true, all[:size]))
+	for epoch := uint32(1); epoch <= lists; epoch++ {
+		next, p := config(epoch+1, false, all[epoch*size/2:][:size]), piece{}
+		for _, m := range next.Members {
+			p.votes = append(p.votes, quorum.Vote{Member: m, History: h})
+		}
+		if p.plan(next, false) != stepPropose {
+			t.Fatalf("list %d cannot be replaced", epoch)
+		}
+		next.Open = true
+		h = h.With(next)
 	}
 }
 
