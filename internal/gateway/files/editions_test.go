@@ -3,12 +3,20 @@ package files_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"driftwood/internal/blob"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/names"
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
+	"driftwood/internal/member"
 )
 
 func putEdition(g filestest.Gateway, text string, headers ...string) filestest.Answer {
@@ -76,5 +84,33 @@ func TestADownloadHasAPlainNameBesideItsOwn(t *testing.T) {
 	const want = `attachment; filename="e__.txt"; filename*=utf-8''%C3%A9%22%E6%B0%B4.txt`
 	if got := g.Do("GET", `/files/c/é"水.txt?download`, "").Header.Get("Content-Disposition"); got != want {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestAnAssistantsEditionIsNeverCalledUnmodified(t *testing.T) {
+	issuer, store, server := member.NewIssuer(), coursetest.NewStore(), api.New(nil, "")
+	publisher := func() *files.Courses {
+		self := issuer.Issue(member.Terms{Campus: "north", MayPublish: true})
+		return files.NewCourses(names.Config{Store: store.As(self.ID), Node: store, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 20), Dir: "editions"}})
+	}
+	owner, assistant, name := publisher(), publisher().Names(), names.Name{Title: "c"}
+	files.Register(server, owner)
+	revalidate := func(edition names.Resolved, err error) int {
+		if err != nil {
+			t.Fatal(err)
+		}
+		request, answer := httptest.NewRequest("GET", "http://localhost/v1/courses/c", nil), httptest.NewRecorder()
+		request.RemoteAddr = "127.0.0.1:1"
+		request.Header.Set("If-None-Match", `"`+edition.ID()+`"`)
+		server.ServeHTTP(answer, request)
+		return answer.Code
+	}
+	got := [...]int{
+		revalidate(owner.Names().Publish(t.Context(), name, blob.Key{1})),
+		revalidate(owner.Names().Share(t.Context(), name, assistant.Self.ID, nil)),
+		revalidate(assistant.Publish(t.Context(), name, blob.Key{2})),
+	}
+	if got != [...]int{304, 304, 200} {
+		t.Error(got)
 	}
 }
