@@ -3,9 +3,12 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"driftwood/internal/peer"
 )
 
 // thirdWhoseDiskGoes returns the last of three nodes, once a directory of its data folder has been unmounted with copies on it.
@@ -37,10 +40,10 @@ func TestANodeNeverMovesToTheBareMountPointOfItsDisk(t *testing.T) {
 	default:
 	}
 	_ = n.Close()
-	next, err := openFolder(n.config)
-	f.must(err)
-	defer next.close()
-	if next.isBare() {
+	f.nodes = f.nodes[:2]
+	next, unfound := f.restart(n.config), 0
+	next.loop.enter(func(peer.Time) { unfound = len(slices.Collect(next.core.Storage.Inventory.Unfound())) })
+	if unfound == 0 || next.folder.isBare() {
 		t.Error("a node that starts there does not know of the copies on the disk")
 	}
 }

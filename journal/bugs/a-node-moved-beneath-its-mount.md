@@ -13,3 +13,5 @@ It leaves only `store.stranded` on the mount point, so that a node which is rest
 **Limits.** Only Linux tells. A node that is *started* without its disk still takes puts on the mount point.
 
 **Tests.** `TestANodeNeverMovesToTheBareMountPointOfItsDisk` and `TestNoCopyIsTakenOnTheBareMountPointOfTheStore`.
+
+A new folder also inherits the list of files that had vanished from the old one, which it used to drop: `TestFilesThatHadVanishedStayVanishedInTheNextFolder`.

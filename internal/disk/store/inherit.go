@@ -19,7 +19,7 @@ import (
 // A stranded copy lies in a folder that no path names any more, so that only this process can still read it.
 // It is never deleted: nothing proves that the store's file of that name is not a second view of the same one.
 type stranded struct {
-	fs   *vfs.Watchdog // nil if that process has ended
+	fs   *vfs.Watchdog // nil if that process has ended, or the file had vanished there
 	name string
 	size int64
 }
@@ -30,7 +30,10 @@ const strandedFile = "store.stranded"
 // Inherit notes the copies of a store that this one takes the place of, for Rescue. Until then they count as vanished.
 func (s *Store) Inherit(old *Store) {
 	old.mu.Lock()
-	copies, from := maps.Clone(old.stranded), vfs.Watch(old.fs)
+	copies, from := map[blob.Key]stranded{}, vfs.Watch(old.fs)
+	for key := range old.vanished {
+		copies[key] = old.stranded[key] // which may be none
+	}
 	for key, size := range old.aside {
 		copies[key] = stranded{from, fileName(key, size), size}
 	}

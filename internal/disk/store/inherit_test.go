@@ -59,3 +59,11 @@ func TestTheNextProcessKnowsWhichCopiesWereNotRescued(t *testing.T) {
 		t.Fatal("it still waits for a copy that has come and gone")
 	}
 }
+
+func TestFilesThatHadVanishedStayVanishedInTheNextFolder(t *testing.T) {
+	old, s := open(t, vfs.NewMem(1<<30), roomy), open(t, vfs.NewMem(1<<30), roomy)
+	old.SetVanished(blob.Key{1}, true)
+	if s.Inherit(old); s.Empty() {
+		t.Fatal("it has forgotten the file")
+	}
+}
