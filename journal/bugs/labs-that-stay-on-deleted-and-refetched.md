@@ -11,3 +11,4 @@
 **Cost.** Such a store now rests at about 90%, where it used to swing below 80% (simulated).
 
 **Test.** `TestSmallLabsThatStayOnComeToRest`. Without the fix, twelve idle minutes make 4,606 copies of 300 blobs.
+It passes on five seeds of six. With `-shift 3` one copy is made after the three minutes that it allows: an overfull store moves a blob away late, and does not get it back. Why it is late was not traced.
