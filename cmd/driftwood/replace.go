@@ -39,14 +39,11 @@ type holdUp struct {
 	cause    error // if it is not, or not only, machines
 }
 
-var errNobodyAnswered = errors.New("no machine that may store has answered: start some, and give the write-off again")
+var errNobodyAnswered = errors.New("no machine that may store has answered: start some, or upgrade them to this version, and give the write-off again")
 
 // survey calls the roll, and signs nothing. It asks only the keepers, unless they know of a loss.
 func (r *replacement) survey(ctx context.Context) (rollcall.Verdict, holdUp, error) {
 	var cause error
-	if !r.notRestored && !r.issuer.IsOriginal() {
-		cause = fmt.Errorf("%w: if it lacks no member that may store, give the write-off with --not-restored", authority.ErrMayBeACopy)
-	}
 	byCampus, err := r.issuer.MayStore()
 	if errors.Is(err, fs.ErrNotExist) {
 		cause = err
@@ -76,6 +73,8 @@ func (r *replacement) survey(ctx context.Context) (rollcall.Verdict, holdUp, err
 		cause = nil
 	case len(r.call.Runs()) == 0:
 		cause = errNobodyAnswered
+	case cause == nil && !r.notRestored && (r.call.MetStrangers() || !r.issuer.IsOriginal()):
+		cause = fmt.Errorf("%w: if it lacks no member that may store, give the write-off with --not-restored", authority.ErrMayBeACopy)
 	}
 	return v, holdUp{slices.Concat(v.Absent, v.Awaited), cause}, err
 }

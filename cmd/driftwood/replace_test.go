@@ -3,8 +3,11 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +16,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/localnet/localtest"
+	"driftwood/internal/ring"
 )
 
 // Two keepers of three are destroyed. Two more machines have credentials, and could have succeeded them beyond a cut.
@@ -56,4 +60,19 @@ func TestALostQuorumIsReplacedOnlyAfterAWholeRollCall(t *testing.T) {
 	m.expect(0, `"puts_wait":false`, writeOff(backup, away[0], "--they-are-gone", "--not-restored", "--json")...)
 	m.Put(desk, []byte("after"))
 	m.awaitAbsent(client.ErrGapAfterWriteOff)
+}
+
+// A node of an older version takes no statements.
+func TestAVouchNeedsNoStatements(t *testing.T) {
+	t.Parallel()
+	m := members{localtest.Start(t, 0), t}
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/v1/roll/") {
+			http.Error(w, `{"error":"the API has no such call"}`, http.StatusNotFound)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(client.Roll{Running: []uint32{7}, Unvouched: []uint32{7}, Present: []string{ring.ID(1).String()}})
+	}))
+	defer node.Close()
+	m.expect(0, `"vouched":1`, "authority", "vouch", m.AuthorityDir(), "--no-disk-was-restored", "--json", "--api", node.Listener.Addr().String())
 }

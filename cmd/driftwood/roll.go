@@ -56,6 +56,9 @@ func takeStatements(ctx context.Context, node *client.Client, call *rollcall.Cal
 				defer hearing.Unlock()
 				call.Hear(statement)
 			}
+			if errors.Is(err, client.ErrNotFound) { // the node has no such call, so nobody answers through it
+				return nil
+			}
 			return err
 		})
 	}

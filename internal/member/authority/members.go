@@ -70,6 +70,9 @@ func (a *Authority) log(c member.Certificate, how string) error {
 	if err == nil {
 		err = errors.Join(appendLine(file, line), file.Sync(), file.Close(), keyfile.SyncFolder(a.dir))
 	}
+	if err == nil {
+		err = a.tally()
+	}
 	if err != nil {
 		return fmt.Errorf("cannot record the member: %w", err)
 	}

@@ -1,7 +1,9 @@
 package authority
 
 import (
+	"bytes"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -16,6 +18,8 @@ const (
 	originalSeal = "original"
 	// unfoundedFile is deleted by the founding, so a restore in place must make it anew. Its seal has the same name.
 	unfoundedFile = "unfounded"
+	// tallySeal has a byte for each line of the list of members, which keeps its identity if an older one is written over it.
+	tallySeal = "members"
 )
 
 // ErrMayBeACopy is why the folder's records prove nothing without the operator's word.
@@ -30,7 +34,19 @@ func (a *Authority) sealOriginal() error {
 		return err
 	}
 	text, err := a.origin()
-	return errors.Join(err, a.seal(unfounded), os.WriteFile(a.sealPath(originalSeal), []byte(text), 0o600))
+	return errors.Join(err, a.seal(unfounded), os.WriteFile(a.sealPath(originalSeal), []byte(text), 0o600), os.WriteFile(a.sealPath(tallySeal), nil, 0o600))
+}
+
+// tally counts a line once it is in the list of members. A folder that has no tally is no original anyway.
+func (a *Authority) tally() error {
+	file, err := os.OpenFile(a.sealPath(tallySeal), os.O_WRONLY|os.O_APPEND, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = file.WriteString(".")
+	return errors.Join(err, file.Close())
 }
 
 // origin changes if the key is written over, or if the list of members is replaced by another file.
@@ -44,5 +60,7 @@ func (a *Authority) origin() (string, error) {
 func (a *Authority) IsOriginal() bool {
 	given, _ := os.ReadFile(a.sealPath(originalSeal)) // what cannot be read matches nothing
 	current, err := a.origin()
-	return err == nil && string(given) == current
+	tally, tallyErr := os.ReadFile(a.sealPath(tallySeal)) // before the list, which others may be adding to
+	members, listErr := os.ReadFile(filepath.Join(a.dir, logFile))
+	return errors.Join(err, tallyErr, listErr) == nil && string(given) == current && bytes.Count(members, []byte("\n")) >= len(tally)
 }

@@ -44,3 +44,24 @@ func TestAFolderIsTheOriginalUntilItsListOfMembersIsPutBack(t *testing.T) {
 		t.Errorf("it passes for the original with an old list (%v)", err)
 	}
 }
+
+func TestAListOfMembersThatIsPutBackInPlaceIsNoOriginal(t *testing.T) {
+	a := found(t)
+	issue := func(count int) {
+		for range count {
+			if _, err := a.Issue(member.Terms{Campus: "north", MayStore: true}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	path := filepath.Join(a.dir, logFile)
+	issue(1)
+	backup, err := os.ReadFile(path)
+	issue(2)
+	if err := errors.Join(err, os.WriteFile(path, backup, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if issue(3); a.IsOriginal() { // though it is longer than ever
+		t.Error("it passes for the original, and lacks two members")
+	}
+}

@@ -27,6 +27,7 @@ type Call struct {
 	roll       quorum.Roll
 	gone       quorum.WriteOffs
 	statements map[ring.ID]Statement
+	strangers  bool
 }
 
 // New begins a call. storers are all the members to whom the authority has ever given the right to store, and named are those
@@ -44,6 +45,7 @@ func New(storers, named []ring.ID, gone quorum.WriteOffs) *Call {
 
 // Hear takes a machine's whole statement, in place of any earlier one. Whoever its histories name joins the roll.
 func (c *Call) Hear(s Statement) {
+	listed := len(c.roll)
 	own := c.roll[s.Member.ID]
 	own.Answered = true
 	c.roll[s.Member.ID], c.statements[s.Member.ID] = own, s
@@ -57,13 +59,17 @@ func (c *Call) Hear(s Statement) {
 				continue
 			}
 			for _, m := range config.Members {
-				if _, listed := c.roll[m.ID]; !listed {
+				if _, known := c.roll[m.ID]; !known {
 					c.roll[m.ID] = quorum.Attendance{}
 				}
 			}
 		}
 	}
+	c.strangers = c.strangers || len(c.roll) > listed
 }
+
+// MetStrangers reports whether the statements have added machines to the roll, which shows that the authority's list lacks some.
+func (c *Call) MetStrangers() bool { return c.strangers }
 
 // Unheard lists the machines on the roll that have given no statement, named or not.
 func (c *Call) Unheard() []ring.ID {

@@ -85,6 +85,18 @@ func TestAFreshStartMayLeaveOutOneThatIsKnownNotToBeTheFounder(t *testing.T) {
 	}
 }
 
+func TestAStrangerShowsThatTheAuthoritysListIsOld(t *testing.T) {
+	for _, c := range []struct {
+		teller, member ring.ID
+		want           bool
+	}{{2, 3, false}, {4, 3, true}, {2, 4, true}} {
+		call := writeOff(ids{1, 2, 3}, ids{1})
+		if call.Hear(states(c.teller, entry(partition.Everything, list(2, 1, 2, c.member), false))); call.MetStrangers() != c.want {
+			t.Errorf("%+v: it finds the opposite", c)
+		}
+	}
+}
+
 func TestNothingIsReplacedUntilThoseWhoAnsweredHaveTheGap(t *testing.T) {
 	call := writeOff(ids{1, 2, 3, 4, 5, 6}, ids{1, 2, 5})
 	hear := func(id ring.ID, abandoned bool) {

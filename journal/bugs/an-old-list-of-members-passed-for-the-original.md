@@ -1,0 +1,13 @@
+# An old list of members passed for the original
+
+**How it showed** (measured, on real processes, by an independent test of [the roll call](../decisions/the-gap-comes-first.md)). `members.log` was damaged, and the operator copied an early backup over it, as the error advised.
+A true write-off behind a cut then took its roll for complete without `--not-restored`, and the later keepers denied 16 of 16 blobs.
+
+**Cause.** The seal had the list's inode and birth, which a copy in place keeps. We had thought only of whole folders being put back, which changes the key's file too.
+
+**Fix.** A tally beside the seal gets a byte for each line, and a list with fewer lines is no original. It needs no lock, and unlike a length it still tells once the list has grown again.
+The command also asks for `--not-restored` if a machine that answers, or that a history names, is not on the list.
+
+**What is left.** A folder that was copied to an enrolment server stays the original while the copy admits members. Only a stranger in reach shows that, so the manual says which folder to use. The same goes for a tally that is put back with the list.
+
+**Tests.** `TestAListOfMembersThatIsPutBackInPlaceIsNoOriginal` and `TestAStrangerShowsThatTheAuthoritysListIsOld`.
