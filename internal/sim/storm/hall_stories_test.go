@@ -2,6 +2,7 @@ package storm
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/placement"
 )
 
 const lecture = 2 << 20
@@ -237,12 +239,16 @@ func TestAClassAtAHomeWhoseLinkHasBecomeSlowIsServed(t *testing.T) {
 	h.read(h.students...)
 }
 
-// A home asks one holder at first, and this one is its choice.
+// A home asks one holder at first, so each takes its turn to be slow.
 func TestASlowHolderOnAnotherCampusCostsLittleTime(t *testing.T) {
 	known.Issue(t, `after \S+s: <nil>`)
-	h := hallOf(t, 1, 1, whole.Spec{})
-	h.blob.Holders()[2].Throttle(10_000_000 / 8)
-	h.readWithin(h.students[0], 400*time.Millisecond)
+	for slow := range placement.Copies {
+		t.Run(fmt.Sprint("holder ", slow), func(t *testing.T) {
+			h := hallOf(t, 1, 1, whole.Spec{})
+			h.blob.Holders()[slow].Throttle(10_000_000 / 8)
+			h.readWithin(h.students[0], 400*time.Millisecond)
+		})
+	}
 }
 
 func TestALenderThatHasLeftCostsNoTime(t *testing.T) {
