@@ -3,72 +3,125 @@
 `tools/index-journal` writes this list.
 
 - [A false 404 in the second after a heal](404-in-the-second-after-a-heal.md)
+- [One bad sector, or a read-only folder, kept a node from starting](a-bad-sector-stopped-a-node.md)
 - [A large file that had been taken down was acknowledged again](a-banned-file-was-acknowledged.md)
+- [A blank line in a list took a whole course down](a-blank-line-took-a-course-down.md)
+- [The page publishes what a linked ignore file lists (open)](a-browser-hides-a-linked-ignore-file.md)
 - [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
+- [Thirty downloads of one zip deadlocked the node](a-class-downloading-a-zip-broke-it.md)
+- [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
+- [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)
+- [A cut-off campus cannot open by name what its lab follows (open)](a-cut-off-campus-cannot-name-what-it-follows.md)
+- [A cut-off campus missed copies that its labs had (partly open)](a-cut-off-campus-missed-its-own-copies.md)
+- [One dead lab slowed every read by name](a-dead-lab-slowed-reads-by-name.md)
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
 - [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
 - [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
+- [A node wrote beneath a disk that was mounted late, and never used one that came back](a-disk-that-was-mounted-late.md)
+- [A distant lecturer could not withdraw a shared course](a-distant-lecturer-could-not-withdraw.md)
 - [A doubt kept a proposal from being outbid](a-doubt-kept-a-proposal-from-being-outbid.md)
 - [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
 - [A drain waited behind routine upkeep](a-drain-behind-routine-upkeep.md)
+- [A drain missed files that had just been put into the store](a-drain-missed-files-that-were-just-put-back.md)
+- [A drain misses files that went with the journal (open)](a-drain-misses-files-that-went-with-the-journal.md)
 - [A drip outlasted its fault](a-drip-outlasted-its-fault.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A fetch could run 32 MB ahead of its disk](a-fetch-ran-far-ahead-of-its-disk.md)
+- [A fetched folder that had become a file stayed](a-fetched-folder-became-a-file.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
 - [A fingerprint hid a drain](a-fingerprint-hid-a-drain.md)
+- [A range from byte 0 joined two editions](a-first-range-joined-two-editions.md)
+- [A flag that said "false" confirmed](a-flag-that-said-no-confirmed.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
+- [A followed copy outlasted its takedown](a-followed-copy-outlasted-its-takedown.md)
+- [A followed course could not be listed on a slow link](a-followed-course-could-not-be-listed.md)
 - [A follower kept the first keepers of a mass start](a-follower-kept-the-first-keepers.md)
+- [A form that was cut short was published](a-form-cut-short-was-published.md)
 - [A former keeper that knew the key was not asked (open)](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A guest went on calling the dead](a-guest-went-on-calling-the-dead.md)
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
+- [A journal that was cut short passed for sound if its mark was damaged too](a-journal-without-its-mark.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
+- [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
+- [A late mount made a node delete its whole store](a-late-mount-deleted-the-store.md)
+- [A node went back an edition when its disk was mounted late](a-late-mount-went-back-an-edition.md)
 - [A keeper fetched a lecture twice](a-lecture-was-fetched-twice.md)
 - [A life that was lost before the upgrade was missed at a second start](a-life-lost-before-the-upgrade.md)
 - [A list was dated after an order that its leader lacked](a-list-dated-after-an-order-that-it-lacked.md)
 - [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
 - [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
+- [A local read waited for the orders](a-local-read-waited-for-the-orders.md)
+- [A log that nobody read killed a node, and hung the enrolment server](a-log-without-a-reader.md)
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
+- [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
+- [A publish from a new laptop undid a withdrawal](a-new-laptop-undid-a-withdrawal.md)
+- [The write-off of a newcomer ended all 404s](a-newcomers-write-off-ended-all-404s.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
+- [A node whose disk had dropped off moved to the bare mount point](a-node-moved-beneath-its-mount.md)
 - [A note that could not be erased passed a backup off as a restart](a-note-that-could-not-be-erased.md)
+- [A run note passed a restored folder off as a restart](a-note-vouched-for-other-files.md)
 - [Others' queues brought a keeper's pace down to nothing](a-pace-that-spiralled-down.md)
+- [A padded number withdrew another edition](a-padded-number-withdrew-another-edition.md)
+- [A page made the browser call other sites without consent (open for hostile pages)](a-page-called-other-sites-without-consent.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
+- [A pause dropped a course from the catalogue](a-pause-dropped-a-course-from-the-catalogue.md)
+- [A pinned link fetched another edition](a-pinned-link-fetched-another-edition.md)
+- [An upload's plan lay outside the bound on memory](a-plan-lay-outside-the-bound.md)
 - [Root's `fetch` resumed a file that another login had planted](a-planted-partial-file.md)
 - [A keeper that had found its clone said that it could reboot](a-power-cut-just-after-clones.md)
+- [A probe from within a campus's border made a member](a-probe-from-within-the-border.md)
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
 - [A publisher had honest keepers named for revocation, and took them past 300 MB](a-publisher-framed-honest-keepers.md)
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
 - [A rebooted laptop waited twice for its votes](a-rebooted-laptop-waited-twice-for-its-votes.md)
+- [A record outlived its takedown in its reservation](a-record-outlived-its-takedown-in-its-reservation.md)
 - [A put that waited for a quorum borrowed other puts' time](a-refusal-borrowed-time.md)
 - [A claim that was refused blocked a course](a-refused-claim-blocked-a-course.md)
 - [A write-off carried out a takedown that had been refused, and not those that a restore had undone](a-refused-takedown-was-carried-out.md)
+- [A refused withdrawal hid a later edition](a-refused-withdrawal-hid-a-later-edition.md)
+- [`fetch` can lose a save where a rename always replaces (open)](a-rename-that-always-replaces.md)
 - [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
+- [A restore of every disk undid orders](a-restore-of-every-disk-undid-orders.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
+- [A restored keeper counted as restarted if it had synced no record since the backup](a-restored-keeper-counted-as-restarted.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
+- [A returning node served a taken-down blob (partly open)](a-returning-node-served-a-taken-down-blob.md)
 - [A revoked keeper and a restored campus took puts that the others denied (fixed; open after a write-off)](a-revoked-keeper-and-a-restored-campus.md)
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
+- [A search dropped or repeated the course that it named](a-search-mishandled-the-course-that-it-named.md)
+- [A second founder denied the real network's blobs](a-second-founder.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
+- [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
+- [A file on a slow bad sector was read again at every audit](a-slow-bad-sector-was-read-for-ever.md)
 - [A lab machine on a slow link holds up its campus's gets](a-slow-lab-holds-up-its-campus.md)
+- [A slow leader holds up the others (open)](a-slow-leader-held-up-the-others.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
+- [A slow reader was taken for a slow relay](a-slow-reader-was-taken-for-a-slow-relay.md)
 - [An upgrade of one machine after another leaves a gap (open)](a-slow-upgrade-leaves-a-gap.md)
 - [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
+- [Through a stale node, `fetch` and rclone deleted a newer edition's files](a-stale-node-deleted-newer-files.md)
 - [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
+- [A node that ended just after a late mount left copies beneath it (open for a kill)](a-stop-left-copies-beneath-a-mount.md)
+- [A fresh disk at `store/` was called foreign, and a link there got an obscure error](a-store-on-another-disk-was-refused.md)
 - [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
+- [A storm counted the room of laptops that are no keepers](a-storm-counted-the-room-of-laptops.md)
+- [A student's machine gave the cache its spare disk](a-students-machine-gave-the-cache-its-disk.md)
 - [A sudden flood of gets leaves under 80% of the best (open)](a-sudden-flood.md)
 - [A swamped host paid for old hellos](a-swamped-host-paid-for-old-hellos.md)
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
@@ -76,23 +129,43 @@
 - [A takedown waited behind other orders](a-takedown-waited-behind-other-orders.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
 - [A tiny copy rotted at its home](a-tiny-copy-rotted-at-its-home.md)
+- [An `api-token` of zeros was kept for ever](a-token-of-zeros-was-kept.md)
 - [A transfer on a very fast link never ended](a-transfer-that-never-ended.md)
 - [A true write-off behind a cut gave a false 404](a-true-write-off-behind-a-cut.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [A vouch brought back a lost write-off](a-vouch-brought-back-a-lost-write-off.md)
+- [A vouch failed through an older node](a-vouch-failed-through-an-older-node.md)
+- [A vouch passed over a write-off that it could not read](a-vouch-over-an-unreadable-write-off.md)
 - [A vouch overtook the write-off of restored machines](a-vouch-overtook-a-write-off.md)
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
 - [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)
+- [A withdrawal uncovers earlier reboots (open)](a-withdrawal-uncovered-earlier-reboots.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
+- [A zip broke off on a slow link](a-zip-broke-off-on-a-slow-link.md)
+- [A zip can break off for want of room (open)](a-zip-can-break-off-for-want-of-room.md)
+- [A zip could not be read as a stream](a-zip-could-not-be-read-as-a-stream.md)
+- [One zip of deep folders took 1.8 GB](a-zip-of-deep-folders-took-gigabytes.md)
+- [Advice that destroyed data, or a course's name](advice-that-destroyed-data.md)
 - ["All is well" just after every keeper had rebooted](all-is-well-after-every-reboot.md)
+- ["All is well" with dead disks, full disks, or no room for a put](all-is-well-with-failing-disks.md)
+- [An assistant was refused on the word of an edition in doubt](an-assistant-was-refused-in-doubt.md)
+- [An assistant's edition changed its title (open)](an-assistants-edition-changed-its-title.md)
+- [An assistant's edition rested on a grant that was refused](an-edition-rested-on-a-refused-grant.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
+- [An ignore line matched less than in Git, so solutions were published](an-ignore-line-matched-less-than-in-git.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
+- [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
+- [An old list of members passed for the original](an-old-list-of-members-passed-for-the-original.md)
+- [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
+- [An older fetch undid a newer one](an-older-fetch-undid-a-newer-one.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
+- [One unreadable file blocked a course's name for good](an-unreadable-file-blocked-a-name.md)
 - [Another login's unread listings stopped the owner's Git LFS](another-login-held-all-listings.md)
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
 - [Another login could own `localhost`, or shut the node's user out](another-login-took-localhost.md)
+- [Puts, and emptied leaders, hid lost blobs](audits-that-hid-losses.md)
 - [B1: two rings for more than 40 rounds](b1-two-rings.md)
 - [B2, in part: two leaders replaced each other's lists for ever](b2-a-lasting-cut.md)
 - [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)
@@ -104,10 +177,17 @@
 - [B5: a node without UDP never worked](b5-no-udp.md)
 - [Bugs, and what found them](bugs.md)
 - [The hosts of `busy-hosts` shrank with the calm](busy-hosts-shrank-with-the-calm.md)
+- [Captions ended at a less-than sign](captions-ended-at-a-less-than-sign.md)
+- [Clones that stood in never handed their votes back](clones-that-stood-in-kept-their-votes.md)
+- [Dead labs counted as closed, and closed ones as down](closed-or-down.md)
 - [Labs that were closing took their leaders' room](closing-labs-crowded-their-leaders.md)
+- [Closing labs hand their votes to laptops, which then go home (open)](closing-labs-hand-their-votes-to-laptops.md)
+- [Among ninety labs, none handed over to the three that stay on](closing-labs-never-handed-over.md)
 - [A leader compared the counts of two spans](counts-of-two-spans.md)
+- [Credentials ran out unseen, and the advice for one lost its courses](credentials-that-ran-out.md)
 - [Two machines that called each other at once never met](crossing-calls.md)
 - [D1, D2: documents that were not true](d1-d2-documents.md)
+- [Dead disks counted as copies](dead-disks-counted-as-copies.md)
 - [Nodes that were deaf behind thousands of takedowns](deaf-behind-takedowns.md)
 - [`dev --dir` killed two machines before its network had recovered](dev-killed-too-soon.md)
 - [A path with `./` was "not found", and `fetch -o -` made a file](dots-and-a-dash.md)
@@ -119,13 +199,21 @@
 - [When every keeper rested, a new reader got nothing](every-keeper-rests.md)
 - [False hints used up the room for a true one](false-hints-used-up-the-room.md)
 - [`fetch` could not follow an edition that changed what a name is](fetch-cannot-follow-an-edition.md)
+- [`fetch` could lose a save made as it renamed](fetch-lost-a-save-as-it-renamed.md)
 - [`fetch` wrote through a link, and left a path with another file's bytes](fetch-through-a-link.md)
+- [Calm puts leave five copies where few labs stay on (open)](few-labs-that-stay-on-make-five-copies.md)
+- [Without birth times every restart was a reboot, and a chmod locked a node out](file-systems-without-births.md)
 - [A file that was being put back into the store was deleted](files-put-back.md)
 - [Two data folders that no longer started](folders-that-did-not-start.md)
+- [`follow` hid that its edition was unconfirmed](follow-hid-its-doubt.md)
+- [`follow` said "whole" of what did not open offline](follow-said-whole-of-what-did-not-open.md)
 - [The founder was asked again too late](founder-asked-too-late.md)
+- [The manual promised puts to four spread keepers that lose a campus](four-spread-keepers-and-a-lost-campus.md)
+- [In a full fleet, fourth copies keep third ones out (open)](fourth-copies-keep-third-ones-out.md)
 - [A node whose disk is full opens no new edition by name (open)](full-disk-and-names.md)
 - [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
+- [`get -o` narrowed a shared file's mode](get-narrowed-a-files-mode.md)
 - [H1: orders that never reached all nodes](h1-orders-never-agree.md)
 - [H10: no descriptors, and folders that were deleted](h10-descriptors-and-deleted-folders.md)
 - [H2: a newcomer, and a revocation, behind thousands of takedowns](h2-orders-behind-takedowns.md)
@@ -142,11 +230,15 @@
 - [H9: a large put, `/files/` and the commands answered late, or never](h9-late-answers.md)
 - [H9: naming a course was answered late, or never](h9-naming-calls.md)
 - [Another login took a node past 500 MB, with headers or lists of orders](headers-and-orders-filled-memory.md)
+- [Heads spend without a bound (open)](heads-spend-without-a-bound.md)
 - [Heartbeats kept two holders' news waiting](heartbeats-kept-news-waiting.md)
 - [Heirs handed off, and their leader did not ask](heirs-that-nobody-asked.md)
+- [Hints were answered by hints, without end](hints-were-answered-by-hints.md)
 - [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
 - [Places that brought nothing did not yield](idle-places-did-not-yield.md)
+- [Importing one folder at a time named old editions](import-one-folder-at-a-time.md)
 - [Four faults of installing](installing.md)
+- [`--keep-removed` deleted a file whose name a folder took](keep-removed-deleted-a-file.md)
 - [L1: a takedown erased blobs that nobody had named](l1-takedown-erases-others.md)
 - [L10: the scrub missed a quarter of the copies](l10-scrub-after-restarts.md)
 - [L11: `fetch` ruined a finished file, and replaced `/dev/null`](l11-fetch-destroys-files.md)
@@ -166,7 +258,9 @@
 - [L9: three small ways to lose a copy](l9-store-mishaps.md)
 - [Labs were taken for laptops after a mass restart](labs-taken-for-laptops.md)
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
+- [Small labs that stay on deleted and refetched the same copies for ever](labs-that-stay-on-deleted-and-refetched.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
+- [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
 - [Late 503s on a host that is many times overloaded (open)](late-503s-on-a-tiny-host.md)
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
@@ -175,29 +269,66 @@
 - [One listing, or many LFS batches, took a node past 300 MB](listings-and-batches-filled-memory.md)
 - [Requests that waited for room filled the memory](listings-that-waited-for-room.md)
 - [Lists lagged behind reboots, and that cost a vouch](lists-lagged-behind-reboots.md)
+- [`authority lost` called a blob lost whose holder was only off](lost-though-a-holder-was-only-off.md)
+- [Machines that kept freezing repaired nothing](machines-that-kept-freezing-repaired-nothing.md)
 - [Many puts at once over a slow uplink were all refused](many-puts-on-a-slow-uplink.md)
 - [700,000 small blobs took a node past 300 MB](many-small-blobs.md)
 - [`fetch` of many small files never ended on a slow link](many-small-files-on-a-slow-link.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
+- [Markdown pages waited outside the bound on memory](markdown-pages-waited-outside-the-bound.md)
 - [Memory that no budget counted](memory-that-no-budget-counted.md)
+- [Settings saved as `config.toml.txt` were passed over](misnamed-settings-were-passed-over.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
+- [Behind the guide's nginx, broken downloads passed for whole](nginx-hid-broken-downloads.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
+- [One run as root kept a lab from starting under its own account](one-run-as-root-stopped-a-lab.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
 - [B2 to B5, S7 and T4: how they first showed](open-under-load.md)
+- [Orders never crossed a slow link](orders-never-crossed-a-slow-link.md)
 - [Orders that met a full disk were never saved](orders-that-met-a-full-disk.md)
 - [A woken node served its own copy of a blob that was taken down](own-copy-after-a-takedown.md)
+- [The page made a folder of a backslash](page-backslash-became-a-folder.md)
+- [The page blamed unreachable machines for a gap](page-blamed-reach-for-a-gap.md)
+- [A broken link in notes left no way back](page-broken-link-was-a-dead-end.md)
+- [The page said for ever that dev's ring was healing](page-dev-ring-never-healed.md)
+- [A followed course did not open once it was withdrawn](page-kept-course-did-not-open.md)
+- [The light stayed green over a frozen node](page-light-stayed-green.md)
+- [A link to a heading in other notes opened at the top](page-link-lost-its-heading.md)
+- [A replaced course stayed unlisted](page-listing-was-ignored.md)
+- [The page did not say what was wrong with a key](page-mistyped-key.md)
+- [One new file dropped a course's other twenty](page-new-files-dropped-the-rest.md)
+- [*Open in a new tab* left the edition that was shown](page-new-tab-left-the-edition.md)
+- [Notes that were out of reach never loaded](page-notes-never-tried-again.md)
+- [*Open* showed the edition before the one just published](page-open-showed-the-old-edition.md)
+- [An offline search missed a followed course](page-search-missed-a-followed-course.md)
+- [The suggested short name outlived its files](page-short-name-went-stale.md)
+- [A course's two names had separate consents and saved answers](page-two-names-two-consents.md)
+- [A path typed after a course's name was dropped](page-typed-path-was-dropped.md)
+- [Publishing reset a description that was being typed](page-typed-text-was-reset.md)
+- [The page misstated what a withdrawal does](page-withdrawal-misstated.md)
+- [A course's zip was named by its key](page-zip-named-by-key.md)
 - [A published page could not load its own modules or fonts](pages-and-their-modules.md)
+- [Two mistakes about the parts that files share](parts-that-files-share.md)
 - [An empty argument, or `..` after a link, named another file](paths-that-named-another-file.md)
 - [Behind a proxy, `Host: localhost` needed no token](proxy-clients-need-no-token.md)
 - [`git lfs prune` trusted an upload that another node had refused](prune-trusted-another-nodes-refused-upload.md)
+- [`publish` missed a change made while it waited for the network](publish-missed-a-change-while-it-waited.md)
 - [A put was acknowledged with a holder that had long been dead](put-counts-dead-holders.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
+- [rclone can go back an edition in a gap (open)](rclone-goes-back-in-a-gap.md)
 - [rclone joined two editions of a file](rclone-joins-two-editions.md)
+- [rclone still synced from an edition in doubt](rclone-synced-from-an-edition-in-doubt.md)
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
+- [Reads by name and LFS batches were refused after 12 seconds](reads-by-name-and-lfs-answered-late.md)
 - [Records named only the dead](records-named-only-the-dead.md)
 - [A redirect turned a write into a read, which passed for success](redirect-passes-for-a-write.md)
+- [What a refused put left was counted as lost](refused-puts-count-as-lost.md)
 - [A renewal overwrote a newer credential](renewal-overwrites-a-credential.md)
 - [A running node never used the `--join` list of a renewal](renewed-join-list.md)
+- [Reordering was taken for loss](reordering-was-taken-for-loss.md)
+- [Revoking a mistyped id succeeded](revoking-a-mistyped-id-succeeded.md)
+- [Revoking keepers in quick succession left a permanent gap](revoking-keepers-in-quick-succession.md)
+- [Orders that were written again forgot their lists](rewritten-orders-forgot-their-lists.md)
 - [S1: a reader that saved up a cost](s1-banked-cost.md)
 - [S2: `publish` followed a link that was swapped in](s2-publish-follows-a-link.md)
 - [S3: a publisher that stopped the repair of anybody's blob](s3-false-holders.md)
@@ -209,36 +340,53 @@
 - [S7: many readers together deafened a keeper](s7-many-readers.md)
 - [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
 - [S7: what one rogue keeper forged outlasted its revocation (fixed in part)](s7-one-rogue-keeper.md)
+- [A course's script ran without consent, from the browser's cache](scripts-ran-from-the-browsers-cache.md)
 - [Settings and text were misread in silence](settings-and-text-misread.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
+- [A dozen slow zips shut the public site](slow-zips-shut-the-public-site.md)
 - [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
+- [The students of a dead campus got 503 for ten minutes](students-of-a-dead-campus.md)
 - [Do surplus copies ever go?](surplus-copies.md)
+- [Clients that sync can mix editions (open)](sync-clients-can-mix-editions.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
 - [T4: two stories that held only on their own seeds, and two checks that had lost their edge](t4-stories-bound-to-their-seeds.md)
 - [T4: tests that held only on their own seed](t4-tests-on-other-seeds.md)
 - [A takedown went ahead in doubt](takedown-in-doubt.md)
+- [The takedown of an empty file stopped every course that had one](takedown-of-an-empty-file.md)
 - [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
 - [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
 - [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
+- [The API dropped what it did not understand](the-api-dropped-what-it-did-not-understand.md)
 - [Where a witness's proof runs out (open)](the-bounds-of-a-witness.md)
+- [The cache took the inodes that the store needed](the-cache-took-the-stores-inodes.md)
 - [A founder's death left a doubt on some seeds](the-founder-alone-off-a-campus.md)
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
+- [The hand-over filled the labs that stay on, and stopped puts for the night](the-hand-over-filled-the-labs-that-stay-on.md)
+- [Each evening's hand-over refused a few puts](the-hand-over-refused-puts.md)
 - [The judge gave a clone its original's vote](the-judge-gave-a-clone-its-originals-vote.md)
 - [`ok-to-stop` judged only the last of two campuses](the-last-of-two-campuses.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
+- [The page let in a name of another case](the-page-let-in-another-case.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
+- [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)
+- [Two fetches into one folder left a mix of editions](two-fetches-left-a-mixed-folder.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
+- [Two machines with one credential undid each other's edition](two-machines-undid-each-others-edition.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [Two storms ended without their 404s](two-storms-without-404s.md)
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
 - [Two tests of key records that were themselves wrong](two-tests-that-were-wrong-about-records.md)
 - [Two ways round a reader's share](two-ways-round-a-readers-share.md)
+- [Bytes that were out of reach passed for changed, or absent](unread-bytes-passed-for-changed-or-absent.md)
+- [Unread S3 listings lay outside the bound on memory](unread-s3-listings-lay-outside-the-bound.md)
+- [`unshare` of no name withdrew a course](unshare-of-no-name-withdrew-a-course.md)
+- [Upkeep passes its limit as most labs hand over (open)](upkeep-as-most-labs-hand-over.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
 - [W1: a write-off turned a doubt into a false 404](w1-write-off-404.md)
@@ -260,6 +408,9 @@
 - [W9: `fetch` and `ls` said *not found* while in doubt](w9-commands-deny-a-path.md)
 - [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
 - [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
+- [`ok-to-stop --waves` planned on a fleet that was not yet back](waves-planned-too-soon.md)
 - [Three faults where the fixes for names and for reboots met](where-the-fixes-met.md)
 - [Why the founder stopped](why-the-founder-stopped.md)
+- [`ok-to-stop --for-good` approved wiping the last sound copy](wipes-approved-on-unread-copies.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
+- [A blob whose holders were written off was only "out of reach"](written-off-holders-left-a-blob-out-of-reach.md)

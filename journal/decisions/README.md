@@ -58,6 +58,7 @@
 - [Half a million blobs, on real processes](large-catalogue.md)
 - [A large file is hashed as it arrives, and crosses the network once](large-downloads.md)
 - [Less to say](less-to-say.md)
+- [Promises and tests get their old limits back](limits-put-back.md)
 - [Keeping a history small](lines.md)
 - [Authenticating every datagram inside 5 KB/s](link.md)
 - [Lists under a hard account](lists-under-a-hard-account.md)
@@ -66,6 +67,7 @@
 - [A margin for spread configurations](margin.md)
 - [What gossip spends in trouble, and on what](meetings.md)
 - [Moving a full index](moving-a-full-index.md)
+- [A course is not changed without its read quorum, though an older case expects that](no-edition-without-a-read-quorum.md)
 - [The shell around the pure layers](node-shell.md)
 - [When a node may say "not found"](not-found.md)
 - [ok-to-stop: the machines that are to stop judge for themselves](ok-to-stop.md)
@@ -111,6 +113,7 @@
 - [The switches that are off by default](switches.md)
 - [The job and the target](target.md)
 - [A course's terms are in its record](terms-in-the-record.md)
+- [To replace a lost quorum, everybody takes the gap first](the-gap-comes-first.md)
 - [The storms' judge under the rule for reboots](the-judge-of-reboots.md)
 - [A manual for a stranger, which a test follows](the-manual.md)
 - [The pace of a patch night](the-pace-of-a-patch-night.md)
