@@ -11,7 +11,9 @@ Release 83ccac27 signed if the same process had signed before, and so undid with
 
 ## The mended case
 
-[The diff](../runs/later-keepers.diff) splits it in two, which together ask all that it did. By default the story and the demands on blobs and puts are the same, and the second edition may be refused.
-With `APART=20` the three go off one by one, the second edition must be taken, and the first must never be confirmed after it.
+[The diff](../runs/later-keepers.diff) splits it in two. By default the story and the demands on blobs and puts are the same, and the second edition may be refused.
+With `APART=20` the three go off one by one, the second edition must be taken, and the first must never be confirmed after it. Puts and the second edition must be back once the six are.
+
+An independent check accepted the reason, but found that the two ask less than the original. Neither looks for a stale "confirmed" on a side that a write-off has let go on, since that side exists only in the story whose second edition is refused.
 
 A first form of that mode also demanded puts after the write-off, and failed. There the old lists have lost their quorum, and six members are silent and unnamed, so puts must wait.
