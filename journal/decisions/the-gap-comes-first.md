@@ -32,6 +32,9 @@ known or not, then has a member that is gone or tells of the gap, and nobody can
 | Everybody knows who the founder is | Only a fresh start needs that. A history that is lost without naming the founder shows that the founder has backed a successor. |
 | Every stand-in needs the power | Only a quorum of them does. Fewer cannot have opened anything that the rest have not heard of. |
 
+Nodes may take a report without its gap, if they have retired all that its teller has. That would let the one left out count a member's vote and not tell of its gap, so a history marks a gap that comes from the order,
+and such a report is taken whole or not at all (`TestTheGapOfAnAbandonedPartitionIsNeverLeftOut`). This was found by reading: the model's nodes leave nothing out.
+
 The price is a second roll call, and a gap without puts if machines fall silent between the two. The same command, given again, ends that.
 
 The other ways out were to leave nobody out, which the contract does not allow and which still rests on a roll that is not atomic, or never to replace a quorum.

@@ -246,8 +246,8 @@ func (x *Index) amend(span partition.Span, abandoned bool, change func(quorum.Hi
 			whole = false
 			continue
 		}
-		if abandoned && !s.History.Empty() && !s.History.WrittenOff {
-			s.History = s.History.Merge(quorum.History{WrittenOff: true})
+		if abandoned && !s.History.Empty() && !s.History.Abandoned {
+			s.History = s.History.Merge(quorum.History{WrittenOff: true, Abandoned: true})
 		}
 		x.disownForks(s.History)
 		s.History = x.vote(s).HandOff(x.Orders)

@@ -46,7 +46,7 @@ func (k *Known) find(id ConfigID) (found Config, has bool) {
 // of the message has spelt out takes a byte too.
 func (h History) Write(w *wire.Writer, known *Known) {
 	w.Uvarint(uint64(h.Floor))
-	w.Flags(h.WrittenOff)
+	w.Flags(h.WrittenOff, h.Abandoned)
 	w.Uvarint(uint64(len(h.Active)))
 	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
@@ -153,7 +153,8 @@ func (id ConfigID) write(w *wire.Writer) {
 // for known what is not.
 func Read(r *wire.Reader, known *Known) History {
 	h := History{Floor: readNumber(r)}
-	r.Flags(&h.WrittenOff)
+	r.Flags(&h.WrittenOff, &h.Abandoned)
+	h.Abandoned = h.Abandoned && h.WrittenOff
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
 		c := Config{ConfigID: known.readID(r)}

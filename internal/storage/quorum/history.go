@@ -29,6 +29,8 @@ type History struct {
 	Retired []ConfigID // from the floor of each one's line up, oldest first
 	// WrittenOff is a GapAfterWriteOff. It travels with the news of the retirement that left it.
 	WrittenOff bool
+	// Abandoned says that the gap comes from an order (roll.go). It is then needed whatever anybody has retired.
+	Abandoned bool
 }
 
 // Found starts a history with one open configuration, which overrules all lower epochs.
@@ -85,7 +87,7 @@ func (h History) Fits() bool { return len(h.Active) <= MaxActive && len(h.Retire
 // Equal reports whether merging would teach neither history anything.
 func (h History) Equal(other History) bool {
 	return h.Floor == other.Floor && slices.Equal(h.Retired, other.Retired) && h.WrittenOff == other.WrittenOff &&
-		slices.EqualFunc(h.Active, other.Active, Config.equal)
+		h.Abandoned == other.Abandoned && slices.EqualFunc(h.Active, other.Active, Config.equal)
 }
 
 // Valid reports whether an honest node could have the history: members only ever hand off to a newer open
@@ -106,6 +108,7 @@ func (h History) Merge(other History) History {
 		return h
 	}
 	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired), WrittenOff: h.WrittenOff || other.WrittenOff}
+	merged.Abandoned = h.Abandoned || other.Abandoned
 	all := slices.Concat(h.Active, other.Active)
 	all = slices.DeleteFunc(all, func(c Config) bool { return c.Epoch < max(h.floorOf(c.Line), other.floorOf(c.Line)) })
 	slices.SortStableFunc(all, func(a, b Config) int { return a.Compare(b.ConfigID) })

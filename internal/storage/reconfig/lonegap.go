@@ -12,6 +12,7 @@ import (
 //
 // A gap says only that its teller may lack the keys of what it has retired. So a node that has retired all of that
 // without a gap takes the rest of the report, and leaves the gap out. One that has not first catches up with the other keepers.
+// The gap of an abandoned partition says more, so its teller is refused until the order or a witness confirms it.
 
 // withoutNeedlessGaps returns a copy of a report that has gaps only where it retires something new to this node,
 // and whether that leaves any out.
@@ -19,7 +20,7 @@ func (x *exchanger) withoutNeedlessGaps(theirs *report) (*report, bool) {
 	rest, fewer := *theirs, false
 	rest.runs = slices.Clone(theirs.runs)
 	for i, told := range theirs.runs {
-		if told.Value.History.WrittenOff && !x.needsGap(told) {
+		if h := told.Value.History; h.WrittenOff && !h.Abandoned && !x.needsGap(told) {
 			rest.runs[i].Value.History.WrittenOff, fewer = false, true
 		}
 	}
