@@ -49,7 +49,11 @@ func Open(dir, node string, anchor fileid.ID) (*File, []byte, error) {
 		return nil, nil, errors.Join(bootErr, err, file.Truncate(0), file.Close())
 	}
 	f := &File{file: file, dir: dir, node: node, anchor: anchor, place: []byte(boot + string(identity.Lasting()))}
-	return f, f.read(), nil
+	left := f.read()
+	if former, ok := formerIdentity(file); ok && left == nil && anchor == "" { // an upgrade is a restart
+		left = (&File{file: file, place: []byte(boot + former)}).read()
+	}
+	return f, left, nil
 }
 
 func claim(dir, name string) (*os.File, error) {
@@ -77,7 +81,7 @@ func claim(dir, name string) (*os.File, error) {
 }
 
 func (f *File) read() []byte {
-	text, err := io.ReadAll(io.LimitReader(f.file, maxFile))
+	text, err := io.ReadAll(io.NewSectionReader(f.file, 0, maxFile))
 	note := wire.NewReader(text).Bytes()
 	if err != nil || !bytes.HasPrefix(text, f.seal(note)) {
 		return nil
