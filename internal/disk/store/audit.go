@@ -199,7 +199,7 @@ func (s *Store) Writable() bool { return !s.refusing.Load() }
 
 // Probe tries a small file on a disk that has refused a copy.
 func (s *Store) Probe() {
-	if !s.Writable() && s.mount.Check() == nil {
+	if !s.Writable() && s.mount.Load().Check() == nil {
 		s.refusing.Store(s.insist(func() error { return s.tryFile(disk.Footprint(0)) }) != nil)
 	}
 }

@@ -146,7 +146,7 @@ func (s *Store) lookBeneath() {
 		}
 	}
 	if !vfs.IsCovered(s.beneath) || s.beneath.List(".", note) == nil {
-		s.beneath = vfs.Watch(s.fs).Hold(dir)
+		s.notePlace()
 	}
 	s.saveStranded()
 }

@@ -44,7 +44,7 @@ type Store struct {
 	fs     vfs.FS
 	spool  *spool.Spool
 	limits disk.Limits
-	mount  vfs.Mount
+	mount  atomic.Pointer[vfs.Mount]
 	// beneath is the directory as it was before anything was mounted there, or nil. It belongs to Rescue.
 	beneath vfs.FS
 	listed  string // the text of strandedFile. It belongs to Rescue too
@@ -99,8 +99,16 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	if err := errors.Join(err, unsynced); err != nil {
 		return nil, err
 	}
-	s.beneath, s.mount = vfs.Watch(fsys).Hold(dir), vfs.MountOf(fsys, dir)
+	s.notePlace()
 	return s, nil
+}
+
+// notePlace notes the directory as it is now. A volume that has gone stays the one that belongs there.
+func (s *Store) notePlace() {
+	s.beneath = vfs.Watch(s.fs).Hold(dir)
+	if now, last := vfs.MountOf(s.fs, dir), s.mount.Load(); last == nil || last.Check() == nil {
+		s.mount.Store(&now)
+	}
 }
 
 // Size reports whether there is a copy, without touching the disk.

@@ -28,7 +28,7 @@ func (s *Store) Create(key blob.Key, size int64) (*Writer, error) {
 	if size < 0 || size > blob.MaxSize {
 		return nil, spool.ErrTooLarge
 	}
-	if err := s.noteWrite(s.mount.Check()); err != nil {
+	if err := s.noteWrite(s.mount.Load().Check()); err != nil {
 		return nil, err
 	}
 	w := &Writer{store: s, key: key, size: size, hasher: blob.NewHasher()}

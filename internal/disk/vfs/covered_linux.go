@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,4 +32,33 @@ func isMountPoint(path string) (bool, error) {
 		return false, err
 	}
 	return own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || own.Dev_major != parent.Dev_major || own.Dev_minor != parent.Dev_minor, nil
+}
+
+// mountAt names the mount that a path leads to by its number and, since numbers are used again, its device.
+// Kernels before 5.8 do not tell, and then it is "".
+func mountAt(path string) string {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat) != nil || stat.Mask&unix.STATX_MNT_ID == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d %d:%d", stat.Mnt_id, stat.Dev_major, stat.Dev_minor)
+}
+
+// mountsBeneath lists the mounts that the one at a path hides there, but for other views of the same folder.
+func mountsBeneath(path string) (beneath []string) {
+	type entry struct{ device, folder, point string }
+	mounts := map[string]entry{}
+	table, _ := os.ReadFile("/proc/self/mountinfo") // or else none is known
+	for line := range strings.Lines(string(table)) {
+		if f := strings.Split(line, " "); len(f) > 4 {
+			mounts[f[0]+" "+f[2]] = entry{f[2], f[3], f[4]}
+		}
+	}
+	top := mounts[mountAt(path)]
+	for name, m := range mounts {
+		if m.point == top.point && m != top {
+			beneath = append(beneath, name)
+		}
+	}
+	return beneath
 }

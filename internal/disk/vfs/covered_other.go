@@ -9,3 +9,7 @@ func whereIs(*os.File) string { return "" }
 func mayBeVolume(*os.File, string) bool { return true }
 
 func isMountPoint(string) (bool, error) { return false, nil }
+
+func mountAt(string) string { return "" }
+
+func mountsBeneath(string) []string { return nil }
