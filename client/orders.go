@@ -52,12 +52,13 @@ func (c *Client) AwaitList(ctx context.Context, key string) error {
 // Roll is the runs of some keepers, for an order to name. A run lasts from one reboot to the next, and has a number of its own.
 type Roll struct {
 	Running   []uint32 `json:"running"`
-	Unvouched []uint32 `json:"unvouched"` // the reboots that a vouch would name
-	Present   []string `json:"present"`   // the ids of those that answered, with the disks by which the others know them
-	Replaced  []string `json:"replaced"`  // the ids of those that answered with another disk, or a failing one
-	Silent    []string `json:"silent"`    // the ids of the keepers, and of those whom they wait for, that did not answer
-	Lacking   bool     `json:"lacking"`   // some keeper has no history of keys that it keeps
-	Next      uint16   `json:"next"`      // where the next page begins, or zero after the last
+	Unvouched []uint32 `json:"unvouched"`         // the reboots that a vouch would name
+	Present   []string `json:"present"`           // the ids of those that answered, with the disks by which the others know them
+	Replaced  []string `json:"replaced"`          // the ids of those that answered with another disk, or a failing one
+	Failing   []string `json:"failing,omitempty"` // those of Replaced whose disks take no writes
+	Silent    []string `json:"silent"`            // the ids of the keepers, and of those whom they wait for, that did not answer
+	Lacking   bool     `json:"lacking"`           // some keeper has no history of keys that it keeps
+	Next      uint16   `json:"next"`              // where the next page begins, or zero after the last
 }
 
 // CallRoll has the node ask one page of the network's keepers. The first is from zero.

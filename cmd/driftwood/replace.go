@@ -36,7 +36,8 @@ type replacement struct {
 // holdUp is why puts go on waiting after a write-off. The zero value says that they do not.
 type holdUp struct {
 	machines []ring.ID
-	cause    error // if it is not, or not only, machines
+	failing  []string // keepers that run, and can store no order
+	cause    error    // if it is not, or not only, machines
 }
 
 var errNobodyAnswered = errors.New("no machine that may store has answered: start some, or upgrade them to this version, and give the write-off again")
@@ -57,8 +58,8 @@ func (r *replacement) survey(ctx context.Context) (rollcall.Verdict, holdUp, err
 	for _, id := range r.named { // in a dry run that is not signed
 		gone[id] = r.date.UnixMilli()
 	}
-	// One that has just answered as a keeper still runs, so its name accounts for nothing.
-	running := parseIDs(without(r.keepers.Present, r.keepers.Replaced))
+	// One that has just answered as a keeper still runs, so its name accounts for nothing. A failing disk may be mended, and keeps its votes.
+	running := parseIDs(union(without(r.keepers.Present, r.keepers.Replaced), r.keepers.Failing))
 	silent := slices.DeleteFunc(slices.Clone(r.named), func(id ring.ID) bool { return slices.Contains(running, id) })
 	r.call = rollcall.New(slices.Concat(append(slices.Collect(maps.Values(byCampus)), running)...), silent, gone)
 
@@ -76,7 +77,7 @@ func (r *replacement) survey(ctx context.Context) (rollcall.Verdict, holdUp, err
 	case cause == nil && !r.notRestored && (r.call.MetStrangers() || !r.issuer.IsOriginal()):
 		cause = fmt.Errorf("%w: if it lacks no member that may store, give the write-off with --not-restored", authority.ErrMayBeACopy)
 	}
-	return v, holdUp{slices.Concat(v.Absent, v.Awaited), cause}, err
+	return v, holdUp{slices.Concat(v.Absent, v.Awaited), r.keepers.Failing, cause}, err
 }
 
 // run signs what the roll allows.
@@ -141,6 +142,10 @@ func (h holdUp) print(out io.Writer) {
 		fmt.Fprintf(out, "Puts will go on waiting for these %d machines, which are keepers or may be:\n  %s\n"+
 			"Bring them back and give the write-off again. If some are gone or have lost their disks, give it again with their ids too, all in one command.\n",
 			len(ids), strings.Join(ids, " "))
+	}
+	if len(h.failing) > 0 {
+		fmt.Fprintf(out, "These keepers run on disks that take no writes, so they cannot take the order, and puts may wait for them: %s\n"+
+			"Mend their disks. Or stop them for good, and then give the write-off again with their ids.\n", strings.Join(h.failing, " "))
 	}
 	if h.cause != nil {
 		fmt.Fprintf(out, "Puts will go on waiting: %v.\n", h.cause)

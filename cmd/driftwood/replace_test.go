@@ -17,6 +17,9 @@ import (
 	"driftwood/client"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/rollcall"
 )
 
 // Two keepers of three are destroyed. Two more machines have credentials, and could have succeeded them beyond a cut.
@@ -75,4 +78,27 @@ func TestAVouchNeedsNoStatements(t *testing.T) {
 	}))
 	defer node.Close()
 	m.expect(0, `"vouched":1`, "authority", "vouch", m.AuthorityDir(), "--no-disk-was-restored", "--json", "--api", node.Listener.Addr().String())
+}
+
+// They cannot store the gap, and would have their votes again once their disks were mended.
+func TestAWriteOffReplacesNoKeepersThatRunOnFailingDisks(t *testing.T) {
+	t.Parallel()
+	m := members{localtest.Start(t, 0), t}
+	sound, failing := ring.ID(1).String(), idStrings([]ring.ID{2, 3})
+	list := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 2}, Members: []quorum.Member{{ID: 1}, {ID: 2}, {ID: 3}}}
+	statement := rollcall.Statement{Runs: []partition.Run[rollcall.Entry]{{Span: partition.Everything}}}
+	statement.Runs[0].Value.History, statement.Runs[0].Value.Abandoned = quorum.Found(list), true
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var answer any = client.Roll{Present: []string{sound}, Replaced: failing, Failing: failing}
+		if r.URL.Path == "/v1/roll/"+sound {
+			answer = client.Statement{Page: statement.Marshal()}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer node.Close()
+	writeOff := []string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--not-restored", "--json", "--api", node.Listener.Addr().String()}
+	m.expect(0, `"puts_wait_for":["`+strings.Join(failing, `","`), append(writeOff, failing...)...)
+	if signed, _ := filepath.Glob(filepath.Join(m.AuthorityDir(), "orders", "replace-*")); len(signed) > 0 {
+		t.Errorf("it has signed %v", signed)
+	}
 }

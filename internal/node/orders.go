@@ -241,6 +241,9 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 			for _, id := range page.Replaced {
 				roll.Replaced = append(roll.Replaced, id.String())
 			}
+			for _, id := range page.Failing {
+				roll.Failing = append(roll.Failing, id.String())
+			}
 			for _, id := range page.Silent {
 				roll.Silent = append(roll.Silent, id.String())
 			}

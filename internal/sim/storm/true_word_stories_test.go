@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -163,5 +164,26 @@ func TestARollCallReachesLaptopsAndGuestsThatMayStore(t *testing.T) {
 			})
 		}
 		s.awaitAnswers(&waiting)
+	})
+}
+
+// See journal/bugs/slow-laptops-never-answer-the-roll.md.
+func TestARollCallReachesALaptopAtRoundTripsOfFourSeconds(t *testing.T) {
+	known.Issue(t, "the laptop gave no statement")
+	campuses(t, []int{6, 6, 6}, func(t *testing.T, s *storm) {
+		desk, laptop, answered := s.Machines[0].Process, s.enrol(1, whole.Spec{})[0], false
+		s.Run(time.Minute)
+		laptop.Lag = 2 * time.Second
+		s.Run(time.Minute)
+		desk.SummonGuests()
+		for range rollcall.GuestsTime / rollcall.AskEvery {
+			desk.Do(func(now peer.Time) {
+				desk.Storage.Summon(now, laptop.ID, 0, func(_ peer.Time, page []byte) { answered = answered || len(page) > 0 })
+			})
+			s.Run(rollcall.AskEvery)
+		}
+		if s.Run(10 * time.Second); !answered {
+			t.Error("the laptop gave no statement")
+		}
 	})
 }

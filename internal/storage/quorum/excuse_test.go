@@ -70,10 +70,11 @@ func (w *world) excuseOf(b backing, read []Vote) excuse {
 			return r.ActsFor(m) && (!r.stopped || r.defiant && r.left.has(writeOf(b.in.ConfigID)) && !r.took.has(b.write))
 		})
 	}
+	wasOverlooked := func(v Vote) bool { return w.overlooked>>v.ID&1 != 0 } // it was named while it ran, or is the clone of one that answered
 	switch {
 	case slices.ContainsFunc(read, knowsOfWrite):
 		return inexcusable
-	case slices.ContainsFunc(b.byOrder, hasASide), len(b.byOrder) > 0 && w.overlooked:
+	case slices.ContainsFunc(b.byOrder, hasASide), len(b.byOrder) > 0 && slices.ContainsFunc(read, wasOverlooked):
 		return sideByOrder
 	}
 	return inexcusable

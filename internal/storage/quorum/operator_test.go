@@ -82,7 +82,11 @@ func (w *world) confirm(runs ...int) bool {
 		return false
 	}
 	w.orders.Replaced, w.command = c.date, command{}
-	w.overlooked = w.overlooked || slices.ContainsFunc(w.runs, func(r run) bool { return !r.stopped && !r.hasGap && !slices.Contains(awaited, r.ID) })
+	for _, r := range w.runs {
+		if !r.stopped && !r.hasGap && !slices.Contains(awaited, r.ID) {
+			w.overlooked |= 1 << r.ID
+		}
+	}
 	return true
 }
 

@@ -20,8 +20,8 @@ type world struct {
 	restored uint64 // a bit for each node that was restored or cloned, and not written off since
 	folds    uint32
 	command  command
-	// overlooked says that a quorum was replaced while a machine that was named, or a clone of one that answered, ran on unheard.
-	overlooked bool
+	// overlooked has a bit for each node that a roll call took for accounted for, though a run of it went on without the gap.
+	overlooked uint64
 
 	keys, proposals int
 	put, read       []Vote // the votes so far

@@ -134,6 +134,7 @@ type RollPage struct {
 	Unvouched []uint32 // see Roll.Vouchable
 	// Of the nodes that answered, Present have the disks that the histories know them by, and Replaced have not.
 	Present, Replaced []ring.ID
+	Failing           []ring.ID    // those of Replaced whose disks take no writes. They keep their votes
 	Silent            []ring.ID    // were asked or sought in vain
 	Next              partition.ID // where the next page begins, or zero after the last
 }
@@ -209,6 +210,9 @@ func (c *rollCall) step(now peer.Time) {
 func (c *rollCall) end(now peer.Time) {
 	page, done := c.page, c.done
 	for _, id := range slices.Sorted(maps.Keys(c.disks)) {
+		if c.disks[id] == 0 {
+			page.Failing = append(page.Failing, id)
+		}
 		if disk := c.disks[id]; disk == 0 || slices.ContainsFunc(c.pending, func(m quorum.Member) bool { return m.ID == id && m.Disk != disk }) {
 			page.Replaced = append(page.Replaced, id)
 		} else {
