@@ -25,7 +25,7 @@ and `TestABackupFromBeforeTheFoundingFoundsOnlyOnTheOperatorsWord`. The first re
 The test of power cuts during the first start now expects the vouch after each of them, and not only after those that had reached the journal.
 
 **What is left.** Foundings have no names, so two that have both opened lists merge without a gap, and the higher floor wins. That takes an untrue word (a vouch for a copy, or `--not-restored`),
-or a file system that is rolled back within one boot and ten minutes. To mend it, give `History` the first list's nonce, and have `Merge` set the gap where two differ. That changes the journal's format and every report.
+or a file system that is rolled back within one boot and ten minutes. To mend it, give `History` the first list's nonce, and have `Merge` set the gap where two differ. That changes the journal's format and every report. `TestTwoFoundingsMergeOnlyWithAGap` is marked as expected to fail.
 
 **In fresh storms** (simulated). Seeds 61000000 to 61000699 kept every promise. A sweep of 550 from 62000000 was cut short, and had three failures, none of them a wrong answer.
 In 62000373 a vouch was refused for a copy of the founder, and the storm's operator did not follow the advice to write it off. In 62000161, after twelve copies behind cuts, 1,005 partitions stayed in doubt 75 s after a write-off.
