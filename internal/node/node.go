@@ -162,6 +162,7 @@ func start(config Config, left legacy) (_ *Node, err error) {
 	}
 
 	n.run = openRunFolder(config, n.folder.fs)
+	n.takeBequest()
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
 	remembered.meet(left.members)
 	addresses, _ := host.Addresses() // else the housekeeper finds them
@@ -214,6 +215,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	n.core.Storage.Health.Machine, n.core.Storage.Outage.KnowsItsFiles = n.describeMachine, n.knowsItsFiles
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
+	n.core.Storage.Blobs.Fetcher.IsAway = n.shelf.IsAway
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.core.Storage.Restore)
 	if err != nil {

@@ -2,6 +2,8 @@ package node
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"time"
 
 	"driftwood/internal/disk"
@@ -43,9 +45,7 @@ func (n *Node) watchFolder() {
 		if lost == vfs.ErrUnmounted {
 			if !w.bequeathed {
 				w.bequeathed = true
-				if bare, err := vfs.OS(n.config.DataDir); err == nil { // or else no node can start there either
-					n.folder.store.Bequeath(bare)
-				}
+				n.bequeath()
 			}
 			return
 		}
@@ -60,6 +60,39 @@ func (n *Node) watchFolder() {
 			n.log.Error("cannot open the data folder again: still trying", "err", err)
 		}
 	})
+}
+
+// bequeath tells a process that starts on the bare mount point which copies it lacks.
+func (n *Node) bequeath() {
+	dir := n.config.DataDir
+	if n.folder.mount.NeedsEmptyPoint {
+		dir = n.bequestDir()
+	}
+	if dir == "" {
+		return
+	}
+	if to, err := vfs.OS(dir); err == nil { // or else that process cannot use it either
+		n.folder.store.Bequeath(to)
+	}
+}
+
+// bequestDir is the node's own place in the run folder, or "" if it has none.
+func (n *Node) bequestDir() string {
+	if n.config.RunDir == "" || n.run.refusal != nil {
+		return ""
+	}
+	return filepath.Join(n.config.RunDir, n.config.Credential.ID.String()+".away")
+}
+
+// takeBequest moves what bequeath left in the run folder to the data folder.
+func (n *Node) takeBequest() {
+	dir := n.bequestDir()
+	if _, err := os.Stat(dir); err != nil {
+		return
+	}
+	if from, err := vfs.OS(dir); err == nil && n.folder.store.TakeBequest(from) {
+		_ = os.RemoveAll(dir) // or else the next start takes it again
+	}
 }
 
 // tryFolder keeps a node that still serves from stopping for a folder on which it could not start.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/fleet"
@@ -40,7 +41,14 @@ func TestAHintFromASecondAddressDrawsNoHint(t *testing.T) {
 	}
 }
 
-func TestLaptopsThatOnlyTheirOwnCampusCanDialAreGuests(t *testing.T) {
+func TestLaptopsThatOnlyTheirOwnCampusCanDialAreGuests(t *testing.T) { behindBorders(t, false) }
+
+func TestVisitorsPutNoLaptopBehindABorderOnTheRing(t *testing.T) {
+	known.Issue(t, "laptops behind a border firewall are on the ring")
+	behindBorders(t, true)
+}
+
+func behindBorders(t *testing.T, someVisit bool) {
 	const campuses = 3
 	w := newWorld(t, 1, 0)
 	on := func(campus int, firewall *network.Firewall) *fleet.Node {
@@ -57,6 +65,9 @@ func TestLaptopsThatOnlyTheirOwnCampusCanDialAreGuests(t *testing.T) {
 	var laptops []*fleet.Node
 	for i := range 40 {
 		laptops = append(laptops, w.join(on(i, &network.Firewall{AtBorder: true})))
+		if someVisit && i%5 == 0 {
+			laptops[i].Host.Campus = (i + 1) % campuses // its credential names the other
+		}
 		w.Run(2 * beat)
 	}
 	w.Run(40 * w.Round)

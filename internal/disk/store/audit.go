@@ -22,10 +22,12 @@ func (s *Store) Suspect() bool { return s.missed.Load() }
 // and those that can be read again: after they were set aside, after their volume was away, or after they could not be deleted.
 func (s *Store) Audit() (gone, back []blob.Key) {
 	defer s.missed.Store(false)
+	wasAway := s.isUnmounted()
 	unseen, strays, err := s.compare()
 	if spool.Passes(err) {
 		return nil, nil
 	}
+	defer func() { s.away.Store(wasAway || s.isUnmounted()) }()
 	for key, size := range strays {
 		s.adopt(key, size)
 	}
@@ -193,6 +195,15 @@ func (s *Store) SetVanished(key blob.Key, vanished bool) {
 		delete(s.stranded, key)
 	}
 }
+
+// IsAway reports whether a copy is only out of reach: its volume is not mounted, or Rescue has yet to bring it. It does not touch the disk.
+func (s *Store) IsAway(key blob.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.vanished[key] && s.away.Load() || s.stranded[key].fs != nil
+}
+
+func (s *Store) isUnmounted() bool { return s.mount.Load().Check() != nil }
 
 // Writable reports whether the disk takes copies, without touching it. Once it has refused one, only Probe says yes again.
 func (s *Store) Writable() bool { return !s.refusing.Load() }

@@ -84,16 +84,27 @@ func (s *Store) LostReach() bool {
 func (s *Store) RecallStranded() {
 	text, _ := vfs.ReadFile(s.fs, strandedFile, math.MaxInt32) // the node serves what it has even so
 	s.listed = string(text)
-	for line := range strings.FieldsSeq(s.listed) {
+	s.strandAll(s.listed)
+}
+
+// TakeBequest adds the keys that Bequeath left in another folder, and reports whether they are now saved in this one.
+func (s *Store) TakeBequest(from vfs.FS) bool {
+	text, err := vfs.ReadFile(from, strandedFile, math.MaxInt32)
+	s.strandAll(string(text))
+	return s.saveStranded() && vfs.UnlessAbsent(err) == nil
+}
+
+func (s *Store) strandAll(list string) {
+	for line := range strings.FieldsSeq(list) {
 		key, err := blob.ParseKey(line)
-		if _, has := s.Size(key); err == nil && !has {
+		if _, has := s.Size(key); err == nil && !has && !s.IsAway(key) { // which Rescue may yet bring
 			s.strand(key, stranded{})
 		}
 	}
 }
 
 // saveStranded may fail, for the next Rescue repeats it.
-func (s *Store) saveStranded() {
+func (s *Store) saveStranded() (saved bool) {
 	s.mu.Lock()
 	keys := slices.Collect(maps.Keys(s.stranded))
 	s.mu.Unlock()
@@ -105,6 +116,7 @@ func (s *Store) saveStranded() {
 	if string(text) != s.listed && vfs.WriteFile(s.fs, strandedFile, text) == nil {
 		s.listed = string(text)
 	}
+	return string(text) == s.listed
 }
 
 // Rescue brings the stranded copies into the store, and tells of each. One that finds no room, or cannot be read, waits for the next call.

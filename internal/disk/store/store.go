@@ -70,6 +70,7 @@ type Store struct {
 
 	removing atomic.Int32
 	missed   atomic.Bool // a file was found gone, since the last Audit
+	away     atomic.Bool // its volume was found unmounted, and no Audit has had it back since
 	refusing atomic.Bool // the disk has refused a copy, and no trial since
 }
 
@@ -290,6 +291,9 @@ func (s *Store) look(key blob.Key, size int64, c check) error {
 	file, err := s.fs.Open(fileName(key, size))
 	if errors.Is(err, fs.ErrNotExist) {
 		s.missed.Store(true)
+		if s.isUnmounted() {
+			s.away.Store(true)
+		}
 		return errGone
 	} else if err != nil {
 		return err

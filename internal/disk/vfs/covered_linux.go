@@ -62,3 +62,8 @@ func mountsBeneath(path string) (beneath []string) {
 	}
 	return beneath
 }
+
+func isFUSE(path string) bool {
+	var stat unix.Statfs_t
+	return unix.Statfs(path, &stat) == nil && stat.Type == unix.FUSE_SUPER_MAGIC
+}

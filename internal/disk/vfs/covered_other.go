@@ -13,3 +13,5 @@ func isMountPoint(string) (bool, error) { return false, nil }
 func mountAt(string) string { return "" }
 
 func mountsBeneath(string) []string { return nil }
+
+func isFUSE(string) bool { return false }

@@ -11,6 +11,9 @@ var ErrUnmounted = errors.New("its disk has been unmounted: mount that again, or
 
 // A Mount is the place at which a directory's disk was mounted. The zero value is for one that cannot go, or is not known.
 type Mount struct {
+	// NeedsEmptyPoint is true of FUSE, whose second version is not mounted over any file.
+	NeedsEmptyPoint bool
+
 	path    string
 	beneath []string // the mounts of other folders that it hid at that very place, as mountAt names them
 }
@@ -23,7 +26,7 @@ func MountOf(fsys FS, dir string) Mount {
 	}
 	for path := filepath.Join(o.place, dir); path != filepath.Dir(path); path = filepath.Dir(path) {
 		if mounted, _ := isMountPoint(path); mounted {
-			return Mount{path, mountsBeneath(path)}
+			return Mount{isFUSE(path), path, mountsBeneath(path)}
 		}
 	}
 	return Mount{}

@@ -58,6 +58,9 @@ func (s *Shelf) keeps(key blob.Key) bool {
 	return stored && s.deleting[key] == nil
 }
 
+// IsAway is fetch.Fetcher.IsAway. The store has a copy back a while before the inventory does.
+func (s *Shelf) IsAway(key blob.Key) bool { return s.Store.IsAway(key) || s.keeps(key) }
+
 type deletion struct {
 	key  blob.Key
 	gone chan struct{}

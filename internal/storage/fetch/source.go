@@ -32,6 +32,8 @@ type Fetcher struct {
 	Parts
 	// Lent, if set, is told of each node that has been offered a body on its pass.
 	Lent func(now peer.Time, key blob.Key, to ring.ID)
+	// IsAway, if the host sets it, reports whether a copy that the inventory lacks is only out of reach for now.
+	IsAway func(blob.Key) bool
 
 	secret  []byte
 	strikes map[ring.ID]strike
@@ -118,7 +120,7 @@ func (n *Fetcher) complete(now peer.Time, key blob.Key, a Answer) Answer {
 		return Answer{}
 	}
 	stored := n.Inventory.Has(key)
-	a.Durable, a.Withheld = stored && a.Has, stored && !a.Has
+	a.Durable, a.Withheld = stored && a.Has, !a.Has && (stored || n.IsAway != nil && n.IsAway(key))
 	if a.Durable {
 		return a
 	}

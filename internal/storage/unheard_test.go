@@ -1,0 +1,60 @@
+package storage
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/known"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/inventory"
+)
+
+func TestNoMachineMayStopOnACopyWhoseHolderHasJustBeenRevoked(t *testing.T) {
+	known.Issue(t, "they may stop, though only a revoked holder stays")
+	b := benchOf(16, 4)
+	b.restartWith(100, 0)
+	asker, stopping, revoked := b.hosts[0], b.hosts[1:4], b.hosts[4]
+	informed := []*host{asker}
+	asker.Index.Orders.Revoked = map[ring.ID]bool{revoked.self.ID: true}
+	b.tap = func(from, to *host, frame []byte) []byte {
+		if from == revoked && slices.Contains(informed, to) {
+			return nil
+		}
+		return frame
+	}
+	early := b.okToStop(stopping...)
+	if informed = b.hosts; len(b.okToStop(stopping...).Objections) == 0 {
+		t.Fatal("nobody objects once all have the order")
+	}
+	if len(early.Objections) == 0 {
+		t.Error("they may stop, though only a revoked holder stays")
+	}
+}
+
+func TestABlobIsNotLostWhileALaptopThatItsRecordOmitsIsOff(t *testing.T) {
+	known.Issue(t, "no machine is awaited")
+	b := benchOf(16, 4)
+	key := blob.KeyOf([]byte("0"))
+	b.restartWith(1, 0)
+	labs, holders := b.hosts, b.hosts[:4]
+	laptop := &host{bench: b, self: labs[5].self, store: map[blob.Key]bool{key: true}}
+	laptop.self.Contact = peer.Contact{ID: 77, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), 77)}
+	laptop.journal = [][]byte{inventory.Entry(key, append(slices.Clone(labs[0].Inventory.Others(key)), labs[0].self.ID))}
+	b.hosts = append(b.hosts, laptop)
+	laptop.load()
+	laptop.Start(b.now, Boot{})
+	b.run(time.Minute)
+	if !laptop.store[key] {
+		t.Fatal("the laptop has given up its copy")
+	}
+	b.hosts = labs
+	each(holders, (*host).wipe)
+	b.run(time.Minute)
+	if h := b.health(); h.Blobs.Lost > h.Blobs.Awaited {
+		t.Errorf("no machine is awaited: %+v", h.Blobs)
+	}
+}
