@@ -120,6 +120,23 @@ func TestLaptopsStandInForALabThatDiesAtNight(t *testing.T) {
 	s.mustServe()
 }
 
+func TestLaptopsStandInForTwoLabsThatDieAtNight(t *testing.T) {
+	known.Issue(t, `\d+ of 20 puts are taken after two deaths`)
+	s, staying, nightly := ringOfLabs(t, 18, 0, 7, 14)
+	s.enrol(9, whole.Spec{})
+	s.Run(time.Minute)
+	each(nightly, s.openFor(placement.HandOver))
+	s.Run(placement.HandOver - time.Minute)
+	each(nightly, (*whole.Machine).CutPower)
+	s.Run(time.Minute)
+	s.mustServe()
+	each(staying[:2], (*whole.Machine).Destroy)
+	s.Run(serviceTime)
+	if taken := len(s.putThrough(s.Members(), 20)); taken < 20 {
+		t.Fatalf("%d of 20 puts are taken after two deaths", taken)
+	}
+}
+
 // fillTo gives a store the size at which it is so full.
 func fillTo(share float64) func(*whole.Machine) {
 	return func(m *whole.Machine) {
