@@ -67,6 +67,7 @@
 - [The write-off of a newcomer ended all 404s](a-newcomers-write-off-ended-all-404s.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
 - [A node whose disk had dropped off moved to the bare mount point](a-node-moved-beneath-its-mount.md)
+- [A node's note kept its disk from being mounted again](a-note-blocked-a-fuse-mount.md)
 - [A note that could not be erased passed a backup off as a restart](a-note-that-could-not-be-erased.md)
 - [A run note passed a restored folder off as a restart](a-note-vouched-for-other-files.md)
 - [Others' queues brought a keeper's pace down to nothing](a-pace-that-spiralled-down.md)
@@ -93,6 +94,7 @@
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
+- [A restart forgets that a volume is missing (open)](a-restart-forgets-a-missing-volume.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
 - [A restore of every disk undid orders](a-restore-of-every-disk-undid-orders.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
@@ -142,6 +144,7 @@
 - [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)
 - [A withdrawal uncovers earlier reboots (open)](a-withdrawal-uncovered-earlier-reboots.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
+- [A write-off passed over keepers with failing disks](a-write-off-passed-over-failing-disks.md)
 - [A zip broke off on a slow link](a-zip-broke-off-on-a-slow-link.md)
 - [A zip can break off for want of room (open)](a-zip-can-break-off-for-want-of-room.md)
 - [A zip could not be read as a stream](a-zip-could-not-be-read-as-a-stream.md)
@@ -162,6 +165,8 @@
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
 - [One unreadable file blocked a course's name for good](an-unreadable-file-blocked-a-name.md)
+- [A blob passes for lost while a laptop that is off has it (open)](an-unrecorded-copy-on-a-laptop-passed-for-lost.md)
+- [On Linux an upgrade counted as a reboot](an-upgrade-counted-as-a-reboot.md)
 - [Another login's unread listings stopped the owner's Git LFS](another-login-held-all-listings.md)
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
 - [Another login could own `localhost`, or shut the node's user out](another-login-took-localhost.md)
@@ -280,6 +285,7 @@
 - [Settings saved as `config.toml.txt` were passed over](misnamed-settings-were-passed-over.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [Behind the guide's nginx, broken downloads passed for whole](nginx-hid-broken-downloads.md)
+- [`ok-to-stop` can outrun a revocation (open)](ok-to-stop-outran-a-revocation.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
 - [One run as root kept a lab from starting under its own account](one-run-as-root-stopped-a-lab.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
@@ -344,6 +350,7 @@
 - [Settings and text were misread in silence](settings-and-text-misread.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
+- [Slow laptops never answer the roll call (open)](slow-laptops-never-answer-the-roll.md)
 - [A dozen slow zips shut the public site](slow-zips-shut-the-public-site.md)
 - [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
@@ -373,20 +380,24 @@
 - [The page let in a name of another case](the-page-let-in-another-case.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
+- [Two crashes at night stop all puts and 404s (open)](two-crashes-at-night-stop-puts.md)
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)
 - [Two fetches into one folder left a mix of editions](two-fetches-left-a-mixed-folder.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
 - [Two machines with one credential undid each other's edition](two-machines-undid-each-others-edition.md)
+- [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [Two storms ended without their 404s](two-storms-without-404s.md)
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
 - [Two tests of key records that were themselves wrong](two-tests-that-were-wrong-about-records.md)
 - [Two ways round a reader's share](two-ways-round-a-readers-share.md)
+- [Unmounted stores passed for lost](unmounted-stores-passed-for-lost.md)
 - [Bytes that were out of reach passed for changed, or absent](unread-bytes-passed-for-changed-or-absent.md)
 - [Unread S3 listings lay outside the bound on memory](unread-s3-listings-lay-outside-the-bound.md)
 - [`unshare` of no name withdrew a course](unshare-of-no-name-withdrew-a-course.md)
 - [Upkeep passes its limit as most labs hand over (open)](upkeep-as-most-labs-hand-over.md)
+- [Visitors put firewalled laptops on the ring (open)](visitors-probe-from-within-a-border.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
 - [W1: a write-off turned a doubt into a false 404](w1-write-off-404.md)
@@ -409,6 +420,7 @@
 - [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
 - [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
 - [`ok-to-stop --waves` planned on a fleet that was not yet back](waves-planned-too-soon.md)
+- [What lies beneath a late mount outlives takedowns and unfollows (open)](what-lies-beneath-a-mount-stays.md)
 - [Three faults where the fixes for names and for reboots met](where-the-fixes-met.md)
 - [Why the founder stopped](why-the-founder-stopped.md)
 - [`ok-to-stop --for-good` approved wiping the last sound copy](wipes-approved-on-unread-copies.md)
