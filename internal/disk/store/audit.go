@@ -196,11 +196,12 @@ func (s *Store) SetVanished(key blob.Key, vanished bool) {
 	}
 }
 
-// IsAway reports whether a copy is only out of reach: its volume is not mounted, or Rescue has yet to bring it. It does not touch the disk.
+// IsAway reports whether a copy is only out of reach: its file cannot be read, its volume is not mounted, or Rescue has yet to bring it. It does not touch the disk.
 func (s *Store) IsAway(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.vanished[key] && s.away.Load() || s.stranded[key].fs != nil
+	_, unreadable := s.aside[key]
+	return unreadable || s.vanished[key] && s.away.Load() || s.stranded[key].fs != nil
 }
 
 func (s *Store) isUnmounted() bool { return s.mount.Load().Check() != nil }
