@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
 )
 
 func (f *fleet) order(order member.Order) {
@@ -84,8 +85,26 @@ func TestEveryKeyOfALargeTakedownIsGoneAlsoAfterARestart(t *testing.T) {
 	}
 }
 
+// awaitFullLists waits until every node knows all nodes to be on every key's current list.
+func (f *fleet) awaitFullLists() {
+	f.Helper()
+	for _, n := range f.nodes {
+		f.eventually(func() (err error) {
+			n.loop.enter(func(peer.Time) {
+				for _, run := range n.core.Storage.Index.In(partition.Everything) {
+					if h := run.Value.History; h.Empty() || len(h.Current().Members) < len(f.nodes) {
+						err = errors.New("a list lacks some keepers")
+					}
+				}
+			})
+			return err
+		})
+	}
+}
+
 func TestAWriteOffEndsTheDoubtAboutAbsentKeys(t *testing.T) {
 	f, absent := newFleet(t).grow(8), randomBlob(10)
+	f.awaitFullLists() // so that the survivors are a quorum, which a write-off with no roll call cannot replace
 	f.expectGet(f.nodes[0], absent, client.ErrNotFound)
 	f.put(f.nodes[0], randomBlob(10))
 	var gone []ring.ID

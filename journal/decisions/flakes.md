@@ -77,3 +77,6 @@ We listed each test on the real clock that had failed in any of them, and also t
 | By reading: the two tests of a ticket's end | They gave the first pull one second. | They wait until a ticket works. |
 
 Then all of `make test-real` passed once with `GOMAXPROCS=6` at a low priority on a full machine (3771c0d3), and so did 25 runs of the short tests of 51 packages above and around the node, without the race detector (f6e347b4).
+
+`TestAWriteOffEndsTheDoubtAboutAbsentKeys` failed once in four full runs after write-offs gained their roll call. It killed five of eight nodes just after their start, and gave a bare write-off, which no longer replaces a lost quorum.
+That the survivors had yet to join the lists is inferred, and was not reproduced. It now waits until they have.
