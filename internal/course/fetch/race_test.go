@@ -12,7 +12,6 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/known"
 )
 
 // Each job stands for a process of its own, which sets the user's file aside and puts the course's in its place.
@@ -70,13 +69,16 @@ func TestASaveBetweenTheCheckAndTheRenameIsKept(t *testing.T) {
 }
 
 func TestASaveIsKeptOnADiskWhoseRenamesAlwaysReplace(t *testing.T) {
-	known.Issue(t, "the answers are lost")
-	atOnce, plain := renameAtOnce, rename
-	defer func() { renameAtOnce, rename = atOnce, plain }()
-	renameAtOnce = cannotRename
-	rename = func(root *os.Root, from, to string) error {
-		return errors.Join(root.WriteFile(to, []byte("answers"), 0o666), root.Rename(from, to))
+	atOnce, linking, plain := renameAtOnce, linkName, rename
+	defer func() { renameAtOnce, linkName, rename = atOnce, linking, plain }()
+	var once sync.Once
+	afterASave := func(name func(*os.Root, string, string) error) func(*os.Root, string, string) error {
+		return func(root *os.Root, from, to string) error {
+			once.Do(func() { root.WriteFile(to, []byte("answers"), 0o666) })
+			return name(root, from, to)
+		}
 	}
+	renameAtOnce, linkName, rename = cannotRename, afterASave(linking), afterASave(plain)
 	store, dest := coursetest.NewStore(), filepath.Join(t.TempDir(), "sheet")
 	if _, err := Key(t.Context(), course.NewLibrary(store), store.Add([]byte("questions")), "", dest, silent{}, Options{}); err != nil {
 		t.Fatal(err)

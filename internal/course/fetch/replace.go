@@ -26,8 +26,8 @@ func passingName(path string) string {
 // checked is a variable so that a test can save a file just after it was looked at.
 var checked = func(path string) {}
 
-// renameAtOnce and rename are variables so that a test can play a disk that has only the second.
-var renameAtOnce, rename = renameAs, (*os.Root).Rename
+// These are variables so that a test can play a disk that lacks some.
+var renameAtOnce, linkName, rename = renameAs, (*os.Root).Link, (*os.Root).Rename
 
 // takePlace gives its name to a file whose bytes are safe.
 func (d *download) takePlace() error {
@@ -44,22 +44,44 @@ func (d *download) takePlace() error {
 		checked(d.path)
 		d.ledger.note(written{d.path, d.entry.Sum})
 		if old != nil {
-			passing := passingName(d.path)
-			if err := d.root.Rename(d.partial, passing); err != nil {
+			if err := d.pass(); err != nil {
 				return err
 			}
-			d.partial, d.private = passing, true
-			if renameAtOnce(exchanging, d.root, passing, d.path) == nil {
-				return d.dispose(passing, d.path, old)
+			if renameAtOnce(exchanging, d.root, d.partial, d.path) == nil {
+				return d.dispose(d.partial, d.path, old)
 			}
 			if err := d.discard(d.path, old); err != nil && !errors.Is(err, fs.ErrNotExist) { // this disk cannot exchange names
 				return err
 			}
 		}
-		if err := d.renameIfFree(d.partial, d.path); !errors.Is(err, fs.ErrExist) || !exists(d.root.FS(), d.path) {
+		if err := d.takeFreeName(); !errors.Is(err, fs.ErrExist) || !exists(d.root.FS(), d.path) {
 			return d.blameName(err, d.partial)
 		}
 	}
+}
+
+// pass moves the file to a passing name.
+func (d *download) pass() error {
+	passing := passingName(d.path)
+	err := d.root.Rename(d.partial, passing)
+	if err == nil {
+		d.partial, d.private = passing, true
+	}
+	return err
+}
+
+// takeFreeName fails with fs.ErrExist if the name is taken. Where a rename always replaces, a link sees to that.
+func (d *download) takeFreeName() error {
+	if err := renameAtOnce(notReplacing, d.root, d.partial, d.path); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := d.pass(); err != nil { // or a kill could leave the file a second name that a later fetch writes to
+		return err
+	}
+	if linkName(d.root, d.partial, d.path) == nil {
+		return d.root.Remove(d.partial)
+	}
+	return d.renameIfFree(d.partial, d.path)
 }
 
 // renameIfFree fails with fs.ErrExist if the name is taken. Where the disk cannot see to that, it looks just before.
