@@ -23,6 +23,8 @@ type Listing struct {
 	Gap       error  // why it is not complete, if a quorum has answered and the label lies in a gap
 	Doubt     string // who is missing, if no quorum has answered
 	WriteOffs int    // how many the authority has given, all that can have left the gap among them
+	// FirstPervades says that every quorum knows the first key, and Quorate that one has answered, though it may not know all.
+	FirstPervades, Quorate bool
 }
 
 // Final reports whether a quorum has answered, so that there is nobody else to wait for.

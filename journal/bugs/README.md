@@ -89,7 +89,7 @@
 - [A claim that was refused blocked a course](a-refused-claim-blocked-a-course.md)
 - [A write-off carried out a takedown that had been refused, and not those that a restore had undone](a-refused-takedown-was-carried-out.md)
 - [A refused withdrawal hid a later edition](a-refused-withdrawal-hid-a-later-edition.md)
-- [`fetch` can lose a save where a rename always replaces (open)](a-rename-that-always-replaces.md)
+- [`fetch` could lose a save where a rename always replaces](a-rename-that-always-replaces.md)
 - [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
@@ -108,6 +108,7 @@
 - [A search dropped or repeated the course that it named](a-search-mishandled-the-course-that-it-named.md)
 - [A second founder denied the real network's blobs](a-second-founder.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
+- [Three silent labs of nine stopped all publishing](a-silent-quorum-stopped-publishing.md)
 - [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
 - [A file on a slow bad sector was read again at every audit](a-slow-bad-sector-was-read-for-ever.md)
 - [A lab machine on a slow link holds up its campus's gets](a-slow-lab-holds-up-its-campus.md)

@@ -67,7 +67,6 @@
 - [A margin for spread configurations](margin.md)
 - [What gossip spends in trouble, and on what](meetings.md)
 - [Moving a full index](moving-a-full-index.md)
-- [A course is not changed without its read quorum, though an older case expects that](no-edition-without-a-read-quorum.md)
 - [The shell around the pure layers](node-shell.md)
 - [When a node may say "not found"](not-found.md)
 - [ok-to-stop: the machines that are to stop judge for themselves](ok-to-stop.md)

@@ -202,7 +202,7 @@ func (s *Store) Notes(ctx context.Context, label string, from ring.ID) (course.L
 // NotesBelow implements course.Store.
 func (s *Store) NotesBelow(ctx context.Context, label string, from ring.ID, serial uint32) (listing course.Listing, err error) {
 	err = s.do(ctx, Call{Method: "Notes", Label: label}, func() error {
-		listing = course.Listing{Keys: s.page(blob.LabelFor(label).KeyAt(from, serial)), WriteOffs: s.writeOffs}
+		listing = course.Listing{Keys: s.page(blob.LabelFor(label).KeyAt(from, serial)), WriteOffs: s.writeOffs, FirstPervades: true}
 		if !s.noQuorum {
 			listing.Complete, listing.Gap = s.gap == nil, s.gap
 		}

@@ -24,13 +24,21 @@ import (
 var errOutnumbered = fmt.Errorf("%w: another machine is changing this course too: try again", client.ErrRetryLater)
 
 // reserve returns errOutnumbered unless r's number is its alone, and no record has appeared since the survey that it was made from.
-func (g *Registry) reserve(ctx context.Context, r record, before survey) error {
+func (g *Registry) reserve(ctx context.Context, r record, before *survey) error {
 	own := r.series()
-	if err := g.post(ctx, own.numbers(), r.Number, r.note); err != nil {
+	reservation, leads := own.numberKey(r.Number, r.note), before.leads()
+	if before.lead.posted = append(before.lead.posted, reservation, r.noteKey()); !leads {
+		before.lead = lead{}
+	}
+	g.leads.Put(r.Name, before.lead, 1)
+	err := g.post(ctx, own.numbers(), r.Number, r.note)
+	if err == nil && !leads {
+		err = g.oust(ctx, own, reservation)
+	}
+	if err != nil {
 		return err
 	}
-	reservation := own.numberKey(r.Number, r.note)
-	return g.checkAlone(ctx, before, func(was tally, key blob.Key) bool {
+	return g.checkAlone(ctx, *before, func(was tally, key blob.Key) bool {
 		if key.Label() == blob.LabelFor(was.of.numbers()) {
 			return key.Serial() >= r.Number && key != reservation
 		}
@@ -86,10 +94,10 @@ func (g *Registry) readEither(ctx context.Context, t tally, key blob.Key) (recor
 
 // checkAlone lists a survey's labels again, and fails unless a quorum shows that they have no rival's note.
 func (g *Registry) checkAlone(ctx context.Context, before survey, isRival func(was tally, key blob.Key) bool) error {
-	now := survey{tallies: make([]tally, len(before.tallies))}
+	now := survey{tallies: make([]tally, len(before.tallies)), lead: before.lead}
 	var beside sync.WaitGroup
 	for i, was := range before.tallies {
-		beside.Go(func() { now.tallies[i] = g.tally(ctx, was.of) })
+		beside.Go(func() { now.tallies[i] = g.tally(ctx, was.of, before.isEnough) })
 	}
 	beside.Wait()
 	for i, was := range before.tallies {
@@ -106,7 +114,7 @@ func (g *Registry) checkAlone(ctx context.Context, before survey, isRival func(w
 // The proof is an empty note under the number of an owner's record that has the grant, which only commit posts.
 func (g *Registry) checkGrant(ctx context.Context, grantor record) error {
 	owners := grantor.series()
-	listing := patiently(ctx, func() course.Listing {
+	listing := patiently(ctx, course.Listing.Final, func() course.Listing {
 		listing, _ := g.Store.NotesBelow(ctx, owners.numbers(), owners.signer(), grantor.Number)
 		return listing
 	})

@@ -145,13 +145,16 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 		posts.Go(func() error { return g.post(finishing, claimsLabel(asked.Title), 0, nil) })
 	}
 	if r.Number != s.newest.Number {
-		err = cmp.Or(g.reserve(finishing, r, s), posts.Wait())
+		err = cmp.Or(g.reserve(finishing, r, &s), posts.Wait())
 	}
 	if err == nil {
 		err = cmp.Or(g.commit(finishing, r, s), posts.Wait())
 	}
 	if err != nil {
 		return Resolved{}, err
+	}
+	if r.Number != s.newest.Number || s.leads() {
+		g.leads.Put(r.Name, lead{number: r.Number}, 1)
 	}
 	_, err = g.serve(finishing, asked, r)
 	edition := r.resolved(s.isComplete())
@@ -194,11 +197,15 @@ func (g *Registry) post(ctx context.Context, label string, serial uint32, text [
 	return nil
 }
 
-// patiently lists until a quorum has answered, or quorumPatience has passed. It then returns the try that told the most.
-func patiently(ctx context.Context, list func() course.Listing) (best course.Listing) {
+// patiently lists until enough keepers have answered, or quorumPatience has passed. It then returns the try that told the most.
+func patiently(ctx context.Context, isEnough func(course.Listing) bool, list func() course.Listing) (best course.Listing) {
 	_, _ = client.Retry(ctx, quorumPatience, func() (struct{}, error) {
 		again := list()
-		if again.Final() || len(again.Keys) >= len(best.Keys) {
+		if isEnough(again) {
+			best = again
+			return struct{}{}, nil
+		}
+		if len(again.Keys) >= len(best.Keys) {
 			best = again
 		}
 		return struct{}{}, again.Err()
@@ -207,5 +214,5 @@ func patiently(ctx context.Context, list func() course.Listing) (best course.Lis
 }
 
 func (g *Registry) listAuthors(ctx context.Context, label string) course.Listing {
-	return patiently(ctx, func() course.Listing { return course.ListAuthors(ctx, g.Store, label) })
+	return patiently(ctx, course.Listing.Final, func() course.Listing { return course.ListAuthors(ctx, g.Store, label) })
 }

@@ -51,7 +51,8 @@ type Registry struct {
 	recent    *memo.Table[Name, Name] // what lookups that were not confirmed have lately led to
 	histories *memo.Table[string, []Edition]
 	checked   *memo.Table[string, record] // by proof, so that Own does not check every signature after each edition
-	signing   [256]*semaphore.Weighted    // by title, so that two editions from this node get different numbers
+	leads     *memo.Table[Name, lead]
+	signing   [256]*semaphore.Weighted // by title, so that two editions from this node get different numbers
 }
 
 // New returns a Registry that remembers what any earlier one on config.Disk has served.
@@ -60,6 +61,7 @@ func New(config Config) *Registry {
 		Config: config, memory: newMemory(config.Disk),
 		recent:    memo.New[Name, Name](recentNames, recentLifetime),
 		histories: memo.New[string, []Edition](historyRoom, historyLifetime),
+		leads:     memo.New[Name, lead](leadRoom, leadLifetime),
 		checked:   memo.New[string, record](checkedRecords, historyLifetime),
 	}
 	if g.Follower == nil {

@@ -21,6 +21,7 @@ type survey struct {
 	claims  course.Listing
 	tallies []tally // the owner's, and any second publisher's
 	newest  record
+	lead    lead
 }
 
 // A tally is the first page of each of a series' labels.
@@ -35,9 +36,9 @@ func (t tally) keys() []blob.Key {
 	return slices.Concat(t.editions.By(t.of.signer()), t.numbers.By(t.of.signer()))
 }
 
-func (g *Registry) tally(ctx context.Context, of series) tally {
+func (g *Registry) tally(ctx context.Context, of series, isEnough func(course.Listing) bool) tally {
 	list := func(label string) course.Listing {
-		return patiently(ctx, func() course.Listing { return g.listOf(ctx, of, label) })
+		return patiently(ctx, isEnough, func() course.Listing { return g.listOf(ctx, of, label) })
 	}
 	t := tally{of: of}
 	var beside sync.WaitGroup
@@ -89,7 +90,7 @@ func (g *Registry) sharedInstead(ctx context.Context, own survey) (survey, error
 	return theirs, nil
 }
 
-// survey fails unless a quorum has listed the course's notes, and each record that may be its newest is read or proved lost.
+// survey fails unless enough keepers have listed the course's notes, and each record that may be its newest is read or proved lost.
 // What this node remembers would not do, since another machine may have signed since.
 func (g *Registry) survey(ctx context.Context, name Name) (survey, error) {
 	s := survey{own: series{name: name}}
@@ -99,13 +100,16 @@ func (g *Registry) survey(ctx context.Context, name Name) (survey, error) {
 	online, cancel := context.WithTimeout(ctx, due.Step(ctx))
 	defer cancel()
 	add := func(of series, known record) {
-		t := g.tally(online, of)
+		t := g.tally(online, of, s.isEnough)
 		s.newest, t.unread = of.newest(t.editions, known, func(key blob.Key) (record, error) { return g.readEither(online, t, key) })
 		s.tallies = append(s.tallies, t)
 	}
 	served, err := g.recall(ctx, servedSlot(name))
 	if err != nil && !errors.Is(err, errForgotten) {
 		return s, err
+	}
+	if l, _ := g.leads.Get(name); l.number == served.Number {
+		s.lead = l
 	}
 	add(series{name: name}, served.owners())
 	if second := s.newest.Grant.To; second != 0 && s.doubt() == nil {
@@ -124,10 +128,13 @@ func (s survey) listings() (all []course.Listing) {
 	return all
 }
 
+// isEnough reports whether a listing can hide no record that another machine has had acknowledged, but in a gap.
+func (s survey) isEnough(l course.Listing) bool { return l.Final() || l.Quorate && s.leads() }
+
 // doubt says which listing no quorum has answered, or which record is out of reach, or is nil.
 func (s survey) doubt() error {
 	for _, listing := range s.listings() {
-		if !listing.Final() {
+		if !s.isEnough(listing) {
 			return listing.Err()
 		}
 	}
@@ -181,7 +188,7 @@ func (s survey) highestNumber(now time.Time) int64 {
 		highest = max(highest, byTime)
 	}
 	for _, t := range s.tallies {
-		for _, key := range t.keys() {
+		for _, key := range slices.Concat(t.keys(), s.lead.posted) {
 			highest = max(highest, int64(key.Serial()))
 		}
 	}
@@ -190,7 +197,7 @@ func (s survey) highestNumber(now time.Time) int64 {
 		case listing.Gap != nil && listing.WriteOffs > 0:
 			// What a write-off hides was numbered before it, and so in an earlier range.
 			highest = max(highest, firstRange+rangeSize*int64(listing.WriteOffs-1))
-		case !listing.Complete:
+		case listing.Gap != nil:
 			highest = max(highest, byTime)
 		}
 	}

@@ -75,4 +75,6 @@ type Page struct {
 	Gap       error  // why it is not complete, if no more answers could make it so
 	Doubt     string // who is missing, if no quorum has answered
 	WriteOffs int    // how many the authority has given, all that can have left the gap among them
+	// FirstPervades says that every quorum knows the first key, and Quorate that one has answered, though it may not know all.
+	FirstPervades, Quorate bool
 }

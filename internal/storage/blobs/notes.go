@@ -24,6 +24,8 @@ type Page struct {
 	Doubt string
 	// WriteOffs is how many the authority has given. Beside a Gap, no keeper that answered knows of more.
 	WriteOffs int
+	// FirstPervades says that the first key is in every later page that is Quorate, and has room for it.
+	FirstPervades, Quorate bool
 }
 
 // Notes is List, with all the time that a call may take, for the keys alone.
@@ -40,26 +42,27 @@ func (s *Service) List(now peer.Time, from blob.Key, patience time.Duration, don
 // list believes a key on two keepers' word. If only one names it, all are asked again, for the proofs.
 func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer.Time, Page, error)) {
 	var keys []blob.Key
-	from, lone, writeOffs := l.first, map[blob.Key]ring.ID{}, 0
+	from, tellers, writeOffs := l.first, map[blob.Key][]ring.ID{}, 0
 	p := s.newPoll(from, rpc.Notes, l)
 	end := func(now peer.Time) {
 		switch p.calls.Close(); {
 		case p.tally.Len() == 0:
 			done(now, Page{}, errors.New(p.doubt()))
-		case !l.proved && slices.ContainsFunc(keys, func(key blob.Key) bool { return lone[key] != 0 }):
+		case !l.proved && slices.ContainsFunc(keys, func(key blob.Key) bool { return len(tellers[key]) == 1 }):
 			s.list(now, listing{from, true}, max(until, now+budget.Answer), done)
 		default:
-			done(now, s.pageOf(p, s.withOwnNotes(from, keys), writeOffs), nil)
+			done(now, s.pageOf(p, s.withOwnNotes(from, keys), tellers, writeOffs), nil)
 		}
 	}
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		writeOffs = max(writeOffs, int(wire.NewReader([]byte(b.rider)).U32()))
 		for _, record := range b.records[:min(len(b.records), blob.NotesPerPage)] {
-			switch teller, named := lone[record.Key]; {
-			case named && teller != reply.From.ID:
-				lone[record.Key] = 0
-			case !named && (!l.proved || s.Index.Genuine(now, reply.From.ID, record)):
-				lone[record.Key], keys = reply.From.ID, append(keys, record.Key)
+			before := tellers[record.Key]
+			if slices.Contains(before, reply.From.ID) || before == nil && l.proved && !s.Index.Genuine(now, reply.From.ID, record) {
+				continue
+			}
+			if tellers[record.Key] = append(before, reply.From.ID); before == nil {
+				keys = append(keys, record.Key)
 			}
 		}
 		keys = blob.NotesPage(from, keys)
@@ -86,8 +89,8 @@ func (s *Service) withOwnNotes(from blob.Key, keys []blob.Key) []blob.Key {
 }
 
 // pageOf says what a poll has proved of the keys that it brought. writeOffs is the most that any voter has heard of.
-func (s *Service) pageOf(p *poll, keys []blob.Key, writeOffs int) Page {
-	page := Page{Keys: keys, WriteOffs: s.WriteOffs}
+func (s *Service) pageOf(p *poll, keys []blob.Key, tellers map[blob.Key][]ring.ID, writeOffs int) Page {
+	page := Page{Keys: keys, WriteOffs: s.WriteOffs, Quorate: p.tally.Quorate(), FirstPervades: len(keys) > 0 && p.tally.Pervades(tellers[keys[0]])}
 	switch gap := gapError(p.tally.Gap()); {
 	case !p.conclusive() && p.tally.Gap() == quorum.GapAfterReboots: // it takes a vouch, whoever else answers
 		page.Doubt = gap.Error()

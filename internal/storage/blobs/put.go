@@ -379,6 +379,9 @@ func (p *put) record(now peer.Time) {
 		p.attest(now, voters[:first], voters[first:])
 		return
 	}
+	if p.note { // its author may wait until it pervades
+		first = len(voters)
+	}
 	p.own = p.write(p.key, func(now peer.Time) {
 		p.recordInFallback(now)
 		p.again(now, p.record)
@@ -414,7 +417,7 @@ func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs()), Proof: p.proof}
 	poll := p.newPoll(key, rpc.Write, write{record: record})
 	// A holder that missed the record would take its copy for the only one, and make more.
-	poll.calls.MustReach = func(id ring.ID) bool { return placement.Includes(p.holders, id) }
+	poll.calls.MustReach = func(id ring.ID) bool { return p.note || placement.Includes(p.holders, id) }
 	poll.progress = func(now peer.Time) {
 		switch {
 		case poll.tally.Recorded(), len(poll.reserve) == 0 && poll.tally.Seconded().Recorded():

@@ -1,0 +1,94 @@
+package names
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/ring"
+)
+
+// edited changes each listing.
+type edited struct {
+	course.Store
+	edit func(*course.Listing)
+}
+
+func (s edited) Notes(ctx context.Context, label string, from ring.ID) (course.Listing, error) {
+	return s.NotesBelow(ctx, label, from, math.MaxUint32)
+}
+
+func (s edited) NotesBelow(ctx context.Context, label string, from ring.ID, serial uint32) (course.Listing, error) {
+	listing, err := s.Store.NotesBelow(ctx, label, from, serial)
+	s.edit(&listing)
+	return listing, err
+}
+
+// bareQuorum leaves a machine with one quorum of the keepers, which lacks some notes.
+func bareQuorum(g *Registry, lacks func(blob.Key) bool) {
+	g.Store = edited{g.Store, func(l *course.Listing) { *l = course.Listing{Keys: slices.DeleteFunc(l.Keys, lacks), Quorate: true} }}
+}
+
+func TestTheProcessThatSignedLastGoesOnWithABareQuorum(t *testing.T) {
+	inWorld(t, func(w world) {
+		desktop := w.member(true)
+		w.publish(desktop, algebra, 1)
+		last := w.ok(desktop.Revise(w.Context(), algebra, Revision{Unlisted: new(true)}))
+		w.halfPosted(desktop, func() (Resolved, error) { return desktop.Publish(w.Context(), algebra, blob.Key{2}) })
+		laptop := w.machine(desktop.Self)
+		for _, g := range []*Registry{desktop, laptop} {
+			bareQuorum(g, func(key blob.Key) bool { return key.Serial() >= last.Number })
+		}
+		w.refused(client.ErrRetryLater)(laptop.Publish(w.Context(), algebra, blob.Key{3}))
+		if got := w.ok(desktop.Publish(w.Context(), algebra, blob.Key{4})); got.Number != last.Number+2 || !got.Unlisted || got.Confirmed {
+			w.Errorf("edition %d and a refused one are followed by %+v", last.Number, got)
+		}
+		w.expect(algebra, 4)
+	})
+}
+
+func TestALeaderIsOustedWhileItSigns(t *testing.T) {
+	for at := range 6 { // the listings of a survey and of a reservation
+		for _, byAssistant := range []bool{false, true} {
+			inWorld(t, func(w world) {
+				desktop, other := w.member(true), w.member(true)
+				name := w.publish(desktop, algebra, 1).Name
+				w.ok(desktop.Share(w.Context(), name, other.Self.ID, nil))
+				if !byAssistant {
+					other = w.machine(desktop.Self)
+				}
+				turn, listings := make(chan bool, 1), 0
+				var others Resolved
+				desktop.Store = edited{desktop.Store, func(*course.Listing) {
+					turn <- true
+					if listings++; listings == at+1 {
+						others, _ = other.Publish(w.Context(), name, blob.Key{2})
+					}
+					<-turn
+				}}
+				bareQuorum(desktop, func(key blob.Key) bool { return name.Labels()[key.Label()] == Signed })
+				if own, err := desktop.Revise(w.Context(), name, Revision{Title: new("Algebra")}); err == nil && own.Number >= others.Number {
+					w.Errorf("after %d listings, edition %d undoes edition %d", at, own.Number, others.Number)
+				}
+				w.expect(algebra, 2)
+			})
+		}
+	}
+}
+
+func TestNoOtherProcessSignsUntilEveryQuorumKnowsOfIt(t *testing.T) {
+	inWorld(t, func(w world) {
+		desktop := w.member(true)
+		laptop := w.machine(desktop.Self)
+		for _, g := range []*Registry{desktop, laptop} {
+			g.Store = edited{g.Store, func(l *course.Listing) { l.FirstPervades = false }}
+		}
+		w.publish(desktop, algebra, 1)
+		w.publish(desktop, algebra, 2)
+		w.refused(client.ErrRetryLater)(laptop.Publish(w.Context(), algebra, blob.Key{3}))
+	})
+}

@@ -1,0 +1,15 @@
+# Three silent labs of nine stopped all publishing
+
+**Found by** the consortium's case `write-off-denies-later-keepers`, which passed at 83ccac27.
+
+**How it showed.** Three of nine labs are switched off together, one on each campus. They are a quorum by themselves, so every name is unconfirmed while puts go on. A lecturer's second edition got 503 until they were back.
+
+**Cause.** Our own fix. 83ccac27 signed without a complete listing if the same process had signed before, and so undid another machine's withdrawals. The fix asked for a complete listing every time.
+
+**Wrong guess.** We argued that no rule could have both, since another machine's edition may be known to the silent labs alone, and we mended a copy of the case. But it can be made impossible that they alone know it.
+
+**Fix** (`names/lead.go`, `quorum/pervade.go`). It is the leader of Paxos, with unequal quorums. A process that did not sign last must wait until its reservation is known to so many keepers that no quorum is left without it, and must then list again. The process that signed last needs only one quorum's word that there is no such reservation. A note is now sent to all its keepers at once, and not to nine.
+
+**Cost.** A process's first change to an existing course takes one more listing, and so does each turn between an owner and an assistant. It gets 503 if the keepers that cannot record it are a quorum. A note costs up to 24 syncs, where it cost nine. After a restart, a lecturer's node still needs a complete listing for its first change. A machine that runs 83ccac27 does not wait, so upgrade all the machines that sign for one course.
+
+**Tests.** `lead_test.go`, `TestEveryQuorateReadKnowsAKeyThatPervades` (random walks of the model), `TestANoteThatPervadesIsListedByABareQuorum`, and the case itself, unchanged.
