@@ -88,7 +88,7 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 				for _, dupe := range dupes {
 					members, leads = append(members, attacker.read(dupe, q.Key).Member), append(leads, contactOf(dupe))
 				}
-				h := forged(0, members...)
+				h := attacker.forged(dupes[0], 0, members...)
 				for _, dupe := range dupes {
 					attacker.call(dupe, rpc.Report, histories(partition.Span{First: p, Last: p}, 0, h))
 				}

@@ -155,12 +155,14 @@ func histories(span partition.Span, records uint32, runs ...quorum.History) rpc.
 // forgedEpoch is above any that a test's network reaches.
 const forgedEpoch = 1000
 
-// forged is a history that overrules all others. Those of its members that are not given are made up.
-func forged(size int, members ...quorum.Member) quorum.History {
+// forged is a history that overrules all others of a keeper's founding. Those of its members that are not given are made up.
+func (c *caller) forged(keeper *localnet.Node, size int, members ...quorum.Member) quorum.History {
 	for len(members) < size {
 		members = append(members, quorum.Member{ID: ring.ID(rand.Uint64()), Disk: 1})
 	}
-	return quorum.Found(quorum.Config{ConfigID: quorum.ConfigID{Epoch: forgedEpoch, Nonce: rand.Uint32()}, Members: members})
+	h := quorum.Found(quorum.Config{ConfigID: quorum.ConfigID{Epoch: forgedEpoch, Nonce: rand.Uint32()}, Members: members})
+	h.Founding = c.read(keeper, keyset.FirstAt(contactOf(keeper).ID)).History.Founding
+	return h
 }
 
 // ledBy returns the partitions that a keeper leads, up to its own id.

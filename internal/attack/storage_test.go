@@ -70,7 +70,7 @@ func TestAReaderCanChangeNothing(t *testing.T) {
 		kind    rpc.Kind
 		request rpc.Message
 	}{
-		{rpc.Report, histories(span, 0, forged(peer.WindowSize))},
+		{rpc.Report, histories(span, 0, attacker.forged(n.keepers[0], peer.WindowSize))},
 		{rpc.Store, intake.Request{Key: key, Size: 1, Reason: placement.Critical}},
 		{rpc.Copy, intake.Requests{{Key: key, Size: 1, Reason: placement.Critical}}},
 		{rpc.Store, intake.Request{Key: key, Size: 1, Reason: placement.Put}},
@@ -98,9 +98,9 @@ func TestAKeeperCannotBloatOrWedgeHistories(t *testing.T) {
 	attacker := n.addCaller(storer)
 	n.settle(attacker)
 	var runs []quorum.History
-	fat := forged(peer.WindowSize)
+	fat := attacker.forged(n.keepers[0], peer.WindowSize)
 	for range 30 {
-		runs, fat = append(runs, forged(1)), fat.Merge(forged(peer.WindowSize))
+		runs, fat = append(runs, attacker.forged(n.keepers[0], 1)), fat.Merge(attacker.forged(n.keepers[0], peer.WindowSize))
 	}
 	leader, span := n.widest()
 	for _, node := range n.keepers {
@@ -126,7 +126,7 @@ func TestAKeeperIsNotHeardOnTheWholeRing(t *testing.T) {
 		members = append(members, attacker.read(node, blob.Key{}).Member)
 	}
 	victim, span := n.widest()
-	attacker.insist(victim, rpc.Report, histories(partition.Everything, 0, forged(0, members...)))
+	attacker.insist(victim, rpc.Report, histories(partition.Everything, 0, attacker.forged(n.keepers[0], 0, members...)))
 	n.expectUnharmed(attacker, span, hasForgedEpoch)
 }
 
@@ -167,7 +167,7 @@ func TestAKeeperThatHasCapturedALaptopCannotProveAKeyAbsent(t *testing.T) {
 	for _, b := range bystanders {
 		members, leads, votes = append(members, b.member()), append(leads, b.Contact), b.vote(rpc.Read, quorum.History{}, nil)
 	}
-	attacker.vote(rpc.Read, forged(0, members...), nil, leads...)
+	attacker.vote(rpc.Read, attacker.forged(n.keepers[0], 0, members...), nil, leads...)
 	eventually(t, "the laptop lists the attacker", func() bool {
 		attacker.announce(n.keepers)
 		return slices.Contains(attacker.window(contactOf(laptop), contactOf(laptop).ID), attacker.ID)

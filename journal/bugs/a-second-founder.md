@@ -24,8 +24,11 @@ So it opened lists and took puts. Its gap was a stand-in at the first epoch, whi
 and `TestABackupFromBeforeTheFoundingFoundsOnlyOnTheOperatorsWord`. The first replaces `TestAFounderThatStartsLateBeginsInAGap`, which demanded the very puts that were unsafe.
 The test of power cuts during the first start now expects the vouch after each of them, and not only after those that had reached the journal.
 
-**What is left.** Foundings have no names, so two that have both opened lists merge without a gap, and the higher floor wins. That takes an untrue word (a vouch for a copy, or `--not-restored`),
-or a file system that is rolled back within one boot and ten minutes. To mend it, give `History` the first list's nonce, and have `Merge` set the gap where two differ. That changes the journal's format and every report. `TestTwoFoundingsMergeOnlyWithAGap` is marked as expected to fail.
+**Two foundings merged without a gap,** and the higher floor won. That takes an untrue word (a vouch for a copy, or `--not-restored`), or a file system that is rolled back within one boot and ten minutes.
+A history now carries its first list's nonce, and two that differ merge with a permanent gap, unless one has never left the founder's list. Like any gap it needs a second keeper's word.
+That costs four bytes in each ballot and report, and v0.3.0 cannot read them. Networks that it founded have the name zero, which takes no bytes.
+Tests: `TestTwoFoundingsMergeOnlyWithAGap`, `TestTwoNetworksOfOneAuthorityDenyNothingOnceTheyHaveMet` and `TestOneKeeperCannotForgeASecondFounding`. The other tests' forgers now use the true name, or the new gap would have given them away.
+A node that has no history believes any name, as it believes [any list](s7-one-rogue-keeper.md).
 
 **In fresh storms** (simulated). Seeds 61000000 to 61000699 kept every promise. A sweep of 550 from 62000000 was cut short, and had three failures, none of them a wrong answer.
 In 62000373 a vouch was refused for a copy of the founder, and the storm's operator did not follow the advice to write it off. In 62000161, after twelve copies behind cuts, 1,005 partitions stayed in doubt 75 s after a write-off.

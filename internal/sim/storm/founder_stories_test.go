@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 // installFromAnImage starts some labs, one by one, the first from a copy of the founder's prepared folder.
@@ -35,6 +38,41 @@ func TestACopyOfTheFoundersFolderTakesNoPutAndDeniesNothing(t *testing.T) {
 		s.end(s.undo[0])
 		s.Run(whole.RingTime)
 		s.mustNotBeDenied(blobs, s.Machines)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// The first network's sleepers have missed its puts, and the second's floor drops the list that waits for those who have them.
+func TestTwoNetworksOfOneAuthorityDenyNothingOnceTheyHaveMet(t *testing.T) {
+	campuses(t, []int{6}, func(t *testing.T, s *storm) {
+		original, sleepers := slices.Clone(s.Machines[:3]), slices.Clone(s.Machines[3:])
+		each(sleepers, shutDown)
+		blobs := s.mustPut(original, 16)
+		copied := s.newLabs(8)
+		s.isolate(original, time.Hour)
+		s.installFromAnImage(copied[:3])
+		copied[0].Process.Vouch()
+		for _, m := range slices.Concat(copied[3:], sleepers) {
+			m.Join = copied[:3]
+			m.Start()
+			s.Run(20 * time.Second)
+		}
+		s.denyNothing(t, copied, blobs)
+		s.end(s.undo[0])
+		s.Run(whole.RingTime)
+		s.mustAnswerAbsent(env.ErrGapAfterWriteOff)
+	})
+}
+
+func TestOneKeeperCannotForgeASecondFounding(t *testing.T) {
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		rogue := s.Machines[8]
+		rogue.Process.Do(func(peer.Time) {
+			rogue.Process.Storage.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { h.Founding++; return h })
+		})
+		s.Run(3 * time.Minute)
+		rogue.Destroy()
+		s.Run(30 * time.Second)
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }

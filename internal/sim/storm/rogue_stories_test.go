@@ -16,7 +16,11 @@ import (
 // overrule has a keeper claim that one configuration has retired all others.
 func overrule(rogue *whole.Machine, pick func(quorum.History) quorum.Config) {
 	rogue.Process.Do(func(peer.Time) {
-		rogue.Process.Storage.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { return quorum.Found(pick(h)) })
+		rogue.Process.Storage.Index.Amend(partition.Everything, func(h quorum.History) quorum.History {
+			forged := quorum.Found(pick(h))
+			forged.Founding = h.Founding
+			return forged
+		})
 	})
 }
 

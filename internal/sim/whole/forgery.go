@@ -73,10 +73,21 @@ func (w *World) Ghosts(epoch uint32) quorum.History {
 	return quorum.Found(c)
 }
 
+// disguised gives a forgery the name of the true founding, which any keeper tells.
+func (s *saboteur) disguised(h quorum.History) quorum.History {
+	for _, m := range s.m.w.Members() {
+		if own := m.Process.Storage.Index.Vote(0).History; !own.Empty() && !h.Empty() {
+			h.Founding = own.Founding
+			break
+		}
+	}
+	return h
+}
+
 // vote denies the key, under a history of its own making.
 func (s *saboteur) vote(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
 	w := make(wire.Writer, 2*4) // disk and incarnation
-	keyindex.State{History: s.m.w.Ghosts(forgedEpoch)}.Write(&w, new(quorum.Known))
+	keyindex.State{History: s.disguised(s.m.w.Ghosts(forgedEpoch))}.Write(&w, new(quorum.Known))
 	keyindex.Records{}.Write(&w)
 	fetch.Answer{}.Write(&w)
 	rpc.Contacts{}.Write(&w) // leads
@@ -148,7 +159,7 @@ func (s *saboteur) report(span partition.Span, keys uint32, h quorum.History) rp
 	keyset.Digest{}.Write(&w)
 	w.Uvarint(1)
 	span.Write(&w)
-	keyindex.State{History: h}.Write(&w, &quorum.Known{ShortIDs: true})
+	keyindex.State{History: s.disguised(h)}.Write(&w, &quorum.Known{ShortIDs: true})
 	return rpc.Raw(w)
 }
 

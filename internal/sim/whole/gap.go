@@ -19,7 +19,7 @@ func (w *World) judgeGap(get *inquiry, err error) {
 		}
 		return
 	}
-	arose := w.writeOffLeftAGap
+	arose := func(p partition.ID) bool { return w.writeOffLeftAGap(p) || w.foundedTwice(p) }
 	if errors.Is(err, env.ErrGapAfterReboots) {
 		arose = func(p partition.ID) bool { return w.rebootsLeftAGap(p, get.orders) }
 	}
@@ -119,6 +119,18 @@ func (w *World) writeOffLeftAGap(p partition.ID) bool {
 		}
 	}
 	return false
+}
+
+// foundedTwice reports whether an untrue vouch has let a copy of the founder open lists, as the original has.
+func (w *World) foundedTwice(p partition.ID) bool {
+	foundings := map[uint32]bool{}
+	for _, e := range w.histories {
+		if e.span.Contains(p) && len(e.Current().Members) >= quorum.MinMembers {
+			foundings[e.Founding] = true
+		}
+	}
+	vouchedFor := func(m *Machine) bool { return slices.ContainsFunc(w.runs[m.ID], w.vouchedUntruly) }
+	return w.hasFoundersCopy && len(foundings) > 1 && slices.ContainsFunc(w.Machines, vouchedFor)
 }
 
 // rebootsLeftAGap reports whether the machines that rebooted before they had left one list, with any that were written

@@ -67,7 +67,7 @@ func (m *Machine) Start() {
 	m.Process, m.lastProcess = p, p
 	founding := keyindex.NoFounder
 	if m.Prepared {
-		founding = keyindex.FoundersHeir
+		founding, w.hasFoundersCopy = keyindex.FoundersHeir, w.founded
 		m.disk.old, m.disk.copiedAt = w.founded, w.now // if the original has started, a vouch for this one is untrue
 	} else if !w.founded {
 		founding = keyindex.Founder

@@ -21,8 +21,9 @@ type Known struct {
 	// ShortIDs must be the same for the writer and the reader. The log on disk does not use them.
 	ShortIDs bool
 
-	spelt []Member   // by the message so far
-	named []ConfigID // the same
+	spelt    []Member   // by the message so far
+	named    []ConfigID // the same
+	founding uint32     // of the last history, which the next one need not repeat
 }
 
 // Add notes the configurations of a history. For a writer's purposes their members may be missing.
@@ -46,7 +47,11 @@ func (k *Known) find(id ConfigID) (found Config, has bool) {
 // of the message has spelt out takes a byte too.
 func (h History) Write(w *wire.Writer, known *Known) {
 	w.Uvarint(uint64(h.Floor))
-	w.Flags(h.WrittenOff, h.Abandoned)
+	w.Flags(h.WrittenOff, h.Abandoned, h.Founding != known.founding)
+	if h.Founding != known.founding {
+		known.founding = h.Founding
+		w.U32(h.Founding)
+	}
 	w.Uvarint(uint64(len(h.Active)))
 	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
@@ -153,8 +158,11 @@ func (id ConfigID) write(w *wire.Writer) {
 // for known what is not.
 func Read(r *wire.Reader, known *Known) History {
 	h := History{Floor: readNumber(r)}
-	r.Flags(&h.WrittenOff, &h.Abandoned)
-	h.Abandoned = h.Abandoned && h.WrittenOff
+	var hasFounding bool
+	if r.Flags(&h.WrittenOff, &h.Abandoned, &hasFounding); hasFounding {
+		known.founding = r.U32()
+	}
+	h.Abandoned, h.Founding = h.Abandoned && h.WrittenOff, known.founding
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
 		c := Config{ConfigID: known.readID(r)}

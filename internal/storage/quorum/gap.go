@@ -17,7 +17,7 @@ const (
 	// GapAfterReboots says that some configuration's heirs could have been a quorum, with any members that are written off.
 	// Had their disks been restored they would say the same. The configuration stays active until a vouch retires it.
 	GapAfterReboots
-	// GapAfterWriteOff says that the operator has given up a quorum, or the whole history. It is for ever.
+	// GapAfterWriteOff says that the operator has given up a quorum, or the whole history, or has founded the network twice. It is for ever.
 	GapAfterWriteOff
 )
 

@@ -120,7 +120,6 @@ func TestFiveGapsAfterRebootsEndAsFourDo(t *testing.T) {
 
 // See journal/bugs/a-second-founder.md.
 func TestTwoFoundingsMergeOnlyWithAGap(t *testing.T) {
-	known.Issue(t, "is overruled, with no gap")
 	first := afterReboots(oneCampus(3), 0)
 	second := afterReboots(afterReboots(Found(Config{ConfigID: ConfigID{Epoch: 1, Nonce: 2}, Members: []Member{{ID: 7}, {ID: 8}, {ID: 9}}}), 0), 0)
 	if merged := first.Merge(second); !merged.Knows(first.Current().ConfigID) && !merged.WrittenOff {

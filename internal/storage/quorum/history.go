@@ -1,6 +1,9 @@
 package quorum
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A history must remember that a configuration is retired, or a stale one would bring it back. A floor does that
 // for all that are older than the oldest active one: whatever opens is first known to a quorum of an older
@@ -27,6 +30,8 @@ type History struct {
 	Floor   uint32     // every configuration of a lower epoch is retired
 	Active  []Config   // oldest first
 	Retired []ConfigID // from the floor of each one's line up, oldest first
+	// Founding is the Nonce of the configuration that it began with, or zero if v0.3.0 or earlier began it.
+	Founding uint32
 	// WrittenOff is a GapAfterWriteOff. It travels with the news of the retirement that left it.
 	WrittenOff bool
 	// Abandoned says that the gap comes from an order (roll.go). It is then needed whatever anybody has retired.
@@ -36,7 +41,13 @@ type History struct {
 // Found starts a history with one open configuration, which overrules all lower epochs.
 func Found(c Config) History {
 	c.Open = true
-	return History{Floor: c.Epoch, Active: []Config{c}}
+	return History{Floor: c.Epoch, Active: []Config{c}, Founding: c.Nonce}
+}
+
+// Rivals reports whether two histories began apart, and both have got beyond the founder's configuration, which records nothing.
+// The floor of one then drops configurations of the other that nobody has handed off, so they merge only with a gap.
+func (h History) Rivals(other History) bool {
+	return h.Founding != other.Founding && min(h.Floor, other.Floor) > 0 && min(h.Current().Epoch, other.Current().Epoch) > 1
 }
 
 // Empty reports whether the history has no configuration.
@@ -87,7 +98,7 @@ func (h History) Fits() bool { return len(h.Active) <= MaxActive && len(h.Retire
 // Equal reports whether merging would teach neither history anything.
 func (h History) Equal(other History) bool {
 	return h.Floor == other.Floor && slices.Equal(h.Retired, other.Retired) && h.WrittenOff == other.WrittenOff &&
-		h.Abandoned == other.Abandoned && slices.EqualFunc(h.Active, other.Active, Config.equal)
+		h.Abandoned == other.Abandoned && h.Founding == other.Founding && slices.EqualFunc(h.Active, other.Active, Config.equal)
 }
 
 // Valid reports whether an honest node could have the history: members only ever hand off to a newer open
@@ -107,8 +118,11 @@ func (h History) Merge(other History) History {
 	if h.Equal(other) && h.Complete() { // as most are
 		return h
 	}
-	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired), WrittenOff: h.WrittenOff || other.WrittenOff}
-	merged.Abandoned = h.Abandoned || other.Abandoned
+	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired), Founding: h.Founding}
+	merged.WrittenOff, merged.Abandoned = h.WrittenOff || other.WrittenOff || h.Rivals(other), h.Abandoned || other.Abandoned
+	if other.Floor > 0 && cmp.Or(other.Current().Compare(h.Current().ConfigID), cmp.Compare(other.Founding, h.Founding)) > 0 {
+		merged.Founding = other.Founding // it goes with the current configuration. Mere news of one has no floor
+	}
 	all := slices.Concat(h.Active, other.Active)
 	all = slices.DeleteFunc(all, func(c Config) bool { return c.Epoch < max(h.floorOf(c.Line), other.floorOf(c.Line)) })
 	slices.SortStableFunc(all, func(a, b Config) int { return a.Compare(b.ConfigID) })

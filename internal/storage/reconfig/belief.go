@@ -111,6 +111,7 @@ func isAmongFirst(id ring.ID, p partition.ID, list []peer.Info) bool {
 // A rumour is a run of a report that is merged only if witnesses confirm some of its configurations.
 type rumour struct {
 	run
+	had       quorum.History // by this node
 	teller    ring.ID
 	configs   []quorum.Config
 	gap       bool // it tells of a write-off's gap, which this node's orders do not explain
@@ -145,7 +146,8 @@ func (x *exchanger) rumourIn(now peer.Time, theirs *report) *rumour {
 	presumes := x.growth.lately(now, budget.Refresh) && !fromHead
 	for _, told := range theirs.runs {
 		for _, mine := range x.Index.In(told.Span) {
-			if (fromHead || theirs.isReply) && x.isAtBirth(now, mine.Value.History) && !told.Value.History.WrittenOff {
+			hasGap := told.Value.History.WrittenOff || told.Value.History.Rivals(mine.Value.History)
+			if (fromHead || theirs.isReply) && x.isAtBirth(now, mine.Value.History) && !hasGap {
 				continue
 			}
 			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member, presumes); r != nil {
@@ -168,7 +170,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, pr
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
-	r := &rumour{run: told, teller: teller.ID, presumes: presumes, needed: 2}
+	r := &rumour{run: told, had: had, teller: teller.ID, presumes: presumes, needed: 2}
 	r.present = x.judges(r, had.Current())
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
 	r.inFullList = len(list) == peer.WindowSize
@@ -284,7 +286,7 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			}
 			confirmed := r.confirmedBy(h)
 			r.contested = r.contested || !confirmed && r.isSound(h, x.judges(r, h.Current()))
-			if (confirmed || r.needy && !r.contested) && (!r.gap || h.WrittenOff) {
+			if (confirmed || r.needy && !r.contested) && (!r.gap || h.WrittenOff || h.Rivals(r.had)) {
 				r.needed--
 			}
 			ask(now, unasked[1:])

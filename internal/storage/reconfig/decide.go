@@ -72,6 +72,7 @@ func (l *leader) decide(now peer.Time) {
 			first := next
 			first.Epoch = max(next.Epoch, epochOf(l.Index.RulingOn(p.span.First).Afresh))
 			afresh := quorum.Found(first) // the partition is abandoned, so it gets a gap
+			afresh.Founding = 0           // and needs no name
 			l.Index.Amend(p.span, func(quorum.History) quorum.History { return afresh })
 			l.stats.Refounded++
 		}

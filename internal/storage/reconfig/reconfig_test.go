@@ -218,7 +218,7 @@ func TestAnOldHistoryIsBroughtUnlessItsLeaderHasOutlivedIt(t *testing.T) {
 	config := func(epoch, nonce uint32) quorum.Config {
 		return quorum.Config{ConfigID: quorum.ConfigID{Epoch: epoch, Nonce: nonce}, Open: true}
 	}
-	old := quorum.History{Floor: 4, Active: []quorum.Config{config(4, 1), config(5, 1)}}
+	old := quorum.History{Floor: 4, Founding: 1, Active: []quorum.Config{config(4, 1), config(5, 1)}}
 	withGap := quorum.Found(config(9, 1))
 	withGap.WrittenOff = true
 	for name, c := range map[string]struct {
@@ -230,7 +230,7 @@ func TestAnOldHistoryIsBroughtUnlessItsLeaderHasOutlivedIt(t *testing.T) {
 		"it has none":                 {quorum.History{}, false},
 		"it has an earlier one":       {quorum.Found(config(3, 1)), false},
 		"it has a rival of the newer": {quorum.Found(config(5, 2)), false},
-		"it waits for hand-offs":      {quorum.History{Floor: 5, Active: []quorum.Config{config(5, 1), config(6, 1)}}, false},
+		"it waits for hand-offs":      {quorum.History{Floor: 5, Founding: 1, Active: []quorum.Config{config(5, 1), config(6, 1)}}, false},
 		"it has started afresh":       {withGap, false},
 	} {
 		if got := outlives(c.leaders, old); got != c.want {

@@ -172,7 +172,7 @@ func (m *report) hasOutlived(other *report) bool {
 // It needs no members. Where either has a gap it says no.
 func outlives(h, old quorum.History) bool {
 	isNews := func(c quorum.Config) bool { return c.Epoch >= h.Floor && c.ConfigID != h.Current().ConfigID }
-	return !h.WrittenOff && !old.WrittenOff && h.HasRetiredAllOf(old) && !slices.ContainsFunc(old.Active, isNews)
+	return !h.WrittenOff && !old.WrittenOff && !h.Rivals(old) && h.HasRetiredAllOf(old) && !slices.ContainsFunc(old.Active, isNews)
 }
 
 // vote is the reporter's on a partition, if the report covers it.
