@@ -154,7 +154,8 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 	credential, err := keyfile.Load(c.Credential)
 	config := node.Config{
-		Credential: credential, Version: version(), DataDir: c.Data, RunDir: cmp.Or(c.RunDir, folders.Run()), AlwaysOn: c.isLab(), OpenHours: c.OpenHours.timetable,
+		Credential: credential, Version: version(), DataDir: c.Data, MountsFile: c.Credential + ".mounts", RunDir: cmp.Or(c.RunDir, folders.Run()),
+		AlwaysOn: c.isLab(), OpenHours: c.OpenHours.timetable,
 		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
 		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), Private: c.Private,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit),

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
-	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -122,12 +120,8 @@ func TestANodeThatIsStoppedJustAfterAMountBringsItsCopiesAlong(t *testing.T) {
 }
 
 func TestANodeThatIsKilledJustAfterAMountFindsItsCopies(t *testing.T) {
-	members{T: t}.mount(t.TempDir(), t.TempDir())
-	known.Issue(t, "stay beneath the mounts")
 	m := oneCampus(t)
 	key := m.Put(m.Nodes()[0], []byte("put beneath the mounts")).Key
 	m.endJustAfterAMount(unix.SIGKILL)
-	if !slices.ContainsFunc(m.Nodes(), func(n *localnet.Node) bool { return m.holds(n, key) }) {
-		t.Fatal("all copies stay beneath the mounts")
-	}
+	m.awaitInEveryStore(key)
 }

@@ -133,6 +133,12 @@ func IsClaimedAt(dir string) bool {
 	return err == nil
 }
 
+// ReadMounts returns the vfs.Mount.Record in a file, or else "".
+func ReadMounts(fsys vfs.FS, name string) string {
+	text, _ := vfs.ReadFile(fsys, name, 2*blockSize) // a node must start even so
+	return string(text)
+}
+
 // formatOf is the version that a format file states, or zero. One that cannot be read, or that has
 // this program's version beside another, is damage and not news: every part checks its own bytes.
 func formatOf(text string) (version int) {

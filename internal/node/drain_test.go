@@ -12,9 +12,9 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/outage"
 )
 
 func TestADrainWaitsForFilesThatCannotBeReadJustNow(t *testing.T) {
@@ -141,7 +141,6 @@ func TestADrainHandsOverAFileThatWasJustPutIntoTheStore(t *testing.T) {
 }
 
 func TestADrainWaitsForLastCopiesThatAreAwayWithTheJournal(t *testing.T) {
-	known.Issue(t, "it is drained, with the last copy on its disk")
 	f, data := newLoneFleet(t).grow(4), randomBlob(100)
 	f.put(f.nodes[0], data)
 	f.awaitCopies(data, 4)
@@ -159,4 +158,48 @@ func TestADrainWaitsForLastCopiesThatAreAwayWithTheJournal(t *testing.T) {
 	if leaver.Status().Drained {
 		t.Error("it is drained, with the last copy on its disk")
 	}
+}
+
+func obstacleToWiping(n *Node) outage.Obstacle {
+	found := make(chan outage.Obstacle, 1)
+	n.loop.enter(func(now peer.Time) { n.judgeFiles(now, func(_ peer.Time, o outage.Obstacle) { found <- o }) })
+	return <-found
+}
+
+func TestMachinesThatCameBackEmptyMayBeWipedOnlyOnceWhatTheyHeldIsSafe(t *testing.T) {
+	f, data := newFleet(t).grow(9), randomBlob(100)
+	key := blob.KeyOf(data)
+	id := f.put(f.nodes[0], data).Holders[0]
+	f.awaitCopies(data, 4)
+	for _, n := range f.nodes {
+		f.awaitRecordOf(n, journalFile, key)
+	}
+	for _, n := range f.nodes {
+		n.config.Disk.Remove("store/" + disk.CopyName(key, 100))
+	}
+	f.copies(data) // so that each misses its own
+	config := f.cutPower(f.node(id))
+	config.Disk = vfs.NewMem(1 << 40)
+	f.must(f.restart(config).Close())
+	f.nodes = f.nodes[:8]
+	leaver := f.restart(config)
+	var obstacle outage.Obstacle
+	f.grow(9).eventually(func() error {
+		obstacle = obstacleToWiping(leaver)
+		return demand(obstacle != outage.Unsettled, "it does not learn what it held")
+	})
+	if obstacle != outage.Vanished {
+		t.Fatalf("the obstacle is %d", obstacle)
+	}
+	f.put(f.nodes[0], data)
+	f.eventually(func() error { return demand(obstacleToWiping(leaver) == outage.NoObstacle, "it still objects") })
+}
+
+func TestVanishedCopiesShowWithoutADrainUntilTheyAreAccountedFor(t *testing.T) {
+	f := newFleet(t).grow(3)
+	n := f.nodes[0]
+	if n.folder.store.SetVanished(blob.KeyOf([]byte("of a put that was refused")), true); !troubled(n, "vanished") {
+		t.Error("it does not say so")
+	}
+	f.eventually(func() error { return demand(!troubled(n, "vanished"), "it still says so") })
 }

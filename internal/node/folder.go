@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"math"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -37,7 +39,8 @@ type folder struct {
 	store *store.Store
 	cache *cache.Cache
 
-	failure atomic.Pointer[error] // of the latest check
+	diskless bool                  // it is only the mount point of the node's disk, so that nothing is known of the copies
+	failure  atomic.Pointer[error] // of the latest check
 
 	mu     sync.Mutex
 	claim  io.Closer
@@ -52,7 +55,42 @@ func openFolder(config Config) (*folder, error) {
 	if err := f.openParts(config); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
+	if config.Credential.MayStore {
+		f.store.LookBeneath(func(other vfs.FS) bool {
+			return CheckNetwork(other, config.Credential.Network) == nil && !f.isAnothers(other)
+		})
+	}
 	return f, nil
+}
+
+// mountsFile is the folder's own copy of Config.MountsFile. What lies beneath the disk never has the same, and a folder that was moved off the disk does.
+const mountsFile = "mounts"
+
+// recallMounts finds out whether the folder lacks its disk, or else notes the disks that it has for the next start.
+func (f *folder) recallMounts(file string) error {
+	outside, err := vfs.OS(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	last, own := disk.ReadMounts(outside, filepath.Base(file)), disk.ReadMounts(f.fs, mountsFile)
+	if own != last {
+		f.mount = f.mount.Expecting(last)
+	}
+	f.diskless = f.mount.Check() != nil
+	now := f.mount.Record()
+	if f.check() != nil || now == last && now == own {
+		return nil
+	}
+	return errors.Join(vfs.WriteFile(outside, filepath.Base(file), []byte(now)), vfs.WriteFile(f.fs, mountsFile, []byte(now)))
+}
+
+// isAnothers reports whether another process runs on a data folder.
+func (f *folder) isAnothers(other vfs.FS) bool {
+	if id, err := vfs.Identify(other, vfs.LockFile); err != nil || id.Lasting() == f.locked.Lasting() {
+		return false
+	}
+	claim, err := other.Lock()
+	return err != nil || claim.Close() != nil
 }
 
 func claimFolder(config Config) (_ *folder, err error) {
@@ -79,8 +117,8 @@ func claimFolder(config Config) (_ *folder, err error) {
 // check returns nil if the folder is still the one that its path names, and still this process's alone.
 func (f *folder) check() error {
 	err := f.fs.CheckPath()
-	if err != nil && f.mount.Check() == vfs.ErrUnmounted {
-		err = vfs.ErrUnmounted
+	if err != nil || f.diskless {
+		err = cmp.Or(f.mount.Check(), err, vfs.ErrMoved)
 	}
 	if err == nil && !f.fs.Hangs() {
 		err = f.keepLocked()
@@ -91,7 +129,7 @@ func (f *folder) check() error {
 
 // isBare asks the disk itself whether nothing would be lost with it, for the store may not yet know of a file or a mount.
 func (f *folder) isBare() bool {
-	return f.fs.Do(func() error { return errors.Join(f.fs.CheckPath(), f.store.CheckIndexed()) }) == nil && f.store.Empty()
+	return !f.diskless && f.fs.Do(func() error { return errors.Join(f.fs.CheckPath(), f.store.CheckIndexed()) }) == nil && f.store.Empty()
 }
 
 // lost is the outcome of the latest check.
@@ -124,7 +162,6 @@ func (f *folder) openParts(config Config) (err error) {
 	if f.store, err = store.Open(f.fs, f.spool, disk.Limits{Size: config.StoreSize, Floor: storeFloor}); err != nil {
 		return err
 	}
-	f.store.RecallStranded()
 	limits := disk.Limits{Size: config.CacheSize, Floor: cacheFloor}
 	if config.CacheSize == SpareDisk { // until it is known what kind of machine this is
 		limits.Size = math.MaxInt64

@@ -19,7 +19,9 @@ import (
 func (n *Node) describeMachine(now peer.Time) health.Machine {
 	m := health.Machine{Version: n.config.Version, Campuses: n.campuses}
 	for _, t := range n.troubles(now) {
-		m.Troubles = append(m.Troubles, t.code)
+		if t.code != "vanished" || n.folder.store.Stranded() > 0 { // the audit knows sooner than this node whether those blobs are safe
+			m.Troubles = append(m.Troubles, t.code)
+		}
 	}
 	return m
 }

@@ -37,7 +37,6 @@ type housekeeper struct {
 	logged     map[string]bool // the troubles of last time
 	addresses  []netip.Addr
 	wasReady   bool
-	accounting accounting
 
 	keepsNothing bool
 	lookedAt     peer.Time // at the disk

@@ -24,6 +24,8 @@ type memory struct {
 	Uptime  placement.Uptime `json:"uptime"`
 	Members []acquaintance   `json:"members"`
 	Spent   upkeep.Statement `json:"upkeep,omitzero"`
+	// BeganEmpty says that the journal may not tell of all the copies that the machine has had.
+	BeganEmpty bool `json:"began_empty,omitempty"`
 }
 
 type acquaintance struct {

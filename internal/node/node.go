@@ -44,6 +44,8 @@ type Config struct {
 	Version string
 	// DataDir is made if need be.
 	DataDir string
+	// MountsFile, if set, is a file on another disk, in which the node remembers that DataDir has a disk of its own.
+	MountsFile string
 	// RunDir is a folder that a reboot empties, and is made if need be. Without one, every start counts as a reboot.
 	RunDir string
 	// Listen may have port 0, and an unspecified address. Advertise is optional.
@@ -103,6 +105,7 @@ type Node struct {
 	core     *core.Node
 	campuses campusNames
 
+	accounting  accounting
 	bannedStubs map[blob.Key]bool
 	heard       peer.Time // when gossip last came, if ever
 	resting     string    // why
@@ -135,6 +138,11 @@ func start(config Config, left legacy) (_ *Node, err error) {
 	if n.folder, err = openFolder(config); err != nil {
 		return nil, fmt.Errorf("cannot use the data folder %s: %w (put that right, or choose another with --data)", config.DataDir, err)
 	}
+	if config.MountsFile != "" && config.Credential.MayStore {
+		if err := n.folder.recallMounts(config.MountsFile); err != nil {
+			n.log.Info("cannot note that the data folder has a disk of its own, so never start this node without that", "err", err)
+		}
+	}
 	if err := left.handOver(n.folder); err != nil {
 		n.log.Warn("not all could be taken over from the former data folder", "err", err)
 	}
@@ -162,11 +170,10 @@ func start(config Config, left legacy) (_ *Node, err error) {
 	}
 
 	n.run = openRunFolder(config, n.folder.fs)
-	n.takeBequest()
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
 	remembered.meet(left.members)
 	addresses, _ := host.Addresses() // else the housekeeper finds them
-	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, remembered, addresses, left) })
+	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, &remembered, addresses, left) })
 	if err != nil {
 		err = fmt.Errorf("cannot start from the data folder %s: %w", config.DataDir, err)
 		return nil, errors.Join(err, n.sockets.close(), n.run.close(), n.folder.close())
@@ -207,15 +214,15 @@ func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config
 	}
 }
 
-func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.Addr, left legacy) error {
+func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.Addr, left legacy) error {
 	credential := n.config.Credential
 	n.journal = newSyncer(n.loop, n.log, n.folder.check)
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
-	n.core = core.New(now, n.coreConfig(remembered, addresses))
-	n.core.Storage.Health.Machine, n.core.Storage.Outage.KnowsItsFiles = n.describeMachine, n.knowsItsFiles
+	n.core = core.New(now, n.coreConfig(*remembered, addresses))
+	n.core.Storage.Health.Machine, n.core.Storage.Outage.JudgeFiles = n.describeMachine, n.judgeFiles
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
-	n.core.Storage.Blobs.Fetcher.IsAway = n.shelf.IsAway
+	n.core.Storage.Blobs.Fetcher.IsAway = func(key blob.Key) bool { return n.folder.diskless || n.shelf.IsAway(key) }
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.core.Storage.Restore)
 	if err != nil {
@@ -238,10 +245,15 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	if founder {
 		part = partIn(n.folder.fs, *founding)
 	}
+	remembered.BeganEmpty = remembered.BeganEmpty || (blank || damaged) && !founder
+	n.accounting.unaware = remembered.BeganEmpty && credential.MayStore
 	n.tellHours(&remembered.Uptime, time.Now())
 	n.core.Start(now, storage.Boot{Founding: part, Damaged: damaged, Unmarked: n.journal.inDoubt, Note: n.run.left, Former: left.standing})
 	for _, key := range n.folder.store.Vanished() { // those that are stranded in a former folder are news to this one's log
 		n.core.Storage.Inventory.Miss(key)
+	}
+	if n.folder.store.Stranded() > 0 {
+		_ = n.journal.Journal.Sync() // or else with the next
 	}
 	restarted := n.core.Storage.Index.Start == keyindex.Restart
 	if !restarted || n.run.anchor == "" {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"driftwood/client"
-	"driftwood/internal/blob"
 	"driftwood/internal/core"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
@@ -38,24 +37,6 @@ func (n *Node) OkToStop(ctx context.Context, asked client.Outage) (client.Ruling
 	return await(ctx, n, func(now peer.Time, answer func(client.Ruling, error)) {
 		n.core.Storage.Outage.Ask(now, plan, func(_ peer.Time, ruling outage.Ruling) { answer(verdict.OnOutage(ruling), nil) })
 	})
-}
-
-// knowsItsFiles is outage.Service.KnowsItsFiles. Files that were put back by hand are otherwise found only at the next audit.
-func (n *Node) knowsItsFiles(_ peer.Time, done func(peer.Time, bool)) {
-	go func() {
-		store := n.folder.store
-		err := n.folder.fs.Do(store.CheckIndexed)
-		n.loop.enter(func(now peer.Time) {
-			unfound, unreadable := map[blob.Key]bool{}, store.Unreadable()
-			for key := range n.core.Storage.Inventory.Unfound() {
-				if unfound[key] = true; store.HasRemains(key) {
-					unreadable--
-				}
-			}
-			isNews := func(key blob.Key) bool { return !unfound[key] }
-			done(now, err == nil && unreadable <= 0 && !slices.ContainsFunc(store.Vanished(), isNews))
-		})
-	}()
 }
 
 // Keepers implements api.Fleet.

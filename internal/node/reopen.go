@@ -2,8 +2,6 @@ package node
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"time"
 
 	"driftwood/internal/disk"
@@ -22,9 +20,8 @@ const absentDiskPatience = time.Minute
 
 // folderWatch belongs to the one goroutine that looks at the path.
 type folderWatch struct {
-	lostAt     time.Time
-	refusal    string
-	bequeathed bool
+	lostAt  time.Time
+	refusal string
 }
 
 // watchFolder does not block, and does not wait for the old disk: that may hang for good while the path names a sound one.
@@ -43,10 +40,6 @@ func (n *Node) watchFolder() {
 			n.log.Warn("taking no puts until the data folder can be opened again", "why", lost)
 		}
 		if lost == vfs.ErrUnmounted {
-			if !w.bequeathed {
-				w.bequeathed = true
-				n.bequeath()
-			}
 			return
 		}
 		if time.Since(w.lostAt) < absentDiskPatience && !disk.IsClaimedAt(n.config.DataDir) && !vfs.IsCovered(n.Disk()) {
@@ -62,39 +55,6 @@ func (n *Node) watchFolder() {
 	})
 }
 
-// bequeath tells a process that starts on the bare mount point which copies it lacks.
-func (n *Node) bequeath() {
-	dir := n.config.DataDir
-	if n.folder.mount.NeedsEmptyPoint {
-		dir = n.bequestDir()
-	}
-	if dir == "" {
-		return
-	}
-	if to, err := vfs.OS(dir); err == nil { // or else that process cannot use it either
-		n.folder.store.Bequeath(to)
-	}
-}
-
-// bequestDir is the node's own place in the run folder, or "" if it has none.
-func (n *Node) bequestDir() string {
-	if n.config.RunDir == "" || n.run.refusal != nil {
-		return ""
-	}
-	return filepath.Join(n.config.RunDir, n.config.Credential.ID.String()+".away")
-}
-
-// takeBequest moves what bequeath left in the run folder to the data folder.
-func (n *Node) takeBequest() {
-	dir := n.bequestDir()
-	if _, err := os.Stat(dir); err != nil {
-		return
-	}
-	if from, err := vfs.OS(dir); err == nil && n.folder.store.TakeBequest(from) {
-		_ = os.RemoveAll(dir) // or else the next start takes it again
-	}
-}
-
 // tryFolder keeps a node that still serves from stopping for a folder on which it could not start.
 func tryFolder(config Config) error {
 	f, err := claimFolder(config)
@@ -108,7 +68,7 @@ func tryFolder(config Config) error {
 func (n *Node) Moved() <-chan struct{} { return n.moved }
 
 // IsCovered reports whether a folder that the node can use has been mounted over its own. A user who is about
-// to stop it calls Reopen first, since no later process could read what lies beneath.
+// to stop it calls Reopen first, since a later process may be unable to read what lies beneath.
 func (n *Node) IsCovered() bool {
 	return n.folder.fs.Do(n.folder.fs.CheckPath) == vfs.ErrMoved && vfs.IsCovered(n.Disk()) && tryFolder(n.config) == nil
 }
@@ -148,6 +108,10 @@ func (l legacy) handOver(to *folder) error {
 		return vfs.ErrHung
 	}
 	var errs []error
+	if covered { // no takedown would reach it
+		_, cached := l.folder.cache.Usage()
+		errs = append(errs, from.Do(func() error { return l.folder.cache.Yield(cached) }))
+	}
 	if covered && l.standing.HasVotes {
 		errs = append(errs, journal.Move(from, to.fs, journalFile))
 	}

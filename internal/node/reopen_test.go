@@ -96,3 +96,19 @@ func TestAFolderWhoseLockWasDeletedIsLockedAgain(t *testing.T) {
 		return demand(errors.Is(tryFolder(config), vfs.ErrLocked), "a second node can have the folder")
 	})
 }
+
+func TestTheNextProcessKnowsWhichCopiesWereNotRescued(t *testing.T) {
+	f := newFleet(t)
+	n := f.thirdOnARealDisk()
+	f.cutPower(f.nodes[0]) // or the copies would be found safe without it
+	f.cutPower(f.nodes[0])
+	config := n.config
+	config.StoreSize = 1
+	f.must(os.Rename(config.DataDir, config.DataDir+".away"))
+	n, err := n.Reopen(config)
+	f.must(err)
+	f.must(n.Close())
+	if n = f.start(config); n.folder.isBare() || !troubled(n, "vanished") {
+		t.Error("it has forgotten the copies")
+	}
+}

@@ -3,9 +3,12 @@ package node
 import (
 	"fmt"
 	"math"
+	"path/filepath"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/disk/store"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/mux"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
@@ -32,7 +35,7 @@ func (n *Node) Status() (status client.Status) {
 		ring, storage := n.core.Overlay.Status(), n.core.Storage.Stats()
 		status = client.Status{
 			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.core.Storage.Voting(), Resting: n.resting, Draining: n.core.Storage.Role.Draining,
-			Drained: n.core.Storage.Drained() && n.folder.store.Empty(),
+			Drained: n.core.Storage.Drained() && !n.accounting.unaware && n.folder.store.Empty(),
 			Round:   ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:      n.describeAll(ring.Successors),
 			Predecessors:    n.describeAll(ring.Predecessors),
@@ -144,27 +147,32 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if err := n.run.failure(); err != nil && n.core.Overlay.Self().Keeper {
 		add("run-folder", "this node cannot use its run folder, so its next start will count as a reboot: put that right, or choose another with --run-dir (%v)", err)
 	}
-	if err := n.folder.lost(); err != nil {
+	const unmounted = "the disk of %s is not mounted, so this node takes no copies: mount it; if it is gone for good, mount another, or delete %s and restart the node"
+	if err := n.folder.lost(); err == vfs.ErrUnmounted {
+		add("disk", unmounted, "the data folder", n.config.MountsFile)
+	} else if n.folder.store.IsUnmounted() && !n.shelf.Writable() {
+		add("disk", unmounted, "the store", filepath.Join(n.config.DataDir, store.MountsFile))
+	} else if err != nil {
 		add("disk", "this node has lost its data folder, and takes no puts until it has opened it again: check that its volume is mounted (%v)", err)
 	} else if n.folder.fs.Hangs() {
 		add("disk", "the disk hangs, so this node takes no copies: check the volume of the data folder")
 	} else if n.journal.failure != nil {
 		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)
 	} else if !n.shelf.Writable() {
-		add("disk", "the store refuses new files, so this node takes no copies: check the volume of the data folder for inodes, rights and errors, and that the store's is mounted")
+		add("disk", "the store refuses new files, so this node takes no copies: check the volume of the data folder for inodes, rights and errors")
 	}
 	if files := n.folder.store.Unreadable(); files > 0 && n.core.Storage.Role.Draining {
 		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
 			"mend the disk, or delete those that the log names once `driftwood where` finds each on three other machines", files)
 	}
-	if files := n.folder.store.Stranded(); n.folder.store.LostReach() {
-		add("vanished", "%d copies were left in the former data folder, and may be last ones: mount its disk, or copy the files of its store into this one's "+
-			"(after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT)", files)
-	} else if files > 0 {
+	if files := n.folder.store.Stranded(); files > 0 {
 		add("vanished", "%d copies have yet to come from the former data folder, which only this process may be able to read: do not kill it, and see that the store has room", files)
-	} else if files := n.folder.store.Unaccounted(); files > 0 && n.core.Storage.Role.Draining {
-		add("vanished", "the drain waits for %d blobs whose files have gone from the store, until three other machines are found to have each: "+
-			"if that lasts, mount the store's volume or put the files back; if they are gone for good, the machine can go", files)
+	} else if files := n.folder.store.Unaccounted(); files > 0 {
+		add("vanished", "%d copies have gone from the store, and a drain waits until three other machines are found to have each: if `driftwood health` misses blobs, "+
+			"mount this machine's disk or put the files back (after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT); "+
+			"if they are gone for good, the machine can go", files)
+	} else if n.folder.diskless && n.core.Storage.Role.Draining {
+		add("vanished", "the drain waits for the data folder's disk, which may have last copies: mount it, or see `driftwood status` if it is gone for good")
 	}
 	if used, limit := n.shelf.Space(); n.core.Overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -13,16 +12,16 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/outage"
 )
 
 // thirdWhoseDiskGoes returns the last of three nodes, once a directory of its data folder has been unmounted with copies on it.
 // A node has used the folder beneath, as before a late mount.
 func (f *fleet) thirdWhoseDiskGoes(dir string) *Node {
 	config := f.grow(2).config()
-	config.Disk, config.DataDir = nil, f.TempDir()
+	config.Disk, config.DataDir, config.MountsFile = nil, f.TempDir(), filepath.Join(f.TempDir(), "mounts")
 	dir = filepath.Join(config.DataDir, dir)
 	f.must(tryFolder(config), os.MkdirAll(dir, 0o700))
 	if err := unix.Mount(f.TempDir(), dir, "", unix.MS_BIND, ""); err != nil {
@@ -48,10 +47,45 @@ func TestANodeNeverMovesToTheBareMountPointOfItsDisk(t *testing.T) {
 	}
 	_ = n.Close()
 	f.nodes = f.nodes[:2]
-	next, unfound := f.restart(n.config), 0
-	next.loop.enter(func(peer.Time) { unfound = len(slices.Collect(next.core.Storage.Inventory.Unfound())) })
-	if unfound == 0 || next.folder.isBare() {
+	if next := f.restart(n.config); next.folder.isBare() || !next.core.Storage.Blobs.Fetcher.IsAway(blob.Key{}) {
 		t.Error("a node that starts there does not know of the copies on the disk")
+	}
+}
+
+func TestANodeThatStartsWithoutItsDiskTakesNoPutAndMayNotBeWiped(t *testing.T) {
+	f := newFleet(t)
+	n := f.thirdWhoseDiskGoes(".")
+	startAgain := func() {
+		_ = n.Close()
+		f.nodes = f.nodes[:2]
+		n = f.restart(n.config)
+		f.grow(3)
+	}
+	for range 2 {
+		startAgain()
+		if _, err := putOnce(n, randomBlob(10)); !isRetryLater(err) || !troubled(n, "disk") {
+			t.Fatalf("a put ends in %v, and it reports %v", err, n.Status().Troubles)
+		}
+		if obstacle := obstacleToWiping(n); obstacle != outage.Vanished {
+			t.Errorf("the obstacle is %d", obstacle)
+		}
+	}
+	f.must(os.Remove(n.config.MountsFile))
+	if startAgain(); troubled(n, "disk") {
+		t.Error("it misses a disk that was given up")
+	}
+}
+
+func TestAFolderThatWasMovedOffItsDiskDoesWithoutIt(t *testing.T) {
+	f := newFleet(t)
+	config, disk := f.config(), t.TempDir()
+	config.Disk, config.DataDir, config.MountsFile = nil, t.TempDir(), filepath.Join(t.TempDir(), "mounts")
+	if err := unix.Mount(disk, config.DataDir, "", unix.MS_BIND, ""); err != nil {
+		t.Skip("needs the right to mount: ", err)
+	}
+	f.must(f.start(config).Close(), unix.Unmount(config.DataDir, unix.MNT_DETACH), os.CopyFS(config.DataDir, os.DirFS(disk)))
+	if troubled(f.start(config), "disk") {
+		t.Error("it misses the disk")
 	}
 }
 
@@ -121,7 +155,6 @@ func TestABlobIsNotLostWhileItsStoresAreOnlyUnmounted(t *testing.T) {
 func TestANodeThatIsRestartedWithoutItsVolumeStillMissesIt(t *testing.T) {
 	f, data := newFleet(t), randomBlob(100)
 	f.mountStore(Config{DataDir: f.TempDir()}, ".volume")
-	known.Issue(t, "it takes the bare mount point for its store")
 	f.threeWithVolumes(data)
 	n := f.nodes[2]
 	f.must(n.Close(), unmountStore(n.config))
@@ -134,7 +167,6 @@ func TestANodeThatIsRestartedWithoutItsVolumeStillMissesIt(t *testing.T) {
 func TestATakedownReachesBeneathALateMount(t *testing.T) {
 	f, data := newFleet(t), randomBlob(100)
 	f.mountStore(Config{DataDir: f.TempDir()}, ".volume")
-	known.Issue(t, "the file stays beneath the mount")
 	f.threeWithVolumes(data)
 	config := f.nodes[0].config
 	isOn := func(volume string) bool {
@@ -150,19 +182,47 @@ func TestATakedownReachesBeneathALateMount(t *testing.T) {
 	}
 }
 
+// FUSE 2 mounts over no file.
 func TestAMountPointThatMustStayEmptyDoesSo(t *testing.T) {
 	f := newFleet(t)
-	n := f.thirdOnARealDisk()
-	f.must(n.Close())
-	f.nodes = f.nodes[:2]
-	n.config.DataDir, n.folder.mount.NeedsEmptyPoint = f.TempDir(), true
-	n.bequeath()
+	n := f.thirdWhoseDiskGoes(".")
+	f.must(os.RemoveAll(n.config.DataDir), os.Mkdir(n.config.DataDir, 0o700))
+	f.eventually(func() error { return demand(n.Status().Resting != "", "it has not missed the disk") })
+	_ = n.Close()
 	if left, err := os.ReadDir(n.config.DataDir); err != nil || len(left) > 0 {
 		t.Errorf("it has %v, %v", left, err)
 	}
-	f.cutPower(f.nodes[0]) // or the copies would be found safe without it
-	f.cutPower(f.nodes[0])
 	if f.start(n.config).folder.isBare() {
 		t.Error("a node that starts there does not know of the copies on the disk")
+	}
+}
+
+func TestOnlyANodesOwnCopiesAreFetchedFromBeneathAMount(t *testing.T) {
+	for _, whose := range []string{"its own", "another network's", "a running node's"} {
+		t.Run(whose, func(t *testing.T) {
+			f, data := newFleet(t), randomBlob(100)
+			config := f.config()
+			config.Disk, config.DataDir = nil, t.TempDir()
+			f.must(f.start(config).Close())
+			beneath, err := vfs.OS(config.DataDir)
+			f.must(err, vfs.WriteFile(beneath, "store/"+disk.CopyName(blob.KeyOf(data), 100), data))
+			switch whose {
+			case "another network's":
+				config.Credential = newLoneFleet(t).config().Credential
+			case "a running node's":
+				claim, err := beneath.Lock()
+				f.must(err)
+				defer claim.Close()
+			}
+			if err := unix.Mount(t.TempDir(), config.DataDir, "", unix.MS_BIND, ""); err != nil {
+				t.Skip("needs the right to mount: ", err)
+			}
+			defer unix.Unmount(config.DataDir, unix.MNT_DETACH)
+			n := f.start(config)
+			f.must(n.Close()) // which ends any rescue
+			if _, has := n.folder.store.Size(blob.KeyOf(data)); has != (whose == "its own") {
+				t.Errorf("it has the copy: %t", has)
+			}
+		})
 	}
 }

@@ -14,7 +14,6 @@ import (
 )
 
 func TestNoMachineMayStopOnACopyWhoseHolderHasJustBeenRevoked(t *testing.T) {
-	known.Issue(t, "they may stop, though only a revoked holder stays")
 	b := benchOf(16, 4)
 	b.restartWith(100, 0)
 	asker, stopping, revoked := b.hosts[0], b.hosts[1:4], b.hosts[4]

@@ -2,7 +2,9 @@ package pinned
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"driftwood/internal/disk/vfs"
@@ -10,6 +12,9 @@ import (
 
 // carryLimit bounds the wait of a node that is starting. A set's user fetches the blobs that did not make it anew.
 const carryLimit = 15 * time.Second
+
+// carriedFile lists the directories of the sets that have been carried into a folder. One of them that is no longer there was abandoned.
+const carriedFile = top + ".carried"
 
 // Carry copies the sets of one data folder into another that lacks them, or whose states they are ahead of. Nobody may be using either.
 func Carry(from, to vfs.FS, isAhead func(state, other []byte) bool) error {
@@ -22,13 +27,20 @@ func Carry(from, to vfs.FS, isAhead func(state, other []byte) bool) error {
 	if err != nil {
 		return err
 	}
-	var failures error
+	carried, err := vfs.ReadFile(to, carriedFile, maxState)
+	failures := vfs.UnlessAbsent(err)
 	for _, set := range sets {
 		var twin *Set
 		var other []byte
 		if i := slices.IndexFunc(present, func(s *Set) bool { return s.Name() == set.Name() }); i >= 0 {
 			twin = present[i]
 			other, _ = twin.State() // any state is ahead of one that cannot be read
+		}
+		wasCarried := slices.Contains(strings.Split(string(carried), "\n"), set.dir)
+		if wasCarried && twin == nil {
+			failures = errors.Join(failures, set.Abandon())
+			set.Erase()
+			continue
 		}
 		state, err := set.State()
 		if err == nil && twin == nil {
@@ -37,6 +49,15 @@ func Carry(from, to vfs.FS, isAhead func(state, other []byte) bool) error {
 		if err == nil && isAhead(state, other) {
 			set.copyBlobs(twin, deadline)
 			err = twin.Save(state)
+		}
+		if err == nil && !wasCarried {
+			carried = fmt.Appendln(carried, set.dir)
+			err = vfs.WriteFile(to, carriedFile, carried)
+		}
+		if err == nil && twin.dir != set.dir && vfs.IsCovered(vfs.Watch(from).FS) { // no takedown would reach these, and they cannot be the twin's own files
+			for _, key := range twin.Keys() {
+				err = errors.Join(err, set.Delete(key))
+			}
 		}
 		failures = errors.Join(failures, err)
 	}

@@ -5,11 +5,9 @@ import (
 	"testing"
 
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/known"
 )
 
 func TestASetThatWasAbandonedIsNotCarriedAgain(t *testing.T) {
-	known.Issue(t, "the set is back")
 	beneath, disk := vfs.NewMem(1<<30), vfs.NewMem(1<<30)
 	must := func(errs ...error) {
 		t.Helper()

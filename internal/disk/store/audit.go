@@ -22,12 +22,12 @@ func (s *Store) Suspect() bool { return s.missed.Load() }
 // and those that can be read again: after they were set aside, after their volume was away, or after they could not be deleted.
 func (s *Store) Audit() (gone, back []blob.Key) {
 	defer s.missed.Store(false)
-	wasAway := s.isUnmounted()
+	wasAway := s.checkMount() != nil
 	unseen, strays, err := s.compare()
 	if spool.Passes(err) {
 		return nil, nil
 	}
-	defer func() { s.away.Store(wasAway || s.isUnmounted()) }()
+	defer func() { s.away.Store(wasAway || s.checkMount() != nil) }()
 	for key, size := range strays {
 		s.adopt(key, size)
 	}
@@ -186,11 +186,12 @@ func (s *Store) Unaccounted() int {
 	return len(s.vanished)
 }
 
-// SetVanished puts a blob on that list, or takes it off.
+// SetVanished puts a blob on that list, unless the store has it, or takes it off.
 func (s *Store) SetVanished(key blob.Key, vanished bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.vanished[key] = true; !vanished {
+	_, has := s.sizes[key]
+	if s.vanished[key] = true; has || !vanished {
 		delete(s.vanished, key)
 		delete(s.stranded, key)
 	}
@@ -204,14 +205,12 @@ func (s *Store) IsAway(key blob.Key) bool {
 	return unreadable || s.vanished[key] && s.away.Load() || s.stranded[key].fs != nil
 }
 
-func (s *Store) isUnmounted() bool { return s.mount.Load().Check() != nil }
-
 // Writable reports whether the disk takes copies, without touching it. Once it has refused one, only Probe says yes again.
 func (s *Store) Writable() bool { return !s.refusing.Load() }
 
 // Probe tries a small file on a disk that has refused a copy.
 func (s *Store) Probe() {
-	if !s.Writable() && s.mount.Load().Check() == nil {
+	if !s.Writable() && s.checkMount() == nil {
 		s.refusing.Store(s.insist(func() error { return s.tryFile(disk.Footprint(0)) }) != nil)
 	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"io/fs"
 	"testing"
 
@@ -33,30 +32,6 @@ func TestARescueThatFailsLeavesTheFileThatItCopiesFrom(t *testing.T) {
 	s.Rescue(func(blob.Key) {})
 	if err := old.Check(blob.KeyOf(data)); err != nil {
 		t.Fatal(err)
-	}
-}
-
-func TestTheNextProcessKnowsWhichCopiesWereNotRescued(t *testing.T) {
-	mounted, data := vfs.NewMem(1<<30), body(1, 100)
-	old := open(t, vfs.NewMem(1<<30), roomy)
-	if err := put(old, data); err != nil {
-		t.Fatal(err)
-	}
-	start := func() *Store {
-		s := open(t, mounted, roomy)
-		s.RecallStranded()
-		return s
-	}
-	start().Inherit(old)
-	s := start()
-	if s.Rescue(func(blob.Key) {}); s.Empty() || !s.LostReach() {
-		t.Fatal("it has forgotten the copy")
-	}
-	if err := errors.Join(put(s, data), s.Delete(blob.KeyOf(data))); err != nil {
-		t.Fatal(err)
-	}
-	if s.Rescue(func(blob.Key) {}); !start().Empty() {
-		t.Fatal("it still waits for a copy that has come and gone")
 	}
 }
 

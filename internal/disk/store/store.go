@@ -6,6 +6,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -45,9 +46,12 @@ type Store struct {
 	spool  *spool.Spool
 	limits disk.Limits
 	mount  atomic.Pointer[vfs.Mount]
-	// beneath is the directory as it was before anything was mounted there, or nil. It belongs to Rescue.
-	beneath vfs.FS
-	listed  string // the text of strandedFile. It belongs to Rescue too
+
+	// These belong to Rescue.
+	seen     vfs.Mount       // the directory at the last look
+	held     vfs.FS          // the same, if it is no volume, so that it stays in reach beneath one
+	beneath  func() []vfs.FS // see LookBeneath
+	unlisted []vfs.FS        // covered directories
 
 	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
 	// it is striped, and apart from mu.
@@ -63,6 +67,7 @@ type Store struct {
 	retaken  map[blob.Key]bool  // unwanted files that came back as copies. Each does so once, since it may never be deletable
 	vanished map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
 	stranded map[blob.Key]stranded
+	buried   map[blob.Key][]stranded
 	slow     map[blob.Key]respite // of files that are set aside
 	used     int64                // by copies, and by files that are stuck
 	reserved int64                // by Writers
@@ -79,7 +84,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	s := &Store{
 		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
 		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
-		stranded: map[blob.Key]stranded{}, slow: map[blob.Key]respite{},
+		stranded: map[blob.Key]stranded{}, buried: map[blob.Key][]stranded{}, slow: map[blob.Key]respite{},
 	}
 	s.committing.FS = fsys
 	if err := fsys.Mkdir(dir); err != nil {
@@ -100,16 +105,10 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	if err := errors.Join(err, unsynced); err != nil {
 		return nil, err
 	}
-	s.notePlace()
+	s.mount.Store(new(vfs.Mount))
+	s.noteMounts()
+	_ = s.noteWrite(s.checkMount()) // it serves what it has even so
 	return s, nil
-}
-
-// notePlace notes the directory as it is now. A volume that has gone stays the one that belongs there.
-func (s *Store) notePlace() {
-	s.beneath = vfs.Watch(s.fs).Hold(dir)
-	if now, last := vfs.MountOf(s.fs, dir), s.mount.Load(); last == nil || last.Check() == nil {
-		s.mount.Store(&now)
-	}
 }
 
 // Size reports whether there is a copy, without touching the disk.
@@ -291,8 +290,8 @@ func (s *Store) look(key blob.Key, size int64, c check) error {
 	file, err := s.fs.Open(fileName(key, size))
 	if errors.Is(err, fs.ErrNotExist) {
 		s.missed.Store(true)
-		if s.isUnmounted() {
-			s.away.Store(true)
+		if err := s.checkMount(); spool.Passes(err) {
+			return err
 		}
 		return errGone
 	} else if err != nil {
@@ -301,11 +300,11 @@ func (s *Store) look(key blob.Key, size int64, c check) error {
 	return c(file, size)
 }
 
-// Delete drops a copy, if there is one. A crash may bring it back, which harms nobody.
+// Delete drops a copy, if there is one, and any that is buried. A crash may bring it back, which harms nobody.
 func (s *Store) Delete(key blob.Key) error {
 	defer s.lockName(key)()
 	s.SetVanished(key, false)
-	err := s.remove(key)
+	beneath, err := s.deleteBuried(key), s.remove(key)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
@@ -313,7 +312,7 @@ func (s *Store) Delete(key blob.Key) error {
 	} else if !s.retaken[key] {
 		s.unwanted[key] = true
 	}
-	return err
+	return cmp.Or(err, beneath)
 }
 
 // drop removes a copy that has failed its check. Nothing is deleted if the file is gone, for its volume may come back at any moment.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -28,7 +29,7 @@ func (s *Store) Create(key blob.Key, size int64) (*Writer, error) {
 	if size < 0 || size > blob.MaxSize {
 		return nil, spool.ErrTooLarge
 	}
-	if err := s.noteWrite(s.mount.Load().Check()); err != nil {
+	if err := s.noteWrite(s.checkMount()); err != nil {
 		return nil, err
 	}
 	w := &Writer{store: s, key: key, size: size, hasher: blob.NewHasher()}
@@ -92,7 +93,7 @@ func (w *Writer) publish() error {
 	s, file, name := w.store, w.file, fileName(w.key, w.size)
 	w.file = nil
 	defer s.lockName(w.key)()
-	if err := s.noteWrite(vfs.Publish(&s.committing, file, w.temp, name)); err != nil {
+	if err := s.noteWrite(cmp.Or(vfs.Publish(&s.committing, file, w.temp, name), s.checkMount())); err != nil {
 		if !w.rescues && !s.hasFile(w.key) {
 			err = errors.Join(err, vfs.RemoveIfThere(s.fs, name))
 		}

@@ -1,12 +1,12 @@
 package vfs
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,45 +25,61 @@ func mayBeVolume(dir *os.File, name string) bool {
 	return err != nil || unix.Close(fd) != nil
 }
 
-// isMountPoint also compares devices, since kernels before 5.8 do not say so themselves.
-func isMountPoint(path string) (bool, error) {
-	var own, parent unix.Statx_t
-	if err := cmp.Or(unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &own), unix.Statx(unix.AT_FDCWD, filepath.Dir(path), unix.AT_STATX_DONT_SYNC, 0, &parent)); err != nil {
-		return false, err
-	}
-	return own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || own.Dev_major != parent.Dev_major || own.Dev_minor != parent.Dev_minor, nil
-}
-
-// mountAt names the mount that a path leads to by its number and, since numbers are used again, its device.
-// Kernels before 5.8 do not tell, and then it is "".
-func mountAt(path string) string {
+// inodeAt names the directory that a path leads to, or is "". It does not wait for a server.
+func inodeAt(path string) string {
 	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat) != nil || stat.Mask&unix.STATX_MNT_ID == 0 {
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat) != nil {
 		return ""
 	}
-	return fmt.Sprintf("%d %d:%d", stat.Mnt_id, stat.Dev_major, stat.Dev_minor)
+	return fmt.Sprint(stat.Dev_major, stat.Dev_minor, stat.Ino)
 }
 
-// mountsBeneath lists the mounts that the one at a path hides there, but for other views of the same folder.
-func mountsBeneath(path string) (beneath []string) {
-	type entry struct{ device, folder, point string }
-	mounts := map[string]entry{}
-	table, _ := os.ReadFile("/proc/self/mountinfo") // or else none is known
-	for line := range strings.Lines(string(table)) {
-		if f := strings.Split(line, " "); len(f) > 4 {
-			mounts[f[0]+" "+f[2]] = entry{f[2], f[3], f[4]}
-		}
-	}
-	top := mounts[mountAt(path)]
-	for name, m := range mounts {
-		if m.point == top.point && m != top {
-			beneath = append(beneath, name)
-		}
-	}
-	return beneath
+func readMounts() (mountTable, error) {
+	text, err := os.ReadFile("/proc/self/mountinfo")
+	return parseMounts(string(text)), err
 }
 
-func isFUSE(path string) bool {
-	var stat unix.Statfs_t
-	return unix.Statfs(path, &stat) == nil && stat.Type == unix.FUSE_SUPER_MAGIC
+// Beneath opens what a directory's path would name without each of the mounts on its way, in the folders that accept passes.
+// The kernel shows that only to a process with the right to mount. No other thread or process sees any change.
+func (w *Watchdog) Beneath(dir string, accept func(folder FS) bool) (covered []FS) {
+	o, isReal := w.FS.(osFS)
+	if !isReal || o.place == "" {
+		return nil
+	}
+	path := filepath.Join(o.place, dir)
+	table, _ := readMounts() // or else none is known
+	if table.disksTo(path) == 0 {
+		return nil
+	}
+	seen := map[string]bool{"": true, inodeAt(path): true}
+	withOwnMounts(func() {
+		for _, m := range slices.Backward(table.wayTo(path)) {
+			if m.point == "/" || unix.Unmount(m.point, unix.MNT_DETACH) != nil {
+				return
+			}
+			if named := inodeAt(path); !seen[named] {
+				seen[named] = true
+				if folder, err := OS(o.place); err == nil && accept(folder) {
+					if part := folder.(osFS).part(dir); part != nil {
+						covered = append(covered, part)
+					}
+				}
+			}
+		}
+	})
+	return covered
+}
+
+// withOwnMounts does work on a thread that has a private copy of the mounts, if it may have one. The thread ends with it.
+func withOwnMounts(work func()) {
+	var thread sync.WaitGroup
+	thread.Go(func() {
+		if runtime.LockOSThread(); unix.Gettid() == unix.Getpid() { // the main thread never ends, and /proc/self shows its mounts
+			defer runtime.UnlockOSThread()
+			withOwnMounts(work)
+		} else if unix.Unshare(unix.CLONE_NEWNS) == nil && unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") == nil {
+			work()
+		}
+	})
+	thread.Wait()
 }

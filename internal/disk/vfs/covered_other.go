@@ -8,10 +8,9 @@ func whereIs(*os.File) string { return "" }
 
 func mayBeVolume(*os.File, string) bool { return true }
 
-func isMountPoint(string) (bool, error) { return false, nil }
+func inodeAt(string) string { return "" }
 
-func mountAt(string) string { return "" }
+func readMounts() (mountTable, error) { return parseMounts(""), nil }
 
-func mountsBeneath(string) []string { return nil }
-
-func isFUSE(string) bool { return false }
+// Beneath finds nothing on this system.
+func (w *Watchdog) Beneath(string, func(FS) bool) []FS { return nil }

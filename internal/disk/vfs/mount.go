@@ -2,47 +2,121 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
+	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // ErrUnmounted means that a path leads to the bare mount point of a disk. What was written there would be hidden when the disk comes back.
-var ErrUnmounted = errors.New("its disk has been unmounted: mount that again, or restart the node to do without it")
+var ErrUnmounted = errors.New("its disk is not mounted")
 
-// A Mount is the place at which a directory's disk was mounted. The zero value is for one that cannot go, or is not known.
+// A Mount is how many disks belong on the way to a directory. With fewer, its path names what lay beneath one of them.
+// The zero value is for a directory of which that is not known.
 type Mount struct {
-	// NeedsEmptyPoint is true of FUSE, whose second version is not mounted over any file.
-	NeedsEmptyPoint bool
-
-	path    string
-	beneath []string // the mounts of other folders that it hid at that very place, as mountAt names them
+	path, from string // only the disks below from count, if that is set
+	disks      int
+	named      string // see inodeAt: what the path named when they were all there, if they have been
 }
 
-// MountOf returns the Mount of a directory as it is now.
+// MountOf returns the Mount of a directory as it is now. For a part of the folder, the folder's own disks do not count.
 func MountOf(fsys FS, dir string) Mount {
 	o, isReal := Watch(fsys).FS.(osFS)
 	if !isReal || o.place == "" {
 		return Mount{}
 	}
-	for path := filepath.Join(o.place, dir); path != filepath.Dir(path); path = filepath.Dir(path) {
-		if mounted, _ := isMountPoint(path); mounted {
-			return Mount{isFUSE(path), path, mountsBeneath(path)}
-		}
+	m := Mount{path: filepath.Join(o.place, dir)}
+	if dir != "." {
+		m.from = o.place
 	}
-	return Mount{}
+	named := inodeAt(m.path)
+	if disks, err := m.count(); err == nil && inodeAt(m.path) == named {
+		m.disks, m.named = disks, named
+	}
+	return m
 }
 
-// Check returns nil if some disk is still mounted there, ErrUnmounted if none is, and another error if it cannot tell.
+// Record is m in a form that outlasts the process. It is empty if no disk can go.
+func (m Mount) Record() string {
+	if m.disks <= 0 {
+		return ""
+	}
+	return fmt.Sprintln(m.disks, m.path)
+}
+
+// Expecting returns a Mount that also needs the disks of an earlier Record of the same path.
+func (m Mount) Expecting(record string) Mount {
+	number, path, _ := strings.Cut(record, " ")
+	if disks, err := strconv.Atoi(number); err == nil && path == m.path+"\n" && disks > m.disks {
+		m.disks, m.named = disks, ""
+	}
+	return m
+}
+
+// Changed reports whether the path may have come to name another directory.
+func (m Mount) Changed() bool { return m.path != "" && (m.named == "" || inodeAt(m.path) != m.named) }
+
+// Check returns nil if as many disks are mounted as belong there, ErrUnmounted if fewer are, and another error if it cannot tell.
 func (m Mount) Check() error {
-	if m.path == "" {
+	if m.disks <= 0 || !m.Changed() {
 		return nil
 	}
-	if mounted, err := isMountPoint(m.path); mounted && !m.showsWhatItHid() || UnlessAbsent(err) != nil {
+	if disks, err := m.count(); err != nil || disks >= m.disks {
 		return err
 	}
 	return ErrUnmounted
 }
 
-func (m Mount) showsWhatItHid() bool {
-	return len(m.beneath) > 0 && slices.Contains(m.beneath, mountAt(m.path))
+func (m Mount) count() (int, error) {
+	table, err := readMounts()
+	return table.disksTo(m.path) - table.disksTo(m.from), err
+}
+
+// A mountTable is the lines of Linux's mountinfo.
+type mountTable []mountEntry
+
+// A mountEntry shows a folder of a device at a point.
+type mountEntry struct{ id, parent, device, folder, point string }
+
+var unescapeMount = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+
+func parseMounts(text string) (table mountTable) {
+	for line := range strings.Lines(text) {
+		if f := strings.Split(line, " "); len(f) > 4 {
+			table = append(table, mountEntry{f[0], f[1], f[2], unescapeMount(f[3]), unescapeMount(f[4])})
+		}
+	}
+	return table
+}
+
+// wayTo lists the mounts that a path leads through, from the root on.
+func (t mountTable) wayTo(dir string) (way mountTable) {
+	t = slices.DeleteFunc(slices.Clone(t), func(m mountEntry) bool { return m.point != "/" && !strings.HasPrefix(dir+"/", m.point+"/") })
+	slices.SortStableFunc(t, func(a, b mountEntry) int { return len(a.point) - len(b.point) }) // a mount hides its siblings further down
+	isNext := func(m mountEntry) bool {
+		if len(way) == 0 {
+			return m.id == m.parent || !slices.ContainsFunc(t, func(p mountEntry) bool { return p.id == m.parent })
+		}
+		return m.parent == way[len(way)-1].id
+	}
+	for i := slices.IndexFunc(t, isNext); i >= 0; i = slices.IndexFunc(t, isNext) {
+		way = append(way, t[i])
+		t = slices.Delete(t, i, i+1)
+	}
+	return way
+}
+
+// disksTo counts those that make the path name another folder. One that shows the same again, as a service's sandbox does, is no disk.
+func (t mountTable) disksTo(dir string) (disks int) {
+	seen := map[string]bool{}
+	for _, m := range t.wayTo(dir) {
+		folder := m.device + path.Join(m.folder, strings.TrimPrefix(dir, m.point))
+		if !seen[folder] && m.point != "/" {
+			disks++
+		}
+		seen[folder] = true
+	}
+	return disks
 }

@@ -100,6 +100,11 @@ func (w *Watchdog) Hold(dir string) FS {
 	if !isReal || mayBeVolume(o.self, dir) {
 		return nil
 	}
+	return o.part(dir)
+}
+
+// part opens a directory of the folder, or returns nil.
+func (o osFS) part(dir string) FS {
 	root, err := o.root.OpenRoot(dir)
 	if err != nil {
 		return nil

@@ -17,7 +17,7 @@ func (s *Shelf) Ban(key blob.Key) {
 	if _, cached := s.Cache.Size(key); cached {
 		s.work.Go(func() { s.uncache(key) })
 	}
-	if s.Store.HasRemains(key) { // of which the inventory does not know
+	if s.Store.HasRemains(key) || s.Store.IsBuried(key) { // of which the inventory does not know
 		s.Delete(key)
 	}
 }
@@ -44,7 +44,7 @@ func (s *Shelf) eraseBanned() {
 		if _, cached := s.Cache.Size(key); cached {
 			_ = s.Cache.Delete(key) // the first failure was logged
 		}
-		if s.Store.HasRemains(key) {
+		if s.Store.HasRemains(key) || s.Store.IsBuried(key) {
 			_ = s.Store.Delete(key) // or else next time
 		}
 	}

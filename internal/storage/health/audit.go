@@ -188,10 +188,10 @@ func (a *audit) ask(now peer.Time, holders []peer.Contact, q inquiry, heard func
 }
 
 // records leaves out those that no copy answers to: of blobs that were taken down, and aliases.
-func (a *audit) records(first blob.Key, last ring.ID) iter.Seq2[blob.Key, keyindex.Location] {
+func (s *Service) records(first blob.Key, last ring.ID) iter.Seq2[blob.Key, keyindex.Location] {
 	return func(yield func(blob.Key, keyindex.Location) bool) {
-		for r := range a.Index.From(first, last) {
-			if !partition.IsAlias(r.Key) && !a.Inventory.Banned(r.Key) && !yield(r.Key, r.Location) {
+		for r := range s.Index.From(first, last) {
+			if !partition.IsAlias(r.Key) && !s.Inventory.Banned(r.Key) && !yield(r.Key, r.Location) {
 				return
 			}
 		}

@@ -35,17 +35,22 @@ type Losses struct {
 type lossQuery struct {
 	arc     ring.Arc
 	warrant []byte
+	own     bool // it asks for the blobs that the caller may hold instead, which needs no warrant
 }
 
 // Lost has the leader of an arc's first partition name the losses that it can find in one call. It calls done once.
 func (s *Service) Lost(now peer.Time, arc ring.Arc, warrant []byte, done func(peer.Time, Losses)) {
-	s.Directory.Locate(now, partition.At(arc.First), func(now peer.Time, found directory.Located) {
+	s.askLeader(now, lossQuery{arc: arc, warrant: warrant}, done)
+}
+
+func (s *Service) askLeader(now peer.Time, q lossQuery, done func(peer.Time, Losses)) {
+	s.Directory.Locate(now, partition.At(q.arc.First), func(now peer.Time, found directory.Located) {
 		if len(found.Keepers) == 0 {
 			done(now, Losses{})
 			return
 		}
-		rpc.Call(s.Calls, now, found.Keepers[0].Contact, rpc.Losses, lossQuery{arc, warrant}, func(now peer.Time, m Losses, reply rpc.Reply) {
-			m.OK = m.OK && reply.OK && arc.Contains(m.Last)
+		rpc.Call(s.Calls, now, found.Keepers[0].Contact, rpc.Losses, q, func(now peer.Time, m Losses, reply rpc.Reply) {
+			m.OK = m.OK && reply.OK && q.arc.Contains(m.Last)
 			done(now, m)
 		})
 	})
@@ -56,11 +61,15 @@ func (s *Service) serveLosses(now peer.Time, from peer.Identity, q lossQuery, re
 	keepers, _ := placement.PreferenceList(s.Overlay.Keepers(), first)
 	leads := len(keepers) > 0 && keepers[0].ID == s.Self.ID
 	led := partition.LedFrom(first, s.Self.ID)
-	if !leads || !s.hasRecordsOf(led) || !s.Budget.Grant(now, from.ID, budget.Scans, budget.ScansPerCall) || !s.Warranted(now, from.ID, q.warrant) {
+	if !leads || !s.hasRecordsOf(led) || !s.Budget.Grant(now, from.ID, budget.Scans, budget.ScansPerCall) || !(q.own && from.MayStore || s.Warranted(now, from.ID, q.warrant)) {
 		respond(now, Losses{})
 		return
 	}
 	q.arc.Last = min(q.arc.Last, led.Arc().Last)
+	if q.own {
+		s.serveOwn(now, from, keepers, q.arc, respond)
+		return
+	}
 	a := s.newAudit(now, ring.Arc{})
 	a.naming = &Losses{}
 	a.examine(now, q.arc, inAll, func(now peer.Time) {
@@ -75,8 +84,20 @@ func (s *Service) hasRecordsOf(span partition.Span) bool {
 	return !s.Reconfig.Starting() && !slices.ContainsFunc(s.Index.In(span), isNew)
 }
 
-func (q lossQuery) Write(w *wire.Writer) { keyset.Arc(q.arc).Write(w); w.Bytes(q.warrant) }
-func (q *lossQuery) Read(r *wire.Reader) { (*keyset.Arc)(&q.arc).Read(r); q.warrant = r.Bytes() }
+func (q lossQuery) Write(w *wire.Writer) {
+	keyset.Arc(q.arc).Write(w)
+	w.Bytes(q.warrant)
+	if q.own {
+		w.Flags(q.own)
+	}
+}
+
+func (q *lossQuery) Read(r *wire.Reader) {
+	(*keyset.Arc)(&q.arc).Read(r)
+	if q.warrant = r.Bytes(); r.More() {
+		r.Flags(&q.own)
+	}
+}
 
 func (m Losses) Write(w *wire.Writer) {
 	w.Flags(m.OK)

@@ -40,10 +40,10 @@ type hearing struct {
 	stayers  map[ring.ID]stayer
 	doubtful keyset.Keys // have no copy that a digest has shown
 
-	hasStrays bool     // files in its store that it knows nothing of
-	reading   *reading // if the plan is for good
-	unread    keyset.Keys
-	refused   map[copyAt]bool // were not found sound
+	inFiles Obstacle // see JudgeFiles
+	reading *reading // if the plan is for good
+	unread  keyset.Keys
+	refused map[copyAt]bool // were not found sound
 }
 
 // A stayer is a partner that has answered, and that neither stops nor is giving its copies away.
@@ -62,13 +62,14 @@ func (s *Service) serveStop(now peer.Time, from peer.Identity, plan Plan, respon
 		return
 	}
 	h := &hearing{Service: s, plan: plan, respond: respond, askedAt: now, stayers: map[ring.ID]stayer{}, asked: muster{configs: s.allSuperseded()}, retired: map[superseded]int{}}
+	if plan.revoked != 0 && plan.revoked != s.revocations() {
+		h.object(Unsettled)
+	}
 	one := rpc.Countdown(now, 1+len(witnesses), h.judge)
 	if plan.ForGood {
 		h.reading = s.resume(now, question{from.ID, plan.number})
-	}
-	if plan.ForGood && s.Role.CopiesCount() { // a dead disk cannot be listed, and nobody can have put files there
-		s.KnowsItsFiles(now, func(now peer.Time, does bool) {
-			h.hasStrays = !does
+		s.JudgeFiles(now, func(now peer.Time, obstacle Obstacle) {
+			h.inFiles = obstacle
 			one(now)
 		})
 	} else {

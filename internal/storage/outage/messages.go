@@ -18,6 +18,9 @@ func (p Plan) Write(w *wire.Writer) {
 		w.U64(uint64(id))
 	}
 	w.U64(p.number)
+	if p.revoked != 0 {
+		w.U64(p.revoked)
+	}
 }
 
 func (p *Plan) Read(r *wire.Reader) {
@@ -28,6 +31,9 @@ func (p *Plan) Read(r *wire.Reader) {
 	}
 	if r.More() {
 		p.number = r.U64()
+	}
+	if r.More() {
+		p.revoked = r.U64()
 	}
 }
 

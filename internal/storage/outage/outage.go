@@ -38,8 +38,8 @@ type Parts struct {
 // Service is one node's part.
 type Service struct {
 	Parts
-	// KnowsItsFiles is for the host to replace. It lists the store, and reports whether each file is a copy, or among the inventory's Unfound.
-	KnowsItsFiles func(now peer.Time, done func(peer.Time, bool))
+	// JudgeFiles is for the host to replace. It objects unless each file that the machine may have is a copy, or among the inventory's Unfound.
+	JudgeFiles func(now peer.Time, done func(peer.Time, Obstacle))
 
 	readings   []*reading // for others' questions
 	unfinished []Plan     // its own questions that wait to be repeated
@@ -48,7 +48,7 @@ type Service struct {
 // New begins to serve.
 func New(parts Parts) *Service {
 	s := &Service{Parts: parts}
-	s.KnowsItsFiles = func(now peer.Time, done func(peer.Time, bool)) { done(now, true) }
+	s.JudgeFiles = func(now peer.Time, done func(peer.Time, Obstacle)) { done(now, NoObstacle) }
 	rpc.Handle(s.Calls, rpc.Stop, s.serveStop)
 	rpc.Handle(s.Calls, rpc.Muster, s.serveMuster)
 	return s
@@ -63,6 +63,15 @@ type Plan struct {
 	Campus   peer.Campus
 	ForGood  bool   // their disks go too
 	number   uint64 // of the question, if they do
+	revoked  uint64 // the asker's revocations. A machine that lacks one may count on the member that it expels
+}
+
+// revocations sums up the members that this node knows to be expelled.
+func (s *Service) revocations() (sum uint64) {
+	for id := range s.Index.Orders.Revoked {
+		sum += uint64(id)
+	}
+	return sum
 }
 
 func (p Plan) isCampus() bool { return len(p.Machines) == 0 }
@@ -130,6 +139,7 @@ func (s *Service) Ask(now peer.Time, plan Plan, done func(peer.Time, Ruling)) {
 	} else if plan.ForGood {
 		plan.number = s.Rand.Uint64()
 	}
+	plan.revoked = s.revocations()
 	q := &inquiry{Service: s, plan: plan, resumed: i >= 0, asked: map[ring.ID]bool{}, open: 1, done: done}
 	for _, id := range plan.Machines {
 		q.ask(now, peer.Contact{ID: id})

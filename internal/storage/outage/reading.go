@@ -80,8 +80,8 @@ func (h *hearing) noteUnread(key blob.Key) {
 
 // read has as many blobs read as there is time for, and then answers.
 func (h *hearing) read(now peer.Time) {
-	if h.hasStrays {
-		h.answer(now, Vanished)
+	if h.inFiles != NoObstacle {
+		h.answer(now, h.inFiles)
 		return
 	}
 	h.refused = map[copyAt]bool{}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/vfs"
+)
+
+// A volume that has once been mounted at the store belongs there, and no copy is taken without it.
+// A copy that a mount has covered is buried. It is still the node's: the store fetches it if it lacks the blob, and deletes it when it gives the blob up.
+
+// MountsFile has the vfs.Mount of the store's directory.
+const MountsFile = "store.mounts"
+
+// noteMounts takes note of the directory as it is now.
+func (s *Store) noteMounts() {
+	saved := disk.ReadMounts(s.fs, MountsFile)
+	s.seen, s.held = vfs.MountOf(s.fs, dir), vfs.Watch(s.fs).Hold(dir)
+	due := s.seen.Expecting(saved).Expecting(s.mount.Load().Record())
+	s.mount.Store(&due)
+	if due.Record() != saved && s.fs.CheckPath() == nil {
+		_ = vfs.WriteFile(s.fs, MountsFile, []byte(due.Record())) // or else only this process knows
+	}
+}
+
+// LookBeneath has the store find the copies that were buried before it was opened, in the data folders that isOwn accepts.
+// That takes the right to mount. It comes before Rescue.
+func (s *Store) LookBeneath(isOwn func(folder vfs.FS) bool) {
+	s.beneath = func() []vfs.FS { return vfs.Watch(s.fs).Beneath(dir, isOwn) }
+	s.noteBuried(s.beneath())
+}
+
+// followMounts takes up a mount or an unmount at the store's own directory.
+func (s *Store) followMounts() {
+	if s.fs.CheckPath() != nil || !s.seen.Changed() {
+		return
+	}
+	held := s.held
+	if s.noteMounts(); vfs.IsCovered(held) {
+		s.unlisted = append(s.unlisted, held)
+	} else if s.seen.Record() != "" && s.beneath != nil {
+		s.unlisted = append(s.unlisted, s.beneath()...)
+	}
+}
+
+// noteBuried lists some covered directories. Those that cannot be listed wait for the next Rescue.
+func (s *Store) noteBuried(covered []vfs.FS) {
+	s.unlisted = slices.DeleteFunc(covered, func(fsys vfs.FS) bool {
+		from := vfs.Watch(fsys)
+		return from.List(".", func(name string) {
+			if key, size, ok := disk.ParseCopyName(name); ok {
+				_ = s.Touch(key) // the index may still count the file that has been covered
+				s.strand(key, stranded{from, name, size}, true)
+			}
+		}) == nil
+	})
+}
+
+// IsBuried reports whether a blob has a file beneath a mount.
+func (s *Store) IsBuried(key blob.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.buried[key]) > 0
+}
+
+// deleteBuried needs the name locked, since a buried file may be a second view of the store's own.
+func (s *Store) deleteBuried(key blob.Key) (err error) {
+	s.mu.Lock()
+	files := s.buried[key]
+	s.mu.Unlock()
+	for _, c := range files {
+		if c.fs.Hangs() {
+			return vfs.ErrHung
+		}
+		err = errors.Join(err, vfs.RemoveIfThere(c.fs, c.name))
+	}
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.buried, key)
+	}
+	return err
+}
+
+// IsUnmounted reports whether the store's volume was missing at the last look. It does not touch the disk.
+func (s *Store) IsUnmounted() bool { return s.away.Load() }
+
+// checkMount is vfs.Mount.Check. Only an Audit, which finds the files again, ends what it notes.
+func (s *Store) checkMount() error {
+	err := s.mount.Load().Check()
+	if err == vfs.ErrUnmounted {
+		s.away.Store(true)
+	}
+	return err
+}

@@ -1,0 +1,23 @@
+package vfs
+
+import "testing"
+
+func TestDisksAreCountedByTheFoldersThatTheyShow(t *testing.T) {
+	const root = "20 1 0:30 /@ / rw - btrfs\n"
+	for name, c := range map[string]struct {
+		table string
+		disks int
+	}{
+		"none":                     {"21 20 8:1 / /srv/my rw", 0},
+		"a sandbox":                {`21 20 0:30 /@/srv/my\040data /srv/my\040data rw`, 0},
+		"one above":                {"21 20 8:1 / /srv rw", 1},
+		"stacked btrfs subvolumes": {"22 21 0:30 /@b /srv rw\n21 20 0:30 /@a /srv rw", 2},
+		"one twice":                {"21 20 8:1 / /srv rw\n22 21 8:1 / /srv rw", 1},
+		"one that another hides":   {`21 20 8:1 / /srv/my\040data rw` + "\n22 20 8:2 / /srv rw", 1},
+		"one within another":       {`21 22 8:1 / /srv/my\040data rw` + "\n22 20 8:2 / /srv rw", 2},
+	} {
+		if disks := parseMounts(root + c.table).disksTo("/srv/my data"); disks != c.disks {
+			t.Errorf("%s: %d disks", name, disks)
+		}
+	}
+}
