@@ -23,7 +23,7 @@ const (
 )
 
 // ErrMayBeACopy is why the folder's records prove nothing without the operator's word.
-var ErrMayBeACopy = errors.New("the authority's folder may be an old copy, since it was copied, restored or altered, or its machine has rebooted")
+var ErrMayBeACopy = errors.New("the authority's folder may be an old copy, since it was copied, restored or altered, its machine has rebooted, or its tokens are redeemed elsewhere")
 
 func (a *Authority) sealOriginal() error {
 	unfounded := filepath.Join(a.dir, unfoundedFile)
@@ -62,5 +62,19 @@ func (a *Authority) IsOriginal() bool {
 	current, err := a.origin()
 	tally, tallyErr := os.ReadFile(a.sealPath(tallySeal)) // before the list, which others may be adding to
 	members, listErr := os.ReadFile(filepath.Join(a.dir, logFile))
-	return errors.Join(err, tallyErr, listErr) == nil && string(given) == current && bytes.Count(members, []byte("\n")) >= len(tally)
+	return errors.Join(err, tallyErr, listErr) == nil && string(given) == current && bytes.Count(members, []byte("\n")) >= len(tally) && !a.admitsElsewhere()
+}
+
+// admitsElsewhere reports whether the folder has invited machines to store, and has never redeemed a token. The server may then run on a copy.
+func (a *Authority) admitsElsewhere() (mayDo bool) {
+	entries, err := os.ReadDir(filepath.Join(a.dir, "invitations"))
+	for _, entry := range entries {
+		dir := filepath.Join(a.dir, "invitations", entry.Name())
+		terms, err := readInvitation(filepath.Join(dir, "terms"), "it was withdrawn")
+		if err == nil && spent(dir, terms.Uses) > 0 {
+			return false
+		}
+		mayDo = mayDo || err != nil || terms.MayStore
+	}
+	return mayDo || err != nil && !errors.Is(err, fs.ErrNotExist)
 }

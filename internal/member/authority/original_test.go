@@ -65,3 +65,19 @@ func TestAListOfMembersThatIsPutBackInPlaceIsNoOriginal(t *testing.T) {
 		t.Error("it passes for the original, and lacks two members")
 	}
 }
+
+func TestAFolderWhoseTokensMayBeRedeemedAtACopyIsNoOriginal(t *testing.T) {
+	a := found(t)
+	terms := Invitation{Campus: "north", Uses: 20, RedeemBy: time.Now().Add(time.Hour), Lease: time.Hour}
+	if _, err := a.Invite(terms); err != nil || !a.IsOriginal() {
+		t.Fatalf("a token for readers has cast doubt on it (%v)", err)
+	}
+	terms.MayStore = true
+	secret, err := a.Invite(terms)
+	if err != nil || a.IsOriginal() {
+		t.Fatalf("it passes for the folder that admits the members (%v)", err)
+	}
+	if _, err := a.Redeem(secret, member.PublicKey{1}, time.Now()); err != nil || !a.IsOriginal() {
+		t.Errorf("it admits them, and passes for a copy (%v)", err)
+	}
+}
