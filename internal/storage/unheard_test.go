@@ -57,3 +57,33 @@ func TestABlobIsNotLostWhileALaptopThatItsRecordOmitsIsOff(t *testing.T) {
 		t.Errorf("no machine is awaited: %+v", h.Blobs)
 	}
 }
+
+func TestWhatARefusedPutLeftOnAFormerKeeperIsNotCountedAsLost(t *testing.T) {
+	for name, hasRoom := range map[string]bool{"it stays the only copy": false, "repair makes more": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench()
+			b.restartWith(0, 0)
+			holder, others := b.hosts[0], b.hosts[1:]
+			each(others, func(h *host) { h.used = 1 << 30 })
+			holder.Role.Draining = true
+			b.run(time.Minute)
+			holder.store[firstBlob] = true
+			holder.Found(b.now, firstBlob)
+			b.run(time.Minute)
+			if _, recorded := others[0].Index.Get(firstBlob); !recorded {
+				t.Fatal("no record leads to the copy")
+			}
+			if hasRoom {
+				each(others, func(h *host) { h.used = 0 })
+				b.run(5 * time.Minute)
+			}
+			for _, h := range b.hosts {
+				delete(h.store, firstBlob)
+				h.Inventory.Lost(firstBlob)
+			}
+			if b.run(time.Minute); (b.health().Blobs.Lost > 0) != hasRoom {
+				t.Errorf("it counts %+v", b.health().Blobs)
+			}
+		})
+	}
+}

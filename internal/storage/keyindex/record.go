@@ -39,6 +39,9 @@ func (l Location) Holders() []ring.ID {
 	return l.holders[:]
 }
 
+// IsTentative reports whether it only leads to a few copies that had no record. They may be all that a refused put has left.
+func (l Location) IsTentative() bool { return l.Version == 0 && l.holders[0] != 0 }
+
 // Newer reports whether l replaces other.
 func (l Location) Newer(other Location) bool {
 	return cmp.Or(cmp.Compare(l.Version, other.Version), slices.Compare(l.holders[:], other.holders[:])) > 0

@@ -44,7 +44,7 @@ func (r *Repairer) guidanceOf(key blob.Key, copies []placement.Copy) guidance {
 	switch {
 	case known == 0, liveNamed < min(live, 1):
 		return blind
-	case liveNamed < min(live, 2), stayOn && !stayOnNamed, known < len(named):
+	case liveNamed < min(live, 2), stayOn && !stayOnNamed, known < len(named), record.IsTentative() && len(copies) >= placement.SafeCopies:
 		return frail
 	}
 	return sound
@@ -78,10 +78,13 @@ func (r *Repairer) relocate(key blob.Key) {
 	if !r.Inventory.Has(key) || r.guidanceOf(key, copies) == sound {
 		return
 	}
-	// So few copies with no record may be all that a refused put has left. Those on the key's own keepers are found without one.
+	// So few copies with no record may be all that a refused put has left. Those on the key's own keepers are found without one, and others by a tentative one.
 	old, recorded := r.Index.Get(key)
-	if !recorded && len(copies) < placement.SafeCopies && r.Role.Ranges().At(partition.Of(key)) != nil {
-		return
+	version := old.Version + 1
+	if (!recorded || old.IsTentative()) && len(copies) < placement.SafeCopies {
+		if version = 0; r.Role.Ranges().At(partition.Of(key)) != nil {
+			return
+		}
 	}
 	worth := func(c placement.Copy) int {
 		if c.State == placement.Live && placement.StaysOn(c.Role) {
@@ -96,5 +99,5 @@ func (r *Repairer) relocate(key blob.Key) {
 	for _, c := range copies {
 		ids = append(ids, c.ID)
 	}
-	r.Relay.Send(keyindex.Record{Key: key, Location: keyindex.NewLocation(old.Version+1, ids)})
+	r.Relay.Send(keyindex.Record{Key: key, Location: keyindex.NewLocation(version, ids)})
 }
