@@ -3,12 +3,18 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -124,4 +130,66 @@ func TestANodeThatIsKilledJustAfterAMountFindsItsCopies(t *testing.T) {
 	key := m.Put(m.Nodes()[0], []byte("put beneath the mounts")).Key
 	m.endJustAfterAMount(unix.SIGKILL)
 	m.awaitInEveryStore(key)
+}
+
+func TestAReaderTakesItsCoursesAndEditionsAlongToALateDisk(t *testing.T) {
+	t.Parallel()
+	f, tree := newFaculty(t, 3), coursetest.Tree{"exam": make([]byte, 100_000)}
+	edition := f.publish(tree)
+	readers := f.Grow(2)
+	follower, reader := readers[0], readers[1]
+	f.expect(0, "", "follow", "algebra", "--api", follower.API)
+	f.fetch(reader, tree, "")
+	var covered []*os.Root
+	for _, n := range readers {
+		beneath, err := os.OpenRoot(n.DataDir())
+		f.must(err)
+		defer beneath.Close()
+		covered = append(covered, beneath)
+	}
+	for _, n := range append(f.labs, f.lecturer) {
+		f.Kill(n)
+	}
+	for _, n := range readers {
+		f.mount(t.TempDir(), n.DataDir())
+	}
+	f.everywhere(readers, func(n *localnet.Node) error {
+		if _, err := os.Stat(filepath.Join(n.DataDir(), "api-token")); err != nil {
+			return err
+		}
+		if got, err := n.Client.Course(t.Context(), "algebra"); err != nil || got.Key != edition.Key {
+			return fmt.Errorf("it serves %+v, %v", got, err)
+		}
+		return nil
+	})
+	if _, err := follower.Client.Following(t.Context(), "algebra"); errors.Is(err, client.ErrNotFound) {
+		t.Error("it no longer follows the course")
+	}
+	f.fetch(follower, tree, "unconfirmed")
+	for _, beneath := range covered {
+		for _, dir := range []string{"cache/", "followed/*/"} {
+			if left, _ := fs.Glob(beneath.FS(), dir+blob.KeyOf(tree["exam"]).String()+"*"); len(left) > 0 {
+				t.Errorf("no takedown would reach %v", left)
+			}
+		}
+	}
+}
+
+func TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown(t *testing.T) {
+	m := members{T: t}
+	m.mount(t.TempDir(), t.TempDir())
+	known.Issue(t, "stays beneath the mount")
+	s, key := newServiceNode(t), blob.KeyOf([]byte("a copy"))
+	_, kill := s.start(t, "127.0.0.1:0")
+	kill()
+	file := filepath.Join(s.home, "data", "store", key.String()+".6")
+	m.must(os.WriteFile(file, []byte("a copy"), 0o644))
+	disk := t.TempDir()
+	m.must(os.Chown(disk, listeningUser, listeningUser))
+	m.mount(disk, filepath.Join(s.home, "data"))
+	addr, _ := s.start(t, "127.0.0.1:0")
+	status := succeed(t, s.program, "", "status", "--json", "--api", addr)
+	if _, err := os.Stat(file); err != nil && !strings.Contains(status, "vanished") {
+		t.Error("the copy stays beneath the mount")
+	}
 }

@@ -22,7 +22,7 @@ func TestAFileSystemWithoutBirthsKeepsTheLockAndTheNote(t *testing.T) {
 	f.must(err)
 	defer data.close()
 
-	run := openRunFolder(config, data.fs)
+	run := openRunFolder(config, data.fs, "")
 	run.bind(replaceRunFile(data.fs))
 	notes, _ := filepath.Glob(config.RunDir + "/*")
 	for _, name := range append(notes, filepath.Join(config.DataDir, vfs.LockFile)) {
@@ -37,7 +37,7 @@ func TestAFileSystemWithoutBirthsKeepsTheLockAndTheNote(t *testing.T) {
 		t.Error("after a chmod:", err)
 	}
 	f.must(run.Write([]byte("note")), run.close())
-	run = openRunFolder(config, data.fs)
+	run = openRunFolder(config, data.fs, "")
 	defer run.close()
 	if string(run.left) != "note" {
 		t.Errorf("the next process reads %q", run.left)

@@ -48,6 +48,8 @@ type Config struct {
 	MountsFile string
 	// RunDir is a folder that a reboot empties, and is made if need be. Without one, every start counts as a reboot.
 	RunDir string
+	// KernelLog is snapshot.KernelLog, or else empty.
+	KernelLog string
 	// Listen may have port 0, and an unspecified address. Advertise is optional.
 	Listen, Advertise netip.AddrPort
 	// Join names members to start from. With none, and none remembered, the node waits to be found.
@@ -98,6 +100,7 @@ type Node struct {
 
 	moved       chan struct{}
 	askToReopen func()
+	endedBy     atomic.Value // a snapshot.Sign
 	watching    atomic.Bool
 	watch       folderWatch
 
@@ -169,7 +172,7 @@ func start(config Config, left legacy) (_ *Node, err error) {
 		n.log.Info("nodes that have no UDP cannot reach this one", "error", err)
 	}
 
-	n.run = openRunFolder(config, n.folder.fs)
+	n.run = openRunFolder(config, n.folder.fs, left.sign)
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
 	remembered.meet(left.members)
 	addresses, _ := host.Addresses() // else the housekeeper finds them
@@ -181,6 +184,7 @@ func start(config Config, left legacy) (_ *Node, err error) {
 	n.stopping, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	n.workers.Go(n.loop.keepTime)
+	n.workers.Go(n.endRunAtSnapshot)
 	n.workers.Go(func() { n.sockets.serve(n.receive, n.tryReceive) })
 	n.workers.Go(func() { n.journal.run(n.stopping) })
 	n.workers.Go(func() { n.orderFile.run(n.stopping) })

@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/host/snapshot"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage"
 )
@@ -64,7 +65,7 @@ func tryFolder(config Config) error {
 	return errors.Join(f.fs.SyncDir("."), f.close())
 }
 
-// Moved is closed once the data folder's path names another folder that the node can use. Its user then calls Reopen.
+// Moved is closed once the data folder's path names another folder that the node can use, or the machine has been rolled back. Its user then calls Reopen.
 func (n *Node) Moved() <-chan struct{} { return n.moved }
 
 // IsCovered reports whether a folder that the node can use has been mounted over its own. A user who is about
@@ -82,6 +83,7 @@ type legacy struct {
 	standing storage.Standing
 	members  []peer.Info
 	draining bool
+	sign     snapshot.Sign // that ended the run, if any did
 }
 
 // Reopen closes the node, and starts another at its address, on the folder that the path names now.
@@ -92,6 +94,7 @@ func (n *Node) Reopen(config Config) (*Node, error) {
 	})
 	config.Listen = n.sockets.main.Addr()
 	_ = n.Close() // the old disk may fail at anything
+	left.sign, _ = n.endedBy.Load().(snapshot.Sign)
 	return start(config, left)
 }
 

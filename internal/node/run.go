@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host/fileid"
 	"driftwood/internal/host/runnote"
+	"driftwood/internal/host/snapshot"
 	"driftwood/internal/peer"
 )
 
@@ -27,9 +28,11 @@ type runFolder struct {
 	unclaimed *runnote.Unclaimed
 	anchor    fileid.ID // that of runFile, or "" if there is none
 	stale     error     // why runFile is still that of an earlier run. The node does not vote meanwhile
+
+	snapshots *snapshot.Watch // nil if the kernel does not tell this process of them
 }
 
-func openRunFolder(config Config, data vfs.FS) *runFolder {
+func openRunFolder(config Config, data vfs.FS, known snapshot.Sign) *runFolder {
 	r := new(runFolder)
 	var err error
 	if r.anchor, err = vfs.Identify(data, runFile); vfs.UnlessAbsent(err) != nil {
@@ -41,7 +44,26 @@ func openRunFolder(config Config, data vfs.FS) *runFolder {
 	if r.refusal != nil && !errors.Is(r.refusal, vfs.ErrLocked) {
 		r.unclaimed = &runnote.Unclaimed{Dir: config.RunDir, Node: config.Credential.ID.String()}
 	}
+	if config.Credential.MayStore {
+		var sign snapshot.Sign
+		if r.snapshots, sign, _ = snapshot.Open(config.KernelLog); r.file != nil && r.file.Predates(cmp.Or(sign, known)) {
+			r.left = nil
+		}
+	}
 	return r
+}
+
+// endRunAtSnapshot silences a node whose machine has gone back in time, since it has forgotten votes. Reopen then is a reboot.
+func (n *Node) endRunAtSnapshot() {
+	if n.run.snapshots == nil {
+		return
+	}
+	if sign, err := n.run.snapshots.Wait(); err == nil {
+		n.loop.halt()
+		n.endedBy.Store(sign)
+		n.log.Warn("this machine was resumed from a snapshot, so the node starts anew: write it off before the next vouch")
+		n.askToReopen()
+	}
 }
 
 func noFile() fileid.ID { return fileid.ID(rand.Text()) }
@@ -91,6 +113,9 @@ func (r *runFolder) failure() error {
 }
 
 func (r *runFolder) close() error {
+	if r.snapshots != nil {
+		defer r.snapshots.Close()
+	}
 	if r.file == nil {
 		return nil
 	}

@@ -36,13 +36,13 @@ func freeze(t *testing.T, path string) (thaw func()) {
 func TestNoSyncCountsWhileAnEarlierNoteCannotBeErased(t *testing.T) {
 	config := newFleet(t).config()
 	config.RunDir = t.TempDir()
-	earlier := openRunFolder(config, config.Disk)
+	earlier := openRunFolder(config, config.Disk, "")
 	if err := errors.Join(earlier.Write([]byte("note")), earlier.close()); err != nil {
 		t.Fatal(err)
 	}
 	thaw := freeze(t, filepath.Join(config.RunDir, fmt.Sprint(config.Credential.ID, ".note")))
 
-	note := openRunFolder(config, config.Disk)
+	note := openRunFolder(config, config.Disk, "")
 	if note.Write(nil) == nil {
 		t.Fatal("a sync counts beside the old note")
 	}
@@ -50,7 +50,7 @@ func TestNoSyncCountsWhileAnEarlierNoteCannotBeErased(t *testing.T) {
 	if err := note.Write(nil); err != nil {
 		t.Fatal(err)
 	}
-	next := openRunFolder(config, config.Disk)
+	next := openRunFolder(config, config.Disk, "")
 	defer next.close()
 	if next.left != nil {
 		t.Error("the next process finds the old note")

@@ -17,8 +17,10 @@ const MountsFile = "store.mounts"
 
 // noteMounts takes note of the directory as it is now.
 func (s *Store) noteMounts() {
+	if s.seen, s.held = vfs.MountOf(s.fs, dir), vfs.Watch(s.fs).Hold(dir); s.seen == (vfs.Mount{}) {
+		return
+	}
 	saved := disk.ReadMounts(s.fs, MountsFile)
-	s.seen, s.held = vfs.MountOf(s.fs, dir), vfs.Watch(s.fs).Hold(dir)
 	due := s.seen.Expecting(saved).Expecting(s.mount.Load().Record())
 	s.mount.Store(&due)
 	if due.Record() != saved && s.fs.CheckPath() == nil {

@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/host"
 	"driftwood/internal/host/fileid"
 	"driftwood/internal/host/filelock"
+	"driftwood/internal/host/snapshot"
 	"driftwood/internal/wire"
 )
 
@@ -105,6 +106,18 @@ func (f *File) Write(note []byte) error {
 		return f.file.Truncate(0)
 	}
 	return nil
+}
+
+// Predates reports whether the note is older than the machine's latest resumption from a snapshot, and then erases it.
+func (f *File) Predates(sign snapshot.Sign) bool {
+	path := filepath.Join(f.dir, f.node+".snapshot")
+	if heeded, _ := os.ReadFile(path); sign == "" || snapshot.Sign(heeded) == sign { // what cannot be read matches nothing
+		return false
+	}
+	if f.file.Truncate(0) == nil {
+		_ = os.WriteFile(path, []byte(sign), 0o600) // or else the next start is a reboot too
+	}
+	return true
 }
 
 // Bind ties the note to another anchor.
