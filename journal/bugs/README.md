@@ -25,7 +25,7 @@
 - [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
 - [A drain waited behind routine upkeep](a-drain-behind-routine-upkeep.md)
 - [A drain missed files that had just been put into the store](a-drain-missed-files-that-were-just-put-back.md)
-- [A drain misses files that went with the journal (open)](a-drain-misses-files-that-went-with-the-journal.md)
+- [A drain missed files that went with the journal](a-drain-misses-files-that-went-with-the-journal.md)
 - [A drip outlasted its fault](a-drip-outlasted-its-fault.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A fetch could run 32 MB ahead of its disk](a-fetch-ran-far-ahead-of-its-disk.md)
@@ -93,8 +93,9 @@
 - [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
+- [A snapshot that the kernel reported passed for a pause](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
-- [A restart forgets that a volume is missing (open)](a-restart-forgets-a-missing-volume.md)
+- [A restart forgot that a volume was missing](a-restart-forgets-a-missing-volume.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
 - [A restore of every disk undid orders](a-restore-of-every-disk-undid-orders.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
@@ -120,7 +121,7 @@
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
 - [Through a stale node, `fetch` and rclone deleted a newer edition's files](a-stale-node-deleted-newer-files.md)
 - [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
-- [A node that ended just after a late mount left copies beneath it (open for a kill)](a-stop-left-copies-beneath-a-mount.md)
+- [A node that ended just after a late mount left copies beneath it (open without root)](a-stop-left-copies-beneath-a-mount.md)
 - [A fresh disk at `store/` was called foreign, and a link there got an obscure error](a-store-on-another-disk-was-refused.md)
 - [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
 - [A storm counted the room of laptops that are no keepers](a-storm-counted-the-room-of-laptops.md)
@@ -286,7 +287,7 @@
 - [Settings saved as `config.toml.txt` were passed over](misnamed-settings-were-passed-over.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [Behind the guide's nginx, broken downloads passed for whole](nginx-hid-broken-downloads.md)
-- [`ok-to-stop` can outrun a revocation (open)](ok-to-stop-outran-a-revocation.md)
+- [`ok-to-stop` outran a revocation](ok-to-stop-outran-a-revocation.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
 - [One run as root kept a lab from starting under its own account](one-run-as-root-stopped-a-lab.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
@@ -398,6 +399,7 @@
 - [Unread S3 listings lay outside the bound on memory](unread-s3-listings-lay-outside-the-bound.md)
 - [`unshare` of no name withdrew a course](unshare-of-no-name-withdrew-a-course.md)
 - [Upkeep passes its limit as most labs hand over (open)](upkeep-as-most-labs-hand-over.md)
+- [`status` showed vanished copies only in a drain](vanished-copies-showed-only-in-a-drain.md)
 - [Visitors put firewalled laptops on the ring (open)](visitors-probe-from-within-a-border.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
@@ -421,7 +423,7 @@
 - [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
 - [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
 - [`ok-to-stop --waves` planned on a fleet that was not yet back](waves-planned-too-soon.md)
-- [What lies beneath a late mount outlives takedowns and unfollows (open)](what-lies-beneath-a-mount-stays.md)
+- [What lay beneath a late mount outlived takedowns and unfollows](what-lies-beneath-a-mount-stays.md)
 - [Three faults where the fixes for names and for reboots met](where-the-fixes-met.md)
 - [Why the founder stopped](why-the-founder-stopped.md)
 - [`ok-to-stop --for-good` approved wiping the last sound copy](wipes-approved-on-unread-copies.md)

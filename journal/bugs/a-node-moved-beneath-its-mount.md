@@ -15,3 +15,5 @@ It leaves only `store.stranded` on the mount point, so that a node which is rest
 **Tests.** `TestANodeNeverMovesToTheBareMountPointOfItsDisk` and `TestNoCopyIsTakenOnTheBareMountPointOfTheStore`.
 
 A new folder also inherits the list of files that had vanished from the old one, which it used to drop: `TestFilesThatHadVanishedStayVanishedInTheNextFolder`.
+
+[One rule](a-restart-forgets-a-missing-volume.md) has since replaced this fix, with its limits.

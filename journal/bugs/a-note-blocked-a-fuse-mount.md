@@ -7,3 +7,5 @@
 **Cost.** After a reboot without such a disk, or with no run folder, the node does not know what it lacks. Each time, a few descriptors stay open until they are collected.
 
 **Test.** `TestAMountPointThatMustStayEmptyDoesSo`. It mounts no FUSE, so it does not cover how that is recognized.
+
+[One rule](a-restart-forgets-a-missing-volume.md) has since replaced this fix, with its limits.

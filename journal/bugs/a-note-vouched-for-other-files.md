@@ -11,6 +11,6 @@ A folder of v0.3.0 has no such file and its note covers none, so the upgrade is 
 
 **Cost.** A folder that is copied to another disk now starts as a reboot. Two `stat` and an `open` every two seconds, not measured. The format keeps its number.
 
-**Limits.** A rollback that keeps the boot, the note and the file's identity cannot be told from a restart. The node does not listen for a hypervisor's sign of a snapshot.
+**Limits.** A rollback that keeps the boot, the note and the file's identity cannot be told from a restart. The exception is [a snapshot that the kernel reports](a-reported-snapshot-passed-for-a-pause.md).
 
 **Tests.** `TestANoteProvesARestartOnlyOnTheFilesThatItsProcessLeft` and `TestANoteThatWasMovedAwayIsWrittenAgainAndTheOldOneIsVoid`.

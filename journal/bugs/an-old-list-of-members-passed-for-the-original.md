@@ -8,6 +8,8 @@ A true write-off behind a cut then took its roll for complete without `--not-res
 **Fix.** A tally beside the seal gets a byte for each line, and a list with fewer lines is no original. It needs no lock, and unlike a length it still tells once the list has grown again.
 The command also asks for `--not-restored` if a machine that answers, or that a history names, is not on the list.
 
-**What is left.** A folder that was copied to an enrolment server stays the original while the copy admits members. Only a stranger in reach shows that, so the manual says which folder to use. The same goes for a tally that is put back with the list.
+A folder that was copied to an enrolment server also stayed the original while the copy admitted members. Now one that has made tokens which may store, and has never redeemed any, is no original.
 
-**Tests.** `TestAListOfMembersThatIsPutBackInPlaceIsNoOriginal` and `TestAStrangerShowsThatTheAuthoritysListIsOld`.
+**What is left.** If only the copy made tokens, no byte of the original differs from one that was never copied. Nor does one if it served before it was copied. Only a stranger in reach shows that, so the manual says which folder to use. The same goes for a tally that is put back with the list.
+
+**Tests.** `TestAListOfMembersThatIsPutBackInPlaceIsNoOriginal`, `TestAFolderWhoseTokensMayBeRedeemedAtACopyIsNoOriginal` and `TestAStrangerShowsThatTheAuthoritysListIsOld`.

@@ -4,6 +4,7 @@
 
 **Cause.** The audit waits for the holders that a key's record names, and for lab machines that are down. A laptop with a further copy is neither. Only the other holders knew of it, and that went with their disks.
 
-**A fix** would record such copies, since waiting for every laptop would mean that nothing is ever lost. That changes the protocol, and was not tried.
+**Two fixes were worked out, and neither was built.** Naming laptops first in a record would pass the test, but holders soon forget a laptop that is off, and would then take it out again. Where all keepers are laptops it would also cost a second record for each put.
+Waiting for every laptop that has left the keepers would mean that nothing is ever lost, since most have only resigned, and an audit cannot call them all. A fix needs a lasting list of holders that went off with a copy.
 
 **Test.** `TestABlobIsNotLostWhileALaptopThatItsRecordOmitsIsOff`, marked.

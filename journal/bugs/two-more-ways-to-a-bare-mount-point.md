@@ -12,3 +12,5 @@ The nodes took puts on what lay beneath, and the next boot hid those copies.
 **Limits.** Stacked mounts are told apart from Linux 5.8 on, and only where `statx` and the mount table name the same device, which they do not on btrfs.
 
 **Test.** `TestWhatLayBeneathAVolumeTakesNoCopyUntilThatIsBack`.
+
+[One rule](a-restart-forgets-a-missing-volume.md) has since replaced this fix, with its limits.

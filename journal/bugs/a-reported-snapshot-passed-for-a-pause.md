@@ -1,0 +1,13 @@
+# A snapshot that the kernel reported passed for a pause
+
+**Found** by comparing the code with its design. A virtual machine that is resumed from a snapshot has forgotten its later votes, and went on voting.
+
+**Cause.** Nothing listened to the kernel. Linux logs a line when the hypervisor changes the machine's generation id.
+
+**Fix.** A node that may store reads `/dev/kmsg`. At that line it falls silent, and starts anew as after a reboot. The run folder has the number of the last such line, so a node that was down at the time reboots too, and only once.
+
+**Cost.** The node wakes for each line of the kernel's. A resumed snapshot that lost nothing is a reboot too.
+
+**Limits.** The node may answer in the instant before it has read the line. The service's account may not read that log, and so gets no sign. No real snapshot was resumed: the test writes the line to a pipe.
+
+**Tests.** `TestASnapshotThatTheKernelReportsIsAReboot` and `TestTheRealLogIsReadToItsEndAndAWaitEndsWithTheWatch`.
