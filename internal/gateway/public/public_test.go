@@ -222,7 +222,18 @@ func TestAnUnlistedSiteCannotEmbedForThoseAtItsAuthorsAddress(t *testing.T) {
 }
 
 func TestACopyByS3KeepsToOneEdition(t *testing.T) {
-	known.Issue(t, "the next page is of another edition")
+	known.Issue(t, "the next object is of another edition")
+	own, site := start(t, Config{})
+	own.Publish("data", own.Store.AddSmallFile("a", "1"), own.Store.AddSmallFile("b", "1"))
+	site.Do("GET", "/s3/data", "")
+	first := site.Do("GET", "/s3/data/a", "").Text
+	own.Publish("data", own.Store.AddSmallFile("a", "2"), own.Store.AddSmallFile("b", "2"))
+	if site.Do("GET", "/s3/data/b", "").Text != first {
+		t.Error("the next object is of another edition")
+	}
+}
+
+func TestAllPagesOfAListingByMarkerAreOfOneEdition(t *testing.T) {
 	own, site := start(t, Config{})
 	own.Publish("data", own.Store.AddSmallFile("a", "1"), own.Store.AddSmallFile("b", "1"))
 	var page struct{ NextMarker string }
@@ -230,7 +241,7 @@ func TestACopyByS3KeepsToOneEdition(t *testing.T) {
 		t.Fatal(err)
 	}
 	own.Publish("data", own.Store.AddSmallFile("a", "2"), own.Store.AddSmallFile("c", "2"))
-	if strings.Contains(site.Do("GET", "/s3/data?marker="+page.NextMarker, "").Text, "<Key>c</Key>") {
+	if !strings.Contains(site.Do("GET", "/s3/data?marker="+page.NextMarker, "").Text, "<Key>b</Key>") {
 		t.Error("the next page is of another edition")
 	}
 }

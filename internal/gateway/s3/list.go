@@ -26,6 +26,8 @@ const (
 	pageTime = 2 * time.Second
 	// Put after a key, these make the next one possible, and one beyond all that begin with it. No UTF-8 has the second.
 	justAfter, beyond = "\x00", "\xff"
+	// editionMark is in no key. In a marker it comes before the edition that the next page must be of.
+	editionMark = "//edition-"
 )
 
 // A page answers both versions of ListObjects.
@@ -65,9 +67,13 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 		Marker: query.Get("marker"), StartAfter: query.Get("start-after"), ContinuationToken: query.Get("continuation-token"),
 	}
 	p.last = cmp.Or(p.StartAfter, p.Marker)
-	if p.ContinuationToken != "" {
+	switch at := strings.LastIndex(p.Marker, editionMark); {
+	case p.ContinuationToken != "":
 		bucket, p.last, err = g.resume(r.Context(), bucket, p.ContinuationToken)
-	} else {
+	case at >= 0 && bucket.Edition != nil:
+		p.last = p.Marker[:at]
+		bucket, err = g.courses.InEdition(r.Context(), bucket, p.Marker[at+len(editionMark):], "")
+	default:
 		err = g.courses.CheckListable(r.Context(), bucket)
 	}
 	if err == nil {
@@ -85,7 +91,9 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 	if p.IsTruncated && query.Get("list-type") == "2" {
 		p.NextContinuationToken = tokenFor(bucket, p.last)
 	} else if p.IsTruncated {
-		p.NextMarker = p.last
+		if p.NextMarker = p.last; bucket.Edition != nil {
+			p.NextMarker += editionMark + bucket.Edition.ID()
+		}
 	}
 	if query.Get("encoding-type") == "url" {
 		p.escape()
