@@ -1,11 +1,13 @@
-# A page made the browser call other sites without consent (open for hostile pages)
+# A page made the browser call other sites without consent
 
 **How it showed.** An `<iframe>` or a `<link rel=preconnect>` had Chromium connect to another site, even from a private node. No content was loaded. Found by an independent test of the clients.
 
 **Cause.** Browsers make such connections before they ask the page's policy.
 
-**Fix.** Without consent, those tags lose their attributes in the first megabyte of an HTML page. **Open:** XHTML, SVG, UTF-16, `srcdoc`, `<base>` and odd spellings of an address are not sifted.
+**What failed.** The first fix blanked those tags in the first megabyte of an HTML page. XHTML, SVG, UTF-16, `srcdoc`, `<base>`, odd spellings and `?raw` got past it.
 
-**Cost.** Such pages are sent again at each visit.
+**Fix.** Without consent, every file that can be a page has the header `Connection-Allowlist`. That also stops a click on a link to another site, so it is left off an HTML page that is known to be clean: each spelling of such a tag in its bytes was parsed, and was blanked or leads to the node.
 
-**Test.** `TestAPageWithoutConsentNamesNoSiteToConnectToEarly`. `TestAPageCannotHideASiteToConnectToEarly` shows that the tag reaches the browser in XHTML.
+**Cost.** Without consent, links to other sites do not open from XHTML, SVG, a page of over a megabyte, or one with such a tag in a comment or a script. Pages without consent are sent again at each visit. Only Chromium 156 has been tried: a browser that does not know the header has just the blanking.
+
+**Tests.** `TestNoPageConnectsToAnotherSiteUnasked` counts connections from a real browser for ten pages. `TestAPageWithoutConsentNamesNoSiteToConnectToEarly`.

@@ -78,6 +78,9 @@ func (c consents) given(r *http.Request, ref string) freedom {
 	return sandboxed
 }
 
+// ownConnections is a header that keeps a page from connecting to other sites, even by a link.
+const ownConnections = "Connection-Allowlist"
+
 // confine sets the headers of a file that a browser may run as a page.
 func confine(header http.Header, r *http.Request) {
 	const (
@@ -96,6 +99,9 @@ func confine(header http.Header, r *http.Request) {
 		sandboxed: sandbox + " allow-scripts allow-forms allow-modals allow-pointer-lock; " + running,
 		ownOrigin: running + home + "; frame-ancestors 'self'",
 	}[freedomOf(r)])
+	if freedomOf(r) == noScripts { // browsers connect to some sites before they ask that policy
+		header.Set(ownConnections, "(response-origin); redirects=allow")
+	}
 	// No window may be filled from the browser's cache with a page that runs scripts, since only the node can check the consent.
 	switch runs := freedomOf(r) != noScripts; {
 	case runs && api.IsLink(r):

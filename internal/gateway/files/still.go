@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/html"
 
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/room"
 )
 
 // scriptsNotice follows the end of a page, where browsers take it for the last part of the body.
@@ -34,61 +35,76 @@ func (c *Courses) serveStillPage(w http.ResponseWriter, r *http.Request, file Fo
 	if err != nil {
 		return false, err
 	}
-	hasScripts, calls := scanPage(reader, r.Host)
-	if !hasScripts && len(calls) == 0 {
-		return false, reader.Err()
+	if err := room.Take(r.Context(), 3*min(file.Size, maxConverted)); err != nil {
+		return false, err
 	}
+	head, err := io.ReadAll(io.LimitReader(reader, maxConverted))
+	if err != nil {
+		return false, err
+	}
+	isLong := file.Size > maxConverted // and so has scripts, as a rule
+	hasScripts, isClean := sift(head, r.Host)
 	var notice bytes.Buffer
-	if hasScripts {
+	if hasScripts || isLong {
 		_ = scriptsNotice.Execute(&notice, api.BaseURL(r)+"/#/course/"+placeOf(r, file)) // a buffer takes all
 	}
 	beginView(w.Header(), contentType, file.Size+int64(notice.Len()))
-	confine(w.Header(), r)
-	held := &heldStatus{ResponseWriter: w, call: r.Context()}
-	_, _ = reader.Seek(0, io.SeekStart)
-	var at int64
-	for _, call := range calls {
-		if _, err := io.CopyN(held, reader, call.from-at); err != nil {
-			held.finish(reader.Err())
-			return true, nil
-		}
-		_, _ = held.Write(bytes.Repeat([]byte(" "), int(call.to-call.from)))
-		at, _ = reader.Seek(call.to, io.SeekStart)
+	if confine(w.Header(), r); isClean && !isLong {
+		w.Header().Del(ownConnections)
 	}
-	_, _ = io.Copy(held, io.MultiReader(reader, &notice)) // the reader keeps its own failure
+	held := &heldStatus{ResponseWriter: w, call: r.Context()}
+	_, _ = io.Copy(held, io.MultiReader(bytes.NewReader(head), reader, &notice)) // the reader keeps its own failure
 	held.finish(reader.Err())
 	return true, nil
 }
 
-// An earlyCall is the bytes of a tag's attributes, which name another site. Browsers connect to that before they ask the page's policy.
-type earlyCall struct{ from, to int64 }
+// earlyTag matches the tags whose site a browser connects to before it asks the page's policy.
+var earlyTag = regexp.MustCompile(`(?i)<(?:i?frame|embed|object|link|base)[\s/>]`)
 
-var hostInLink = regexp.MustCompile(`^\s*(?i:https?:)?//([^/?#\s]+)`)
-
-// scanPage looks as far into a page as a text is converted. One that is longer has scripts, as a rule.
-func scanPage(page io.Reader, ownHost string) (hasScripts bool, calls []earlyCall) {
-	head := &io.LimitedReader{R: page, N: maxConverted}
-	var start, end int64
-	for tags := html.NewTokenizer(head); tags.Next() != html.ErrorToken; start = end {
-		end = start + int64(len(tags.Raw()))
-		name, more := tags.TagName()
-		tag, isForeign := string(name), false
-		if tag == "noscript" {
+// sift blanks the attributes of each earlyTag that names another site. The page is clean if no such tag can be left,
+// however a browser parses it.
+func sift(page []byte, ownHost string) (hasScripts, isClean bool) {
+	unsure := len(earlyTag.FindAllIndex(page, -1))
+	rest := page
+	for tags := html.NewTokenizer(bytes.NewReader(page)); tags.Next() != html.ErrorToken; {
+		raw := rest[:len(tags.Raw())]
+		rest = rest[len(raw):]
+		tag := tags.Token()
+		if tag.Type != html.StartTagToken && tag.Type != html.SelfClosingTagToken {
+			continue
+		}
+		if tag.Data == "noscript" {
 			tags.NextIsNotRawText()
 		}
-		hasScripts = hasScripts || tag == "script"
-		for more {
-			var value []byte
-			name, value, more = tags.TagAttr()
-			host := hostInLink.FindSubmatch(value)
-			hasScripts = hasScripts || bytes.HasPrefix(name, []byte("on"))
-			isForeign = isForeign || host != nil && !strings.EqualFold(string(host[1]), ownHost) && slices.Contains([]string{"src", "href", "data"}, string(name))
+		hasScripts = hasScripts || tag.Data == "script" || slices.ContainsFunc(tag.Attr, func(a html.Attribute) bool { return strings.HasPrefix(a.Key, "on") })
+		if !earlyTag.MatchString("<" + tag.DataAtom.String() + ">") {
+			continue
 		}
-		if isForeign && slices.Contains([]string{"iframe", "frame", "embed", "object", "link"}, tag) {
-			calls = append(calls, earlyCall{start + int64(len("<"+tag)), end - int64(len(">"))})
+		isForeign, isUnsure := leadsAway(tag, ownHost)
+		if attributes := raw[len("<"+tag.Data) : len(raw)-len(">")]; isForeign {
+			copy(attributes, bytes.Repeat([]byte(" "), len(attributes)))
+		}
+		if isForeign || !isUnsure {
+			unsure--
 		}
 	}
-	return hasScripts || head.N == 0, calls
+	return hasScripts, unsure == 0 && !bytes.ContainsAny(page, "\x00\x1b") // UTF-16 and ISO-2022 spell tags otherwise
+}
+
+// leadsAway reports whether a tag names another site, and whether it may lead to one in some other way.
+func leadsAway(tag html.Token, ownHost string) (isForeign, isUnsure bool) {
+	for _, a := range tag.Attr {
+		switch link, err := url.Parse(strings.ReplaceAll(strings.TrimSpace(a.Val), `\`, "/")); {
+		case !slices.Contains([]string{"src", "href", "data"}, a.Key):
+			isUnsure = isUnsure || a.Key == "srcdoc"
+		case tag.Data == "link" && strings.HasPrefix(a.Val, "data:"):
+		case err == nil && link.Host != "":
+			isForeign = isForeign || !strings.EqualFold(link.Host, ownHost)
+		default:
+			isUnsure = isUnsure || err != nil || link.Scheme != "" || strings.HasPrefix(link.Path, "//")
+		}
+	}
+	return isForeign, isUnsure
 }
 
 // placeOf is a file's ref and path, as the node's own page has them in its address.

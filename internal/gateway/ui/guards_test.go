@@ -2,12 +2,15 @@ package ui_test
 
 import (
 	"fmt"
+	"html"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -68,6 +71,44 @@ func TestThePublicSitesGuardsHoldInABrowser(t *testing.T) {
 	if value("document.documentElement.id") != "" {
 		t.Error("a script runs with no consent")
 	}
+}
+
+func TestNoPageConnectsToAnotherSiteUnasked(t *testing.T) {
+	t.Parallel()
+	var connections atomic.Int32
+	other := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "elsewhere") }))
+	other.Config.ConnState = func(net.Conn, http.ConnState) { connections.Add(1) }
+	other.Start()
+	t.Cleanup(other.Close)
+	link := `<link xmlns="http://www.w3.org/1999/xhtml" rel="preconnect" href="` + other.URL + `"/>`
+	pages := map[string]string{
+		"a.xhtml":      link,
+		"a.svg":        `<svg xmlns="http://www.w3.org/2000/svg">` + link + `</svg>`,
+		"unnamed":      "<html>" + link,
+		"utf16.html":   "\xff\xfe" + strings.Join(strings.Split(link, ""), "\x00") + "\x00",
+		"srcdoc.html":  "<iframe srcdoc='" + html.EscapeString(link) + "'></iframe>",
+		"base.html":    `<base href="` + other.URL + `"><link rel=preconnect href=a>`,
+		"slashes.html": strings.Replace(link, "http://127", `\\127`, 1),
+		"style.html":   "<svg><style><p>" + link,
+		"long.html":    strings.Repeat(" ", 1<<20) + link,
+		"plain.html":   link + `<link rel="stylesheet" href="a.css"><a href="` + other.URL + `">More</a>`,
+	}
+	network, dir := localtest.Start(t, 3), t.TempDir()
+	for name, text := range pages {
+		write(t, filepath.Join(dir, name), text)
+	}
+	publish(t, network, dir, "tides")
+	course := network.Nodes()[0].Client.URL("/files/tides/")
+	p := openPage(t, course)
+	for name := range pages {
+		p.do(chromedp.Navigate(course+name), chromedp.Navigate(course+name+"?raw"))
+		if connections.Swap(0) > 0 {
+			t.Error("the other site was called by", name, "or the page before")
+		}
+	}
+	p.do(chromedp.Navigate(course + "plain.html"))
+	p.click("More")
+	p.awaitText("elsewhere")
 }
 
 func TestThePageHeedsAnIgnoreFileThatIsALink(t *testing.T) {
