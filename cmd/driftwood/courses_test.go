@@ -142,7 +142,7 @@ func TestPublishingAgainMendsACourseThatLostAFileOrItsRecord(t *testing.T) {
 	}
 }
 
-func TestACourseIsReadButNotChangedWhileMostMachinesAreOff(t *testing.T) {
+func TestACourseIsReadAndCorrectedWhileMostMachinesAreOff(t *testing.T) {
 	t.Parallel()
 	f := newFaculty(t, 9)
 	f.everywhere(f.labs, func(n *localnet.Node) error { // or the four that stay may be all of a young network's list
@@ -180,15 +180,13 @@ func TestACourseIsReadButNotChangedWhileMostMachinesAreOff(t *testing.T) {
 		t.Fatalf("without a quorum: %+v, %v", got, err)
 	}
 
-	f.expect(0, "", "publish", wrong.Write(t), "--api", f.lecturer.API) // with no name, as the files' holders may all be off
-	f.fetch(stranger, wrong, "unconfirmed")
-	if got, err := f.lecturer.Client.SetCourse(t.Context(), "algebra", first.Key); !errors.Is(err, client.ErrRetryLater) {
-		t.Errorf("an edition was signed without a quorum: %+v, %v", got, err)
-	}
+	tree := coursetest.Tree{"exam": []byte("right")}
+	second := f.publish(tree)
+	f.fetch(stranger, tree, "unconfirmed")
 	for _, lab := range f.labs[4:] {
 		f.restart(lab)
 	}
-	f.awaitEdition(f.publish(coursetest.Tree{"exam": []byte("right")}))
+	f.awaitEdition(second)
 }
 
 func TestACorrectionFromAnEmptyDiskOutlivesTheReturnOfWrittenOffMachines(t *testing.T) {

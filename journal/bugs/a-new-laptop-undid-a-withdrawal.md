@@ -9,9 +9,8 @@ A process that had signed before also did without a quorum's listing, so it over
 **Fix.** `survey` fails unless a quorum has listed the notes, and each record that may be the newest is read or proved lost. The note that reserves an edition's number now holds a second copy of the record, on other machines, and a publisher reads either.
 If both are lost, a lecturer can publish files or withdraw the course, under the terms of the record before. The number then jumps to the time, since only the lost record may have named an assistant.
 
-**Cost.** No change is taken while the name's quorum is out of reach, even from the machine that made the last. Not measured.
+**Cost.** No change is taken while the name's quorum is out of reach, [except from the process that made the last](a-silent-quorum-stopped-publishing.md). Not measured.
 
 **Tests.** `TestNothingIsSignedOverARecordThatIsOutOfReach`, `TestAMachineThatSignedLastStillWaitsForAQuorum` and `TestALostRecordLocksNoPublisherOut` in `internal/course/names`.
 Two older tests published without a quorum. They now do so in a gap after reboots, and one also demands the refusal.
-`TestACourseIsReadButNotChangedWhileMostMachinesAreOff` did so on real processes. It now demands the refusal, and publishes once the machines are back.
 `TestPublishingAgainMendsACourseThatLostAFileOrItsRecord` kills four keepers of twelve, which could be a quorum. It now writes them off first.

@@ -12,4 +12,4 @@
 
 **Cost.** A process's first change to an existing course takes one more listing, and so does each turn between an owner and an assistant. It gets 503 if the keepers that cannot record it are a quorum. A note costs up to 24 syncs, where it cost nine. After a restart, a lecturer's node still needs a complete listing for its first change. A machine that runs 83ccac27 does not wait, so upgrade all the machines that sign for one course.
 
-**Tests.** `lead_test.go`, `TestEveryQuorateReadKnowsAKeyThatPervades` (random walks of the model), `TestANoteThatPervadesIsListedByABareQuorum`, and the case itself, unchanged.
+**Tests.** `lead_test.go`, `TestEveryQuorateReadKnowsAKeyThatPervades` (random walks of the model), `TestANoteThatPervadesIsListedByABareQuorum`, and the case itself, unchanged. `TestACourseIsReadAndCorrectedWhileMostMachinesAreOff` has its demand from 83ccac27 back. We missed that test at first, and it failed on main for half an hour.

@@ -97,7 +97,7 @@
 | files: any web site could embed a course's files, and time them | An independent check | `TestAnotherSiteCanLinkToACourseButNotEmbedOrTimeIt` |
 | publish: parts of an earlier edition were never sent again, even with no copy left | An independent check | `TestPublishingAgainMendsWhateverLostCopies`, `TestPublishingAgainMendsACourseThatLostAFileOrItsRecord` |
 | names: an edition published after a write-off was numbered 1, and lost to the old ones when they returned | An independent check | `TestAnEditionPublishedWhileEarlierOnesAreAwayOutranksThem`, `TestACorrectionFromAnEmptyDiskOutlivesTheReturnOfWrittenOffMachines` |
-| names: with one campus of three off, no name opened | An independent check | `TestANameOpensUnconfirmedWithoutAQuorumAndNeverGoesBack`, `TestACourseIsReadButNotChangedWhileMostMachinesAreOff` |
+| names: with one campus of three off, no name opened | An independent check | `TestANameOpensUnconfirmedWithoutAQuorumAndNeverGoesBack`, `TestACourseIsReadAndCorrectedWhileMostMachinesAreOff` |
 | names: one lost record made a name unreadable and unpublishable | An independent check | `TestALostRecordIsReplacedByPublishingAgain` |
 | names: 256 notes by anybody blocked a name for good | An independent check | `TestARoguePublisherNeitherBlocksNorTakesAName`, `TestAFloodOfNotesDoesNotBlockAName` |
 | names: an edition signed after its publisher's revocation was served | An independent check | `TestAnEditionSignedAfterARevocationDoesNotCount` |
