@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -103,6 +104,30 @@ func (rs rules) unmatched() (said []Remark, _ error) {
 	return said, nil
 }
 
+// rulesAround returns the rules above where a path leads, and after them those above any link on the way.
+func rulesAround(path string, info fs.FileInfo) (rules, error) {
+	typed, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	located, err := filepath.EvalSymlinks(typed)
+	if err != nil && !info.IsDir() { // such as a shell's pipe, which lies in no folder
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	above, err := rulesAbove(located, info.IsDir())
+	if err != nil || located == typed {
+		return above, err
+	}
+	aboveLink, err := rulesAbove(typed, info.IsDir())
+	isRepeated := func(r *rule) bool {
+		file, _ := filepath.EvalSymlinks(r.file.path)
+		return slices.ContainsFunc(above, func(other *rule) bool { return other.file.path == file && other.file.toRoot == r.file.toRoot })
+	}
+	return append(above, slices.DeleteFunc(aboveLink, isRepeated)...), err
+}
+
 // rulesAbove reads the ignore files of the folders that hold root, so that one week of a course leaves out what the whole would.
 // It fails if they leave out root itself.
 func rulesAbove(root string, isFolder bool) (rules, error) {
@@ -127,6 +152,11 @@ func rulesAbove(root string, isFolder bool) (rules, error) {
 	if err != nil {
 		return nil, at(file.path, err)
 	}
+	for _, slip := range []string{IgnoreFile + ".txt", IgnoreFile + ".rtf", IgnoreFile[1:], IgnoreFile[1:] + ".txt", IgnoreFile[1:] + ".rtf"} {
+		if _, err := outer.Lstat(slip); own == nil && err == nil { // the folder may be too large to list
+			return nil, errMisnamed(filepath.Join(dir, slip))
+		}
+	}
 	above = append(above, own...)
 	if r := above.decide(name, isFolder); r != nil && !r.letsIn {
 		return nil, fmt.Errorf("%q is listed in %q, %v: to publish it, change that line or copy it elsewhere", root, r.file.path, r)
@@ -141,6 +171,10 @@ func rulesAbove(root string, isFolder bool) (rules, error) {
 
 // misnamedIgnoreFile matches what editors make of IgnoreFile's name, and a slip in its case.
 var misnamedIgnoreFile = regexp.MustCompile(`(?i)^\.?driftwoodignore(\.txt|\.rtf)?$`)
+
+func errMisnamed(path string) error {
+	return fmt.Errorf("%q leaves nothing out: rename it to %s", path, IgnoreFile)
+}
 
 // readRules reads the ignore file of dir, if it has one.
 func readRules(dir *os.Root, file ignoreFile) (rules, error) {

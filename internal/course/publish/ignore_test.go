@@ -132,6 +132,32 @@ func TestWhatIsListedAboveIsNotPublishedByItself(t *testing.T) {
 	}
 }
 
+func TestAMisnamedIgnoreFileAboveIsNamed(t *testing.T) {
+	t.Chdir(treeOf("w1/solutions .driftwoodignore.txt").Write(t))
+	if _, err := NewPlan(t.Context(), "w1", VisibleOnly); err == nil || !strings.Contains(err.Error(), "rename it") {
+		t.Error(err)
+	}
+}
+
+func TestALinkedFolderKeepsTheRulesAboveTheLink(t *testing.T) {
+	tree := treeOf("disk/w1/notes.pdf disk/w1/solutions.pdf disk/w1/draft course/a")
+	tree[IgnoreFile], tree["course/"+IgnoreFile] = []byte("*\n!*/\n!*.pdf"), []byte("/w1/solutions.pdf")
+	t.Chdir(tree.Write(t))
+	if err := os.Symlink("../disk/w1", "course/w1"); err != nil {
+		t.Fatal(err)
+	}
+	if got := slices.Collect(mustPlan(t, "course/w1", VisibleOnly).Paths()); !slices.Equal(got, []string{"course/w1/notes.pdf"}) {
+		t.Errorf("it publishes %q", got)
+	}
+}
+
+func TestWhatAFetchHasSetAsideIsLeftOut(t *testing.T) {
+	t.Chdir(treeOf("sheet sheet.~1~").Write(t))
+	if got := planned(t, VisibleOnly); got != "sheet" {
+		t.Errorf("it publishes %s", got)
+	}
+}
+
 func TestEachLineThatMatchedNothingIsNamed(t *testing.T) {
 	tree := treeOf("run.log w/solutions/exam")
 	tree[IgnoreFile] = []byte("# mine\n  # too\n*.log\nrun.*\nsolutions/ # answers")

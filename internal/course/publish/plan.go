@@ -79,16 +79,7 @@ func NewPlan(ctx context.Context, path string, selection Selection) (*Plan, erro
 		return nil, err
 	}
 	plan := &Plan{root: item{path: path, isFolder: info.IsDir()}, selection: selection}
-	var above rules
-	located, err := filepath.Abs(path)
-	if err == nil {
-		located, err = filepath.EvalSymlinks(located)
-	}
-	if err == nil {
-		above, err = rulesAbove(located, info.IsDir())
-	} else if !info.IsDir() { // such as a shell's pipe, which lies in no folder
-		err = nil
-	}
+	above, err := rulesAround(path, info)
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +158,7 @@ func (p *planner) list(dir listable, here place) (items []item, _ error) {
 	for _, entry := range entries {
 		it := item{path: filepath.Join(here.path, entry.Name()), isFolder: entry.IsDir()}
 		if own == nil && entry.Name() != IgnoreFile && misnamedIgnoreFile.MatchString(entry.Name()) {
-			return nil, fmt.Errorf("%q leaves nothing out: rename it to %s", it.path, IgnoreFile)
+			return nil, errMisnamed(it.path)
 		}
 		info, err := entry.Info()
 		if err != nil {
@@ -203,8 +194,8 @@ func (p *planner) listInner(parent listable, inner place) ([]item, error) {
 // WhyHidden is the Remark on what HiddenToo would have published.
 const WhyHidden = "it is hidden"
 
-// hiddenName matches a leading dot, and what Windows, Office and a Mac's archives hide by marks that a copy loses.
-var hiddenName = regexp.MustCompile(`(?i)^(\.|~\$|(thumbs\.db|desktop\.ini|\$recycle\.bin|system volume information|__macosx)$)`)
+// hiddenName matches a leading dot, what a fetch has set aside, and what Windows, Office and a Mac's archives hide by marks that a copy loses.
+var hiddenName = regexp.MustCompile(`(?i)^(\.|~\$|(thumbs\.db|desktop\.ini|\$recycle\.bin|system volume information|__macosx)$)|\.~\d+~$`)
 
 // whyLeftOut returns "" for what is published.
 func (p *planner) whyLeftOut(here place, info fs.FileInfo) string {
