@@ -75,6 +75,17 @@ func (d *download) claim(madeNow bool) bool {
 	return true
 }
 
+// dropPartial removes what an interrupted fetch has left of a file, unless another is at work on it.
+func (j *job) dropPartial(path string) {
+	if left, _ := j.existing(partialName(path)); left == nil {
+		return
+	}
+	if d := (&download{job: j, partial: partialName(path)}); d.open() == nil {
+		d.private = true
+		d.abandon()
+	}
+}
+
 // isPlanted reports whether a file that was there already would stay another login's to change.
 func (j *job) isPlanted(path string, file fs.FileInfo) bool {
 	folder, err := j.root.Stat(filepath.Dir(path))

@@ -67,6 +67,9 @@ func (j *job) update(path string, entry manifest.Entry) error {
 	if err := d.open(); err != nil {
 		return err
 	}
+	if !d.isUnnamed() { // so that a later edition knows of what an interruption leaves
+		j.ledger.note(written{path, entry.Sum})
+	}
 	return d.run()
 }
 

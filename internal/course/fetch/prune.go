@@ -37,6 +37,7 @@ func (j *job) prune() error {
 				j.ledger.note(written{spelled, w.sum})
 			}
 		case !inEdition, isGone:
+			j.dropPartial(path)
 			if err := j.remove(path, byPath[path]); err != nil {
 				return err
 			}

@@ -276,3 +276,27 @@ func TestWhatAKillLeftUnderAPassingNameGoesUnlessItIsTheUsers(t *testing.T) {
 	r.fetch("a=2", "")
 	r.has("a=2 .driftwood-B.swap=answers")
 }
+
+func TestThePartOfADroppedFileGoesWithItsFolder(t *testing.T) {
+	r := newReader(t)
+	film := r.store.AddFile([]byte("ab"), []byte("a"), []byte("b"))
+	film.Name = "film"
+	r.store.Before(func(call coursetest.Call) error {
+		for call.Key == blob.KeyOf([]byte("b")) {
+			parts, _ := filepath.Glob(filepath.Join(r.dest, "week", "*.part"))
+			if start, _ := os.ReadFile(strings.Join(parts, "")); len(start) > 0 {
+				return client.ErrNotFound
+			}
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	})
+	first := r.store.AddFolder("", r.store.AddFolder("week", film))
+	if _, err := fetch.Key(t.Context(), course.NewLibrary(r.store), first.Key, "", r.dest, &notices{}, r.options); err == nil {
+		t.Fatal("the first fetch has finished")
+	}
+	r.fetch("notes=1", "")
+	if left, _ := os.ReadDir(r.dest); len(left) != 1 {
+		t.Errorf("the copy has %v", left)
+	}
+}
