@@ -69,6 +69,9 @@ func TestALecturerLooksAfterACourseAndAStudentFindsIt(t *testing.T) {
 
 	fail(t, program, exitRefused, "share", "publish", folder, "--name", "tides-101", "--api", assistant.API)
 	at(lecturer, "course", "share", "tides-101", assistant.ID)
+	if _, err := lecturer.Client.ShareCourse(t.Context(), "tides-101", "0000000000000000"); client.StatusOf(err) != 400 {
+		t.Errorf("an id of zeros gives %v", err)
+	}
 	publish(assistant, "week 2")
 	localtest.Eventually(t, func() error {
 		if own := succeed(t, program, "", "course", "list", "--api", lecturer.API); !strings.Contains(own, "edition 5") {

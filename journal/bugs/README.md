@@ -54,6 +54,7 @@
 - [A node went back an edition when its disk was mounted late](a-late-mount-went-back-an-edition.md)
 - [A keeper fetched a lecture twice](a-lecture-was-fetched-twice.md)
 - [A life that was lost before the upgrade was missed at a second start](a-life-lost-before-the-upgrade.md)
+- [A link from the browser's address bar was refused](a-link-from-the-address-bar-was-refused.md)
 - [A list was dated after an order that its leader lacked](a-list-dated-after-an-order-that-it-lacked.md)
 - [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
 - [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
@@ -63,6 +64,7 @@
 - [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
+- [A new laptop's `course list` omits unlisted courses (open)](a-new-laptop-omits-unlisted-courses.md)
 - [A publish from a new laptop undid a withdrawal](a-new-laptop-undid-a-withdrawal.md)
 - [The write-off of a newcomer ended all 404s](a-newcomers-write-off-ended-all-404s.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
@@ -72,7 +74,7 @@
 - [A run note passed a restored folder off as a restart](a-note-vouched-for-other-files.md)
 - [Others' queues brought a keeper's pace down to nothing](a-pace-that-spiralled-down.md)
 - [A padded number withdrew another edition](a-padded-number-withdrew-another-edition.md)
-- [A page made the browser call other sites without consent (open for hostile pages)](a-page-called-other-sites-without-consent.md)
+- [A page made the browser call other sites without consent](a-page-called-other-sites-without-consent.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
 - [A pause dropped a course from the catalogue](a-pause-dropped-a-course-from-the-catalogue.md)
 - [A pinned link fetched another edition](a-pinned-link-fetched-another-edition.md)
@@ -158,6 +160,7 @@
 - [An assistant's edition changed its title (open)](an-assistants-edition-changed-its-title.md)
 - [An assistant's edition rested on a grant that was refused](an-edition-rested-on-a-refused-grant.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
+- [An ignore file above the published folder was passed over](an-ignore-file-above-was-passed-over.md)
 - [An ignore line matched less than in Git, so solutions were published](an-ignore-line-matched-less-than-in-git.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
@@ -166,6 +169,7 @@
 - [An older fetch undid a newer one](an-older-fetch-undid-a-newer-one.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
+- [An S3 listing changed a name](an-s3-listing-changed-a-name.md)
 - [One unreadable file blocked a course's name for good](an-unreadable-file-blocked-a-name.md)
 - [A blob passes for lost while a laptop that is off has it (open)](an-unrecorded-copy-on-a-laptop-passed-for-lost.md)
 - [On Linux an upgrade counted as a reboot](an-upgrade-counted-as-a-reboot.md)
@@ -206,6 +210,7 @@
 - [When every keeper rested, a new reader got nothing](every-keeper-rests.md)
 - [False hints used up the room for a true one](false-hints-used-up-the-room.md)
 - [`fetch` could not follow an edition that changed what a name is](fetch-cannot-follow-an-edition.md)
+- [`fetch` left the part of a file that the next edition dropped](fetch-left-the-part-of-a-dropped-file.md)
 - [`fetch` could lose a save made as it renamed](fetch-lost-a-save-as-it-renamed.md)
 - [`fetch` wrote through a link, and left a path with another file's bytes](fetch-through-a-link.md)
 - [Calm puts leave five copies where few labs stay on (open)](few-labs-that-stay-on-make-five-copies.md)
@@ -321,10 +326,12 @@
 - [Behind a proxy, `Host: localhost` needed no token](proxy-clients-need-no-token.md)
 - [`git lfs prune` trusted an upload that another node had refused](prune-trusted-another-nodes-refused-upload.md)
 - [`publish` missed a change made while it waited for the network](publish-missed-a-change-while-it-waited.md)
+- [`publish` sent the copies that `fetch` had kept](publish-sent-the-copies-that-fetch-kept.md)
 - [A put was acknowledged with a holder that had long been dead](put-counts-dead-holders.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
 - [rclone can go back an edition in a gap (open)](rclone-goes-back-in-a-gap.md)
 - [rclone joined two editions of a file](rclone-joins-two-editions.md)
+- [`rclone cat` printed nothing behind nginx](rclone-printed-nothing-behind-a-proxy.md)
 - [rclone still synced from an edition in doubt](rclone-synced-from-an-edition-in-doubt.md)
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
 - [Reads by name and LFS batches were refused after 12 seconds](reads-by-name-and-lfs-answered-late.md)
@@ -348,8 +355,10 @@
 - [S7: many readers together deafened a keeper](s7-many-readers.md)
 - [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
 - [S7: what one rogue keeper forged outlasted its revocation (fixed in part)](s7-one-rogue-keeper.md)
+- [Save on a page that was left open undid an unlisting](save-on-the-page-undid-an-unlisting.md)
 - [A course's script ran without consent, from the browser's cache](scripts-ran-from-the-browsers-cache.md)
 - [Settings and text were misread in silence](settings-and-text-misread.md)
+- [Sharing with an id of zeros ended the sharing](sharing-with-zeros-unshared.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [Slow laptops never answer the roll call (open)](slow-laptops-never-answer-the-roll.md)
@@ -358,7 +367,7 @@
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
 - [The students of a dead campus got 503 for ten minutes](students-of-a-dead-campus.md)
 - [Do surplus copies ever go?](surplus-copies.md)
-- [Clients that sync can mix editions (open)](sync-clients-can-mix-editions.md)
+- [Clients that sync can mix editions (partly open)](sync-clients-can-mix-editions.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
 - [T4: two stories that held only on their own seeds, and two checks that had lost their edge](t4-stories-bound-to-their-seeds.md)
@@ -380,6 +389,7 @@
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
 - [The page let in a name of another case](the-page-let-in-another-case.md)
+- [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
 - [Two crashes at night stop all puts and 404s (open)](two-crashes-at-night-stop-puts.md)
@@ -423,6 +433,7 @@
 - [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
 - [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
 - [`ok-to-stop --waves` planned on a fleet that was not yet back](waves-planned-too-soon.md)
+- [wget joined two editions of a zip](wget-joined-two-editions-of-a-zip.md)
 - [What lay beneath a late mount outlived takedowns and unfollows](what-lies-beneath-a-mount-stays.md)
 - [Three faults where the fixes for names and for reboots met](where-the-fixes-met.md)
 - [Why the founder stopped](why-the-founder-stopped.md)

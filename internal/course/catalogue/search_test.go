@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/known"
 )
 
 func TestASearchForgivesHowPeopleType(t *testing.T) {
@@ -144,4 +145,17 @@ func TestTheCourseThatAWordNamesIsFoundOnceOnASlowNetwork(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestANewLaptopListsACourseThatWasNeverInTheCatalogue(t *testing.T) {
+	known.Issue(t, "the complete list lacks it")
+	inWorld(t, func(w world) {
+		ann := w.member()
+		w.change(ann)(ann.names.Revise(w.Context(), names.Name{Title: "exam"}, names.Revision{Key: new(randomKey()), Unlisted: new(true)}))
+		laptop := ann.names.Config
+		laptop.Disk = w.config().Disk
+		if cards, complete, _ := w.start(w.Context(), laptop).Own(w.Context()); complete && len(cards) == 0 {
+			w.Error("the complete list lacks it")
+		}
+	})
 }

@@ -28,6 +28,9 @@ func (r Ref) HasName() bool { return r.Name != Name{} }
 func ParseRef(text string) (r Ref, err error) {
 	address, query, isLink := inLink(text)
 	top, path, _ := strings.Cut(address, "/")
+	if isLink { // a browser's address has a pass after the key or name
+		top, _, _ = strings.Cut(top, "~")
+	}
 	steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
 	if slices.Contains(steps, "..") {
 		return Ref{}, fmt.Errorf(`%w: %q: give the path without ".."`, client.ErrInvalid, address)

@@ -46,6 +46,10 @@ func (c *Courses) serveZip(w http.ResponseWriter, r *http.Request, folder Found)
 		held.finish(api.Errorf(client.ErrInvalid, "%.300q cannot be a folder's name: %w", z.name, err))
 		return
 	}
+	if _, fromStart := prefixAsked(r); !fromStart && r.Header.Get("Range") != "" && r.Header.Get("If-Range") == "" { // wget would skip what it has of another
+		held.finish(api.Errorf(client.ErrNeedsCondition, "a zip cannot be resumed: download it from its start, or use `driftwood fetch`"))
+		return
+	}
 	folder.MarkConfirmed(w)
 	w.Header().Set("Content-Type", "application/zip")
 	w.Header().Set("Content-Disposition", attachment(z.name+".zip"))

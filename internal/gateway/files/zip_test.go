@@ -90,3 +90,13 @@ func TestAZipOfTooManyFilesIsRefusedAtOnce(t *testing.T) {
 		t.Errorf("%d %s", got.StatusCode, got.Text)
 	}
 }
+
+func TestAZipIsNotResumed(t *testing.T) {
+	g := filestest.Start(t)
+	g.Publish("c", g.Store.AddSmallFile("a", "a"))
+	for part, status := range map[string]int{"bytes=0-": 200, "bytes=10-": 428} {
+		if got := g.Do("GET", "/files/c/?zip", "", "Range", part); got.StatusCode != status {
+			t.Errorf("%s gets %d", part, got.StatusCode)
+		}
+	}
+}

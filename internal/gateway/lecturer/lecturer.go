@@ -96,7 +96,7 @@ func (g gateway) withdrawEdition(r *http.Request, name names.Name) (names.Resolv
 
 func (g gateway) share(r *http.Request, name names.Name) (names.Resolved, error) {
 	id, err := ring.ParseID(strings.ToLower(strings.TrimSpace(r.PathValue("id"))))
-	if err != nil {
+	if err != nil || id == 0 {
 		return names.Resolved{}, api.Errorf(client.ErrInvalid, "%.40q is no member's id: want the 16 digits and letters that `driftwood status` shows on its machine", r.PathValue("id"))
 	}
 	return g.Names().Share(r.Context(), name, id, files.ConditionOf(r))

@@ -245,3 +245,14 @@ func TestAllPagesOfAListingByMarkerAreOfOneEdition(t *testing.T) {
 		t.Error("the next page is of another edition")
 	}
 }
+
+func TestAListingInXMLChangesNoName(t *testing.T) {
+	own, site := start(t, Config{})
+	own.Publish("data", own.Store.AddSmallFile("a\uFFFE", ""))
+	if got := site.Do("GET", "/s3/data", ""); got.StatusCode != 400 || !strings.Contains(got.Text, "encoding-type=url") {
+		t.Errorf("plainly: %d %s", got.StatusCode, got.Text)
+	}
+	if got := site.Do("GET", "/s3/data?encoding-type=url", "").Text; !strings.Contains(got, "a%EF%BF%BE") {
+		t.Errorf("encoded: %s", got)
+	}
+}

@@ -45,7 +45,8 @@ type page struct {
 	Contents              []content
 	CommonPrefixes        []commonPrefix
 
-	last string // of its keys and prefixes, or the one that it starts after
+	last         string // of its keys and prefixes, or the one that it starts after
+	needsEscapes bool
 }
 
 type content struct {
@@ -97,6 +98,8 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 	}
 	if query.Get("encoding-type") == "url" {
 		p.escape()
+	} else if p.needsEscapes {
+		return api.Errorf(client.ErrInvalid, "a name here has a character that XML cannot hold: ask for encoding-type=url, which is rclone's --s3-list-url-encode=true")
 	}
 	bucket.MarkConfirmed(w)
 	writeXML(w, http.StatusOK, p)
@@ -167,6 +170,7 @@ func (p *page) groupOf(key string) string {
 func (p *page) add(key string, found files.Found) {
 	group := p.groupOf(key)
 	p.KeyCount, p.last = p.KeyCount+1, cmp.Or(group, key)
+	p.needsEscapes = p.needsEscapes || strings.ContainsAny(p.last, "\uFFFE\uFFFF")
 	if group != "" {
 		p.CommonPrefixes = append(p.CommonPrefixes, commonPrefix{group})
 		return

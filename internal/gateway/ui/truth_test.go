@@ -118,6 +118,25 @@ func TestThePageDropsNothingOfALecturersWithoutAsking(t *testing.T) {
 		p.await("$('h1').innerText == 'Unsaved'")
 		p.awaitText("1 file will be published")
 	})
+	t.Run("a change that was made elsewhere while the page was open", func(t *testing.T) {
+		s.publish(t, "draft", "a.txt", "")
+		p := s.open(t, "teach/draft")
+		p.fill("Lecturer", "Ann")
+		publish(t, s.network, folderOf(t, "a.txt", ""), "draft", "--unlisted", "--title", "Draft")
+		p.click("Save")
+		p.awaitText("The description is saved.")
+		if got, err := s.network.Nodes()[0].Client.Course(t.Context(), "draft"); err != nil || !got.Unlisted || got.Title != "Draft" || got.Lecturer != "Ann" {
+			t.Errorf("%+v, %v", got, err)
+		}
+	})
+	t.Run("a line that is added to the ignore file after the choice", func(t *testing.T) {
+		p, dir := s.open(t, "teach"), folderOf(t, "a.txt", "", "solutions", "", ".driftwoodignore", "#")
+		p.chooseFolder(dir)
+		write(t, filepath.Join(dir, ".driftwoodignore"), "solutions")
+		p.await("$('[name=course]').value = 'edited'; true")
+		p.click("Publish")
+		p.awaitText("has changed since you chose")
+	})
 	t.Run("the wish to be listed", func(t *testing.T) {
 		dir := folderOf(t, "a.txt", "")
 		publish(t, s.network, dir, "folder", "--unlisted")

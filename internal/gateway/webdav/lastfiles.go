@@ -1,8 +1,11 @@
 package webdav
 
 import (
+	"cmp"
 	"net/http"
 	"path"
+	"slices"
+	"sync"
 	"time"
 
 	"driftwood/internal/course/manifest"
@@ -13,30 +16,47 @@ import (
 // If that had only the edition's folder, it would print nothing and exit with 0. So that one listing has the file too.
 
 // These are ample, since the listing follows at once.
-const maxLastFiles, lastFileLifetime = 1024, time.Minute
+const maxLastFiles, lastFileLifetime = 1024, 15 * time.Second
 
-// lastFiles has the file that each connection has last asked after in a folder.
+// lastFiles has the files that each caller has lately asked after in a folder.
 type lastFiles struct {
-	table *memo.Table[visit, manifest.Entry]
+	mu    *sync.Mutex
+	table *memo.Table[visit, asked]
 }
 
-type visit struct{ connection, folder string }
+type visit struct{ caller, folder string }
+
+// visitOf tells callers apart by their connections. A proxy's are its own, so behind one all at an address count as one.
+func visitOf(r *http.Request, folder string) visit {
+	return visit{cmp.Or(r.Header.Get("X-Forwarded-For"), r.RemoteAddr), folder}
+}
+
+type asked struct {
+	files    manifest.Folder
+	listings int // that are still to come
+}
 
 func newLastFiles() lastFiles {
-	return lastFiles{memo.New[visit, manifest.Entry](maxLastFiles, lastFileLifetime)}
+	return lastFiles{new(sync.Mutex), memo.New[visit, asked](maxLastFiles, lastFileLifetime)}
 }
 
 func (l lastFiles) note(r *http.Request, file manifest.Entry) {
-	l.table.Put(visit{r.RemoteAddr, path.Dir(r.URL.Path)}, file, 1)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	here := visitOf(r, path.Dir(r.URL.Path))
+	was, _ := l.table.Get(here)
+	others := slices.DeleteFunc(slices.Clone(was.files), func(e manifest.Entry) bool { return e.Name == file.Name })
+	l.table.Put(here, asked{append(others, file), was.listings + 1}, len(others)+1)
 }
 
-// take returns the file, if any, for the folder that r lists, and forgets it.
+// take returns the files, if any, for the folder that r lists.
 func (l lastFiles) take(r *http.Request) manifest.Folder {
-	here := visit{r.RemoteAddr, path.Clean(r.URL.Path)}
-	file, found := l.table.Get(here)
-	if !found {
-		return nil
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	here := visitOf(r, path.Clean(r.URL.Path))
+	was, _ := l.table.Get(here)
+	if l.table.Forget(here); was.listings > 1 {
+		l.table.Put(here, asked{was.files, was.listings - 1}, len(was.files))
 	}
-	l.table.Forget(here)
-	return manifest.Folder{file}
+	return was.files
 }

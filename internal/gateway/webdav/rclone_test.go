@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -130,6 +131,26 @@ func TestRclonePrintsOneFileByItsPlainPath(t *testing.T) {
 	if got := rclone(t, "copy", g.Client.URL("/dav/c/week%201/"), t.TempDir()); got != "edition-1/news: exam at 10" {
 		t.Errorf("a copy afterwards has %q", got)
 	}
+}
+
+func TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection(t *testing.T) {
+	g := filestest.Start(t, webdav.Register)
+	g.Publish("c", g.Store.AddSmallFile("a", "a"), g.Store.AddSmallFile("b", "b"))
+	node, _ := url.Parse(g.Client.URL(""))
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Transport: &http.Transport{DisableKeepAlives: true}, Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(node)
+		r.Out.Header.Set("X-Forwarded-For", "127.0.0.1")
+	}})
+	defer proxy.Close()
+	var all sync.WaitGroup
+	for _, name := range []string{"a", "b", "a", "b"} {
+		all.Go(func() {
+			if got, err := exec.Command("rclone", "cat", "--webdav-url", proxy.URL+"/dav/c/", ":webdav:"+name).Output(); string(got) != name {
+				t.Errorf("of %s it prints %q, %v", name, got, err)
+			}
+		})
+	}
+	all.Wait()
 }
 
 func TestRcloneWithItsDefaultsTellsTwoKeysApart(t *testing.T) {

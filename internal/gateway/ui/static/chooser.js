@@ -10,7 +10,7 @@ const namedAtMost = 200;
 const sizedAtMost = 1000; // a browser holds the page still for each size that it looks up
 
 export class Chooser {
-  chosen = null; // or { label, files: [[path, file]] }
+  chosen = null; // or { label, files: [[path, file]], ignoreFiles }
   #onChoice;
   #latest;
   #preview = html('div', { class: 'stack preview', role: 'status' });
@@ -53,7 +53,8 @@ export class Chooser {
       const plan = await call('/v1/folders/plan', { method: 'POST', body: JSON.stringify(await offersOf(files)) });
       if (this.#latest !== listing) return;
       show(this.#preview, preview(label, plan, files.has(ignoreFile)));
-      if (plan.files.length > 0) this.chosen = { label, files: plan.files.map(path => [path, files.get(path)]) };
+      const ignoreFiles = [...files.values()].filter(file => file.name === ignoreFile);
+      if (plan.files.length > 0) this.chosen = { label, files: plan.files.map(path => [path, files.get(path)]), ignoreFiles };
       this.#onChoice(label);
     } catch (refusal) {
       const why = refusal instanceof DOMException ? 'The browser cannot read one of these files. Its name may not be in UTF-8: the command driftwood publish says which.'
@@ -105,6 +106,7 @@ function preview(label, plan, hasIgnoreFile) {
     fold(html('strong', {}, `${plural(plan.files.length, 'file')} will be published`, plan.size > 0 && `, ${bytes(plan.size)} in all`), plan.files),
     fold(`${plural(plan.left_out?.length ?? 0, 'item')} left out`, remarks(plan.left_out)),
     !hasIgnoreFile && html('p', { class: 'soft' }, `No ${ignoreFile} was seen. A browser cannot see one that is a link.`),
+    html('p', { class: 'soft' }, 'If you add or change files now, choose the folder again.'),
     fold('Check these lines, which have no effect', remarks(plan.unmatched), true),
     fold('Some students cannot save these unless you rename them', remarks(plan.unportable), true),
   ];

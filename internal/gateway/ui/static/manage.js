@@ -100,9 +100,15 @@ class Manage {
   }
 }
 
-const description = (course, act) => section('Description',
-  html('form', { class: 'stack', onsubmit: submitting(form => act('The description is saved.', 'PUT', [], aboutOf(form))) },
-    aboutFields(course), html('div', {}, html('button', {}, 'Save'))));
+// description sends only what was changed, since another machine may have changed the rest.
+function description(course, act) {
+  const save = form => {
+    const changes = Object.entries(aboutOf(form)).filter(([field, given]) => (given || '') !== (course[field] || ''));
+    if (changes.length > 0) act('The description is saved.', 'PUT', [], Object.fromEntries(changes));
+    else act('You have changed nothing.', 'GET', []);
+  };
+  return section('Description', html('form', { class: 'stack', onsubmit: submitting(save) }, aboutFields(course), html('div', {}, html('button', {}, 'Save'))));
+}
 
 function sharing(course, act) {
   if (course.shared_with) {

@@ -58,7 +58,10 @@ function publishForm(chooser, fields, action, decide) {
   const onsubmit = async event => {
     event.preventDefault();
     const { chosen } = chooser;
-    const decided = chosen ? await Promise.resolve(decide(form, chosen)).catch(refusal => ({ problem: plainly(refusal) })) : { problem: 'Choose a folder first.' };
+    let decided = chosen ? await Promise.resolve(decide(form, chosen)).catch(refusal => ({ problem: plainly(refusal) })) : { problem: 'Choose a folder first.' };
+    await Promise.all(chosen?.ignoreFiles.map(file => file.arrayBuffer()) ?? []).catch(() => { // a browser reads no file that has changed
+      decided = { problem: 'A .driftwoodignore has changed since you chose this folder. Choose it again.' };
+    });
     show(problem, decided?.problem);
     if (!decided || decided.problem || chooser.chosen !== chosen) return;
     startUpload(chosen, decided.name, decided.about);
