@@ -71,7 +71,11 @@ func (g *Gauge) Rate(now peer.Time) float64 {
 }
 
 func (g *Gauge) gain(now peer.Time, headroom float64) float64 {
-	if now-g.heardAt < feedbackTime && now-g.drainedAt < drainTime {
+	stood := now - g.drainedAt
+	if now < g.contendedUntil { // the classes' shares hold only while the queue is this node's, so it tries again and again
+		stood %= drainTime + feedbackTime
+	}
+	if now-g.heardAt < feedbackTime && stood < drainTime {
 		return max(1+headroom*(1-float64(g.queue)/float64(gaugeQueue)), drainGain)
 	}
 	return 1 + headroom

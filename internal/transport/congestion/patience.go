@@ -13,7 +13,11 @@ const (
 	patientQueue = 4
 	// A queue that stands for patientTime is no get's, so the trunk then competes as TCP does. After patienceCycle it is patient again,
 	// at the same time as all others that meet the queue, in case that is their own.
-	patientTime, patienceCycle = 20 * time.Second, 80 * time.Second
+	patientTime, patienceCycle = 5 * time.Second, 25 * time.Second
+	// Each moment without the queue takes back forgiveness times as much of that time. TCP's own dips are too short to matter.
+	forgiveness = 3
+	// Last copies compete as lastFlows TCP flows, which is their weight beside clients, and gain at least lastGrowth of their rate in a second.
+	lastFlows, lastGrowth = 4, 1.5
 	// A client that finds copies there starts at hastenedStart of the peak, and keeps pressingShare of it during its head start.
 	hastenedStart, pressingShare = 0.4, 0.25
 	// copyShare is what copies keep of such a window, half of it during a head start, and twice when it is swamped.
@@ -27,6 +31,7 @@ type Demand struct {
 	Wanted   int     // the datagrams that have yet to come
 	Clients  bool    // some are for a get or a put
 	Copies   bool    // some are for blobs at risk
+	Last     bool    // some of those have one copy left
 	Squeezed bool    // see Usage.Low
 	Swamped  bool    // clients have long wanted more than there is, so that to give way to them gains nothing
 	Ahead    bool    // see traffic.Queue.ClientsFirst
@@ -58,7 +63,6 @@ func (t *Trunk) Hasten(now peer.Time) {
 	if !t.demand.Clients {
 		t.unhastened, t.demand.Clients, t.busySince = t.carried, true, now
 	}
-	t.unqueuedAt = now // so the queue may well be gets'
 	share := hastenedStart * float64(t.span+t.queue) / float64(t.span)
 	t.rate = max(t.rate, min(share, 1)*t.peak)
 	t.fair, t.cubic, t.cutAt = t.rate, cubic{0, now}, now
@@ -66,9 +70,10 @@ func (t *Trunk) Hasten(now peer.Time) {
 }
 
 // Patient reports whether copies should still leave a queue to others.
-func (t *Trunk) Patient(now peer.Time) bool {
-	return !t.demand.Swamped && (now-t.unqueuedAt)%patienceCycle < patientTime
-}
+func (t *Trunk) Patient() bool { return !t.demand.Swamped && t.stood < patientTime }
+
+// insists reports whether last copies are taking their share from whatever keeps the queue full.
+func (t *Trunk) insists() bool { return t.demand.Last && t.stood >= patientTime }
 
 // AdmitsCopy keeps copies out of a window that was opened for clients, for they would take it from other nodes' clients.
 func (t *Trunk) AdmitsCopy() bool {
@@ -89,10 +94,12 @@ func (t *Trunk) TakeForCopy(n int, base time.Duration) { t.demand.CopyLoad += Lo
 
 // giveWay ends a round, in which a queue stood or did not.
 func (t *Trunk) giveWay(now peer.Time, queued bool) {
-	if t.queue+t.trough <= allowedQueue {
-		t.unqueuedAt = now
+	if took := now - t.round.began; t.blind || t.queue+t.trough > 2*allowedQueue {
+		t.stood = (t.stood + took) % patienceCycle
+	} else {
+		t.stood = max(t.stood-forgiveness*took, 0)
 	}
-	if queued && t.demand.patient() && t.Patient(now) {
+	if queued && t.demand.patient() && t.Patient() {
 		t.fair = min(t.fair, t.carried+patientQueue/t.span.Seconds())
 	}
 }

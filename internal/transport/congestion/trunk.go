@@ -69,9 +69,9 @@ type Trunk struct {
 	dip        dip
 
 	demand     Demand
-	carried    float64   // in the last round
-	unhastened float64   // the rate to go back to when the clients have left, or zero
-	unqueuedAt peer.Time // when a round last ended near the floors, or a client came
+	carried    float64       // in the last round
+	unhastened float64       // the rate to go back to when the clients have left, or zero
+	stood      time.Duration // for how long a queue has stood, in this patienceCycle
 
 	queued, losers witnesses // since a datagram last met no queue; in this round
 	round          tally
@@ -119,6 +119,14 @@ func Load(datagrams float64, base time.Duration) float64 {
 // Rate is the most that it lets through, if no queue forms.
 func (t *Trunk) Rate() float64 { return t.rate }
 
+// Carried is what it has just carried.
+func (t *Trunk) Carried(now peer.Time) float64 {
+	if now-t.heardAt >= forgetTime {
+		return 0
+	}
+	return t.carried
+}
+
 // Meet notes a new transfer, and the round trip of its offer if that is known. It tells an idle trunk whether others fill it.
 func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 	unknown := floor.least == peer.Never
@@ -140,8 +148,10 @@ func (t *Trunk) Meet(now peer.Time, floor *Floor, rtt time.Duration) {
 		t.rate, t.newUntil = min(t.rate, Load(blindWindow, rtt)), now+newTime
 	}
 	t.fair, t.queued, t.cubic, t.trough = min(t.rate, crowdedStart*t.peak), witnesses{}, cubic{0, now}, peer.Never
-	t.unqueuedAt = now
-	t.blind = unknown && rtt > 2*allowedQueue
+	t.blind, t.stood = unknown && rtt > 2*allowedQueue, 0
+	if t.blind { // to give way might be to starve, behind a queue that it cannot see
+		t.stood = patientTime
+	}
 	t.yielded, t.deepest, t.dip, t.lostAt = false, 0, dip{}, math.Inf(1)
 }
 
@@ -293,7 +303,7 @@ func (t *Trunk) endRound(now peer.Time) {
 	if overflowed || t.fullBuffer && !t.demand.pressing() {
 		t.cut(now, used)
 	} else if t.filledAt >= t.round.began {
-		t.fair += t.cubic.growth(now, t.fair*span) / span
+		t.fair += t.fairGrowth(now)
 	}
 	if t.cutAt == now && (overflowed || t.shallow() || carried < peakFade*t.peak) {
 		t.yield(now)
@@ -313,6 +323,15 @@ func (t *Trunk) endRound(now peer.Time) {
 		t.rate, t.drainUntil = max(t.rate, t.peak), -rivalTime
 	}
 	t.wasShallow = t.shallow()
+}
+
+func (t *Trunk) fairGrowth(now peer.Time) float64 {
+	span := t.span.Seconds()
+	growth := t.cubic.growth(now, t.fair*span) / span
+	if t.insists() {
+		return max(lastFlows*growth, lastGrowth*t.fair*(now-t.round.began).Seconds())
+	}
+	return growth
 }
 
 // yield gives up what was taken as idle. Others that have met the same overflow do so too, and so none may take it back at once.
@@ -353,8 +372,11 @@ func (t *Trunk) cut(now peer.Time, used float64) {
 		used = min(used, t.lostAt)
 		t.lostAt = math.Inf(1)
 	}
-	span := t.span.Seconds()
-	t.fair, t.cutAt = max(pacedBeta*used, leastWindow/span), now
+	span, beta := t.span.Seconds(), pacedBeta
+	if t.insists() { // only one of its flows has had the loss
+		beta = 1 - (1-pacedBeta)/lastFlows
+	}
+	t.fair, t.cutAt = max(beta*used, leastWindow/span), now
 	t.cubic.cut(now, used*span, t.fair*span)
 	if t.shallow() && t.fair < leastShallow*t.peak {
 		t.brim.forget()

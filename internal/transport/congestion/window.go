@@ -131,6 +131,10 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 	case w.round.overflowed():
 		w.cut(now, min(cubicBeta*w.size, harmless))
 		w.wary, w.doubtful = waryRounds, true
+	case w.class == traffic.LastCopy && !w.Patient: // its trunk answers for its share
+		if w.filled {
+			w.resize(idleGain * w.size)
+		}
 	case queue <= allowedQueue && w.wary == 0:
 		if w.filled {
 			gain := idleGain - (idleGain-1)*float64(queue)/float64(allowedQueue)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/traffic"
 )
@@ -146,13 +145,11 @@ func TestABlobAtRiskHasItsShareOfALinkHoweverManyClientsFillIt(t *testing.T) {
 
 func TestABlobAtRiskHasItsShareOfALinkThatHasJustBecomeSlow(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, "a third copy has")
 	demandShares(t, "uplink that has become slow", "downlink that has become slow")
 }
 
 func TestALastCopyHasItsShareOfALinkBesideTCP(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, "a last copy has")
 	for _, buffer := range []time.Duration{50 * ms, 200 * ms} {
 		n := newNetwork(1)
 		reader, source := n.add(8*slowRate, 0), n.add(lab, 40*ms)

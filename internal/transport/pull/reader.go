@@ -142,6 +142,9 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	if f.class != traffic.Client && (f.class == traffic.Background || trunk.Standing(now) == 0) {
 		first = 0 // on a link that is slower than any gauge measures, most of a larger first window would be lost
 	}
+	if f.class.AtRisk() { // it goes on where the last one left off, for a ticket promises only a client's share
+		first = max(first, trunk.Carried(now)/float64(len(r.fetches)))
+	}
 	r.lastStream += 2 - r.lastStream%2
 	if !source.Near {
 		r.lastStream++
@@ -257,6 +260,7 @@ func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
 		if uses {
 			d.Wanted += f.missing * pieceChunks
 			d.Clients, d.Copies = d.Clients || f.class == traffic.Client, d.Copies || f.class.AtRisk()
+			d.Last = d.Last || f.class == traffic.LastCopy
 		}
 	}
 	trunk.SetDemand(d)

@@ -121,7 +121,7 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 	if s.fetch.class == traffic.Background { // which yields to any queue
 		standing = 0
 	}
-	s.window.Patient = s.trunk.Patient(now)
+	s.window.Patient = s.trunk.Patient()
 	s.window.Arrived(now, count, rtt, m.held+waited, standing)
 	queue := rtt - s.window.Base()
 	s.heard(now, m.askedAt, count, queue, m.held+waited)

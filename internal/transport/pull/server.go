@@ -287,7 +287,7 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 
 // Clients overload a link if they keep it busy for longer than a get may take, which is crowdedAfter.
 // A source meets the queues of all its readers' campuses, so it waits until that time, multiplied by their uploads, is overloadedAfter.
-const crowdedAfter, overloadedAfter = 2 * time.Second, 15 * time.Second
+const crowdedAfter, overloadedAfter = 2 * time.Second, 10 * time.Second
 
 func (s *Server) overloaded(now peer.Time) bool {
 	busy := s.queue.Busy(now)
