@@ -6,7 +6,6 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
-	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -49,7 +48,6 @@ func TestALabMachineServesItsCampusTheCoursesThatItFollows(t *testing.T) {
 
 func TestACampusThatIsCutOffOpensByNameWhatItsLabMachineFollows(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, "opens by its key, but not by its name")
 	f := newFaculty(t, 3)
 	edition := f.publish(coursetest.Tree{"notes": []byte("week 1")})
 	lab, student := f.addToAnnex(t, "follower", true), f.addToAnnex(t, "student", false)

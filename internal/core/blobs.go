@@ -82,8 +82,10 @@ func (n *Node) Get(now peer.Time, r *Reader) {
 }
 
 // getForCampus has a key searched for as for a client, so that the search outlasts this node's own readers.
-func (n *Node) getForCampus(now peer.Time, key blob.Key) {
-	n.share(now, &Reader{Key: key, Class: admission.Get, Done: func(peer.Time, blobs.Got) {}, campus: true})
+func (n *Node) getForCampus(now peer.Time, key blob.Key) (release func(peer.Time)) {
+	r := &Reader{Key: key, Class: admission.Get, Done: func(peer.Time, blobs.Got) {}, campus: true}
+	n.share(now, r)
+	return r.Leave
 }
 
 // share adds a reader to the search for its key, and begins that if need be.

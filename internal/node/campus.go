@@ -1,11 +1,15 @@
 package node
 
 import (
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/pinned"
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/keyindex"
 )
 
 const (
@@ -49,9 +53,17 @@ func (h *housekeeper) serveCampus() {
 }
 
 // Follows implements follows.Host.
-func (n *Node) Follows(folder *pinned.Folder, ban func([]blob.Key)) {
+func (n *Node) Follows(folder *pinned.Folder, ban func([]blob.Key), proofs func(blob.Label) map[blob.Key][]byte) {
 	n.followed.Store(folder)
 	n.banFollowed.Store(&ban)
+	notes := func(from blob.Key) (page keyindex.Records) {
+		proved := proofs(from.Label())
+		for _, key := range blob.NotesPage(from, slices.Collect(maps.Keys(proved))) {
+			page = append(page, keyindex.Record{Key: key, Proof: string(proved[key])})
+		}
+		return page
+	}
+	n.loop.post(func(peer.Time) { n.core.Storage.Campus.FollowedNotes = notes })
 }
 
 // ReadFollowed implements follows.Host.

@@ -42,6 +42,13 @@ func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
 	return page, explain(err)
 }
 
+// Prove implements follows.Host.
+func (n *Node) Prove(ctx context.Context, note blob.Key) ([]byte, error) {
+	return await(ctx, n, func(now peer.Time, answer func([]byte, error)) {
+		n.core.Storage.Blobs.Prove(now, note, func(_ peer.Time, proof string, err error) { answer([]byte(proof), err) })
+	})
+}
+
 // ReadNote implements api.Node.
 func (n *Node) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
 	body, _, err := n.obtain(ctx, key)

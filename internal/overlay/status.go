@@ -35,6 +35,9 @@ func (o *Overlay) KeepersVersion() uint64 { return o.keepers.Version() }
 // and then up to three laptops. This node may be one. The whole campus has the same list, but for a moment after a change.
 func (o *Overlay) Homes(position ring.ID) []peer.Info { return o.roster.Homes(position) }
 
+// Labs lists all the lab machines of this node's campus.
+func (o *Overlay) Labs() []peer.Info { return o.roster.Labs() }
+
 // CountHomes is how many labs and laptops are homes on this node's campus.
 func (o *Overlay) CountHomes() (labs, laptops int) { return o.roster.Count() }
 

@@ -54,6 +54,7 @@ const (
 	Sift                  // a few bytes of each key that we share on this arc
 	Statement             // your histories, for a write-off's roll call
 	Attend                // I am a guest, and this is where your roll call finds me
+	Stock                 // as a lab machine of our campus: have you this body, or notes under its label?
 
 	kinds
 )
@@ -132,6 +133,7 @@ var rules = [kinds]rule{
 	Borrow:  {mayAsk: anybody, mayAnswer: anybody, encloses: true},
 	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief, reassures: true},
 	Have:    {mayAsk: anybody, mayAnswer: anybody, told: true},
+	Stock:   {mayAsk: anybody, mayAnswer: keeper},
 	Hail:    {mayAsk: anybody, mayAnswer: anybody},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
 	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true},

@@ -146,6 +146,7 @@ func (h *host) Ready() bool                         { return true }
 func (h *host) Guest() bool                         { return false }
 func (h *host) SetRole(_ peer.Time, role peer.Role) { h.role = role }
 func (h *host) KeepersVersion() uint64              { return uint64(len(h.Keepers().List)) }
+func (h *host) Labs() []peer.Info                   { return nil }
 func (h *host) Homes(ring.ID) []peer.Info           { return nil }
 func (h *host) Population() float64                 { return float64(len(h.hosts)) }
 func (h *host) Doubt(peer.Time, ring.ID)            {}

@@ -12,8 +12,8 @@
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)
-- [A cut-off campus cannot open by name what its lab follows (open)](a-cut-off-campus-cannot-name-what-it-follows.md)
-- [A cut-off campus missed copies that its labs had (partly open)](a-cut-off-campus-missed-its-own-copies.md)
+- [A cut-off campus could not open by name what its lab followed](a-cut-off-campus-cannot-name-what-it-follows.md)
+- [A cut-off campus missed copies that its labs had](a-cut-off-campus-missed-its-own-copies.md)
 - [One dead lab slowed every read by name](a-dead-lab-slowed-reads-by-name.md)
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
@@ -42,6 +42,7 @@
 - [A former keeper that knew the key was not asked (open)](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
+- [A get that waited behind its node's other gets was refused](a-get-behind-its-nodes-others-was-refused.md)
 - [A guest went on calling the dead](a-guest-went-on-calling-the-dead.md)
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
@@ -114,7 +115,7 @@
 - [Three silent labs of nine stopped all publishing](a-silent-quorum-stopped-publishing.md)
 - [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
 - [A file on a slow bad sector was read again at every audit](a-slow-bad-sector-was-read-for-ever.md)
-- [A lab machine on a slow link holds up its campus's gets](a-slow-lab-holds-up-its-campus.md)
+- [A lab machine on a slow link held up its campus's gets](a-slow-lab-holds-up-its-campus.md)
 - [A slow leader holds up the others (open)](a-slow-leader-held-up-the-others.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [A slow reader was taken for a slow relay](a-slow-reader-was-taken-for-a-slow-relay.md)

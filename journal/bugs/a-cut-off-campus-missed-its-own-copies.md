@@ -1,4 +1,4 @@
-# A cut-off campus missed copies that its labs had (partly open)
+# A cut-off campus missed copies that its labs had
 
 **How it showed.** One of four labs was off while a student read, so the next homes cached the blobs. It returned, the campus was cut off, and 31 of 63 cached blobs got 503. So did a quarter of a followed course, a minute after two other labs had restarted.
 Found by an independent test of the ring on real processes.
@@ -9,7 +9,7 @@ Found by an independent test of the ring on real processes.
 
 **Cost.** Up to seven calls within the campus, for a get whose holders are all overdue. None is made for a key that its keepers deny, or in an overload. The simulated get takes 373 ms.
 
-**Still open.** On a campus of more than eight labs, the follower may be none of the key's homes. A home that has restarted then learns of its blobs at eight a second. Asking every lab would cost 75 calls for each refused get on a usual campus.
-The next thing to try is to mark followers in the roster.
+**On a campus of more than eight labs,** the follower may be none of the key's homes, and a home that has restarted learns of its blobs at eight a second. So the search now asks every lab, with a new call (`Stock`).
+Each answer says whether that lab follows anything, and one that does not is left out for a minute. A usual campus thus pays 75 calls a minute for each node that searches in vain, and one for each follower in each such search. A mark in the roster would have changed the gossip's format.
 
-**Tests.** `TestACutOffCampusFindsWhatALabCachedWhileTheHomeWasOff`, and the expected failure `TestALargeCampusFindsWhatALabFollowsAfterTheHomeHasRestarted`, which has a control beside it.
+**Tests.** `TestACutOffCampusFindsWhatALabCachedWhileTheHomeWasOff`, and `TestALargeCampusFindsWhatALabFollowsAfterTheHomeHasRestarted`, which has a control beside it.

@@ -1,6 +1,6 @@
-# A lab machine on a slow link holds up its campus's gets
+# A lab machine on a slow link held up its campus's gets
 
-**Open.** A get was to be no slower than at cf50dd8 where one holder is ten times slower than the rest. It is up to ten times slower, if that machine is on the reader's campus. No answer is wrong.
+Such gets were up to ten times slower than at cf50dd8, and a class got 503. They are [now in time](#the-fix). A slow machine still costs a get some hundreds of milliseconds.
 
 ## How we knew
 
@@ -71,6 +71,25 @@ And in the simulator, 30 readers at a home of 10 Mbit/s are all refused after 9.
 | It cost crossings where no lab was slow | With eleven labs the first bell had up to 1.25, in two runs of nine, against 1.07 to 1.13 in nine without it. The likely cause is its rule that also blames a relay behind a queue. `lecture-hall` and 120 s of `eduroam` did pass, three times. |
 
 Of 2,000 storms with it, two left partitions in doubt, untraced, and one met a fault in the simulator's new count of bytes. None gave a wrong answer.
-Whoever takes it up should let the last resort name lenders, give a slow reader its own link's time, and drop the rule about relays.
 
-**Test.** `TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime` takes 1.70 s in the simulator. `TestAClassAtAHomeWhoseLinkHasBecomeSlowIsServed` and `TestASlowHolderOnAnotherCampusCostsLittleTime` show the other two.
+## The fix
+
+An independent audit saw 4% of gets miss two seconds while links slowed, packets were lost and machines returned at new addresses. We built such a workload on real processes: 48 nodes, of which ten fall to 10 Mbit/s, and then 2% loss, churn and 14 returns at new addresses.
+The slow links alone caused as many misses as all three faults together.
+
+The new rule goes by the promise, and remembers no machine as slow, so it cannot miss a cut-off campus's only copy.
+
+1. A get is *behind* if it is on course to take over 1.2 s while its node's link has room (`fetch/pace.go`). This replaces the two fixed rates in `fetch`.
+2. One that is behind, or has no transfer after 0.6 s, asks the holders too, and holds their offers back (`campus/hedge.go`).
+3. If it stays so, and half of those offers have met no queue, it leaves its lenders or its home, three times at most.
+4. A home whose readers have all left a slow fetch drops it, and fetches for nobody for ten seconds.
+
+Of about 1,660 gets at nodes whose own links were sound, 120 were late or refused before, and one with the first version of the fix (measured, once each).
+
+**Tried, and not kept.** A reader whose second home was slow too went straight to the holders. On starved processors a whole class did so, and a blob crossed up to 6.9 times. Now only the one that a home picks crosses.
+To blame the relays along with the home left guests with no home, and 10.7 crossings (simulated). To leave after one slow step, or on an old measure, had readers leave a relay just as it changed its own source.
+
+**Cost.** Up to four more calls for a get that is behind. A blob that a slow home has fetched crosses again. A reader on a slow link of its own may try other homes in vain, until one such get has shown its link's rate.
+
+**Tests.** `slow_lab_stories_test.go` in `sim/storm`. `TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime` now allows two crossings: the home has fetched the blob before anybody can know of its link, and needs 1.7 s to pass it on, so no fix could meet both a second and 1.15.
+`TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries` played the full uplink by slowing the home's own link, which is this bug. It now slows the campus's uplink, with the same limits. `TestASlowHolderOnAnotherCampusCostsLittleTime` stays marked.

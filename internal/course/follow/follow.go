@@ -30,6 +30,8 @@ type Config struct {
 	Store    course.Store // whose gets try Follower.Open first
 	Names    *names.Registry
 	NewShelf func(name string) (Shelf, error)
+	// Prove returns a note's countersignatures. If it is nil, no notes are kept for the campus.
+	Prove func(context.Context, blob.Key) ([]byte, error)
 }
 
 // Follower is safe for concurrent use once it has been started.
@@ -149,7 +151,7 @@ func (f *Follower) List() []client.Follow {
 // Open returns a checked blob of a followed course. With no such copy it returns nil, and the network must be asked.
 func (f *Follower) Open(ctx context.Context, key blob.Key) (io.ReadSeekCloser, error) {
 	for _, c := range f.all() {
-		if !c.shelf.Has(key) {
+		if !c.shelf.Has(key) || key.IsNote() {
 			continue
 		}
 		if err := course.CheckKey(ctx, f.config.Store, key); err != nil {

@@ -17,7 +17,8 @@ type edition struct {
 	Number uint32
 	Title  string
 	names.Kept
-	confirmed bool // by the lookup that found it
+	Proofs    map[string][]byte // of its notes, by their keys, once it is whole
+	confirmed bool              // by the lookup that found it
 }
 
 func (e edition) exists() bool          { return e.Key != blob.Key{} }

@@ -69,6 +69,7 @@ func (c *followed) complete(ctx context.Context, e edition, kept *plan) error {
 	if err := p.fetch(ctx, c.advance); err != nil {
 		return err
 	}
+	e.Proofs = c.keepNotes(ctx, e, p)
 	return c.adopt(e, p)
 }
 

@@ -91,6 +91,7 @@ func (c *followed) round(ctx context.Context, work chore) error {
 		return err
 	}
 	if errors.Is(unfound, names.ErrWithdrawn) {
+		c.dropProofs()
 		return unfound
 	}
 	state := c.snapshot()

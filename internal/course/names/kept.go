@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/due"
+	"driftwood/internal/member"
 )
 
 // keptPatience is how long a reader waits for the network when the course is whole on this machine.
@@ -14,6 +15,21 @@ const keptPatience = 1500 * time.Millisecond
 type Kept struct {
 	Record    []byte               // as Peek returned it
 	Histories map[string][]Edition // what History returned, by the name that was asked for
+}
+
+// NotesOf returns the notes from which a node can resolve a kept edition's name. The claim is among them if a quorum has listed no rival.
+func NotesOf(network member.Network, kept Kept) (notes [][]byte) {
+	r := parseProof(network, kept.Record)
+	if !r.exists() {
+		return nil
+	}
+	if notes = append(notes, r.asNote()); r.Second != 0 {
+		notes = append(notes, r.owners().asNote())
+	}
+	if kept.Histories[Name{Title: r.Name.Title}.String()] != nil {
+		notes = append(notes, claimNote(r.Name.Title, r.Name.Publisher))
+	}
+	return notes
 }
 
 // A Follower keeps some courses whole on this machine. Its methods take full names, and must not wait.

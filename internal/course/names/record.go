@@ -133,8 +133,10 @@ func (r record) newerThan(other record) bool {
 func (r record) series() series { return series{r.Name, r.Second} }
 
 // noteKey is the key that the record is listed under.
-func (r record) noteKey() blob.Key {
-	return blob.NoteKey(blob.NewNote(blob.LabelFor(r.series().editions()), r.series().signer(), r.Number, r.note))
+func (r record) noteKey() blob.Key { return blob.NoteKey(r.asNote()) }
+
+func (r record) asNote() []byte {
+	return blob.NewNote(blob.LabelFor(r.series().editions()), r.series().signer(), r.Number, r.note)
 }
 
 func (r record) resolved(confirmed bool) Resolved {

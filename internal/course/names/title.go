@@ -90,8 +90,12 @@ func (g *Registry) servedOwner(ctx context.Context, title string, claims course.
 
 // hasLostClaim reports whether an author's claim is down: its first that is listed, or else the usual one.
 func (g *Registry) hasLostClaim(ctx context.Context, title string, claims course.Listing, author ring.ID) bool {
-	usual := blob.NoteKey(blob.NewNote(blob.LabelFor(claimsLabel(title)), author, 0, nil))
+	usual := blob.NoteKey(claimNote(title, author))
 	return g.isTakenDown(ctx, append(claims.By(author), usual)[0])
+}
+
+func claimNote(title string, author ring.ID) []byte {
+	return blob.NewNote(blob.LabelFor(claimsLabel(title)), author, 0, nil)
 }
 
 // standing returns each author's first key, unless that is taken down. The key of a claim or a bid says all,

@@ -18,8 +18,10 @@ import (
 // Host is the node.
 type Host interface {
 	api.Node
-	// Follows is told where the courses are, since a lab machine lends them to its campus, and whom to tell of takedowns.
-	Follows(folder *pinned.Folder, ban func([]blob.Key))
+	// Follows is told where the courses and their notes' proofs are, since a lab machine lends them to its campus, and whom to tell of takedowns.
+	Follows(folder *pinned.Folder, ban func([]blob.Key), proofs func(blob.Label) map[blob.Key][]byte)
+	// Prove asks a note's keepers for its countersignatures.
+	Prove(ctx context.Context, note blob.Key) ([]byte, error)
 	// ReadFollowed counts a get that they have answered.
 	ReadFollowed(bytes int64)
 }
@@ -30,13 +32,13 @@ func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.F
 	if err != nil {
 		err = fmt.Errorf("cannot open the followed courses: %w", err)
 	}
-	node.Follows(folder, follower.Ban)
+	node.Follows(folder, follower.Ban, follower.Proofs)
 	var shelves []follow.Shelf
 	for _, set := range sets {
 		shelves = append(shelves, set)
 	}
 	newShelf := func(name string) (follow.Shelf, error) { return folder.Create(name) }
-	follower.Start(ctx, follow.Config{Store: store, Names: registry, NewShelf: newShelf}, shelves)
+	follower.Start(ctx, follow.Config{Store: store, Names: registry, NewShelf: newShelf, Prove: node.Prove}, shelves)
 	return err
 }
 

@@ -159,5 +159,8 @@ func timeSteps(b *testing.B, count int) {
 	step("erase", l.stop)
 }
 
-func (memoryNode) Follows(*pinned.Folder, func([]blob.Key)) {}
-func (memoryNode) ReadFollowed(int64)                       {}
+func (memoryNode) Follows(*pinned.Folder, func([]blob.Key), func(blob.Label) map[blob.Key][]byte) {}
+
+func (memoryNode) Prove(context.Context, blob.Key) ([]byte, error) { return []byte("proof"), nil }
+
+func (memoryNode) ReadFollowed(int64) {}

@@ -27,6 +27,14 @@ func (r *Roster) Homes(position ring.ID) []peer.Info {
 	return homes
 }
 
+// Labs lists all the labs.
+func (r *Roster) Labs() (labs []peer.Info) {
+	for i := range r.list.byPost[lab] {
+		labs = append(labs, r.describe(r.list.byPost[lab][i].word()))
+	}
+	return labs
+}
+
 func (r *Roster) describe(home word) peer.Info {
 	isLab := home.post == lab
 	return peer.Info{Contact: home.Contact, Campus: r.port.Self.Campus, Role: peer.Role{Keeper: isLab, Stable: isLab}}

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
 )
 
 func TestACutOffCampusFindsWhatALabCachedWhileTheHomeWasOff(t *testing.T) {
@@ -33,7 +34,6 @@ func TestACutOffCampusFindsWhatALabCachedWhileTheHomeWasOff(t *testing.T) {
 func TestALargeCampusThatIsCutOffFindsWhatALabFollows(t *testing.T) { readFromAFollower(t, false) }
 
 func TestALargeCampusFindsWhatALabFollowsAfterTheHomeHasRestarted(t *testing.T) {
-	known.Issue(t, "readers were served in time")
 	readFromAFollower(t, true)
 }
 
@@ -56,4 +56,32 @@ func readFromAFollower(t *testing.T, homeRestarts bool) {
 	h.Run(time.Minute)
 	h.cutOff()
 	h.read(h.students[0])
+}
+
+// unconvinced is the notary of a network that has no notes.
+type unconvinced struct{ env.Notary }
+
+func (unconvinced) Verify(blob.Key, string) bool { return false }
+
+func TestACutOffCampusListsNoNoteThatALabHasMadeUp(t *testing.T) {
+	h := hallOf(t, 1, 1, whole.Spec{})
+	label := blob.LabelFor(blob.ExclusivePrefix + "course/algebra")
+	var asked, answered bool
+	h.labs[0].Process.Storage.Campus.FollowedNotes = func(blob.Key) keyindex.Records {
+		asked = true
+		return keyindex.Records{{Key: blob.NoteKey(blob.NewNote(label, h.labs[0].ID, 0, nil)), Proof: "my word"}}
+	}
+	h.cutOff()
+	p := h.students[0].Process
+	p.Storage.Campus.Notary = unconvinced{}
+	p.Do(func(now peer.Time) {
+		p.Storage.Blobs.Notes(now, label.FirstKey(0), func(_ peer.Time, keys []blob.Key, complete bool, _ error) {
+			if answered = true; len(keys) > 0 || complete {
+				t.Errorf("it lists %v, complete: %v", keys, complete)
+			}
+		})
+	})
+	if h.Run(10 * time.Second); !asked || !answered {
+		t.Errorf("the lab was asked: %v, and the listing has ended: %v", asked, answered)
+	}
 }

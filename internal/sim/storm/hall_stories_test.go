@@ -225,20 +225,6 @@ func (h *lectureHall) readWithin(m *whole.Machine, most time.Duration) {
 	h.demandCrossings(once)
 }
 
-func TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime(t *testing.T) {
-	known.Issue(t, `after 1\.\d+s: <nil>`)
-	h := hallOf(t, 1, 1, whole.Spec{})
-	h.labs[0].Throttle(10_000_000 / 8)
-	h.readWithin(h.students[0], time.Second)
-}
-
-func TestAClassAtAHomeWhoseLinkHasBecomeSlowIsServed(t *testing.T) {
-	known.Issue(t, "readers were served in time")
-	h := hallOf(t, 1, 30, whole.Spec{})
-	h.labs[0].Throttle(10_000_000 / 8)
-	h.read(h.students...)
-}
-
 // A home asks one holder at first, so each takes its turn to be slow.
 func TestASlowHolderOnAnotherCampusCostsLittleTime(t *testing.T) {
 	known.Issue(t, `after \S+s: <nil>`)
@@ -273,7 +259,8 @@ func TestTheOnlyLenderIsSoonFoundToHaveLeft(t *testing.T) {
 
 func TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries(t *testing.T) {
 	h := hallOf(t, 1, 6, whole.Spec{})
-	h.labs[0].LimitDownload(lecture / 16)
+	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
+	h.Uplinks[hallCampus].In.Rate = lecture / 16
 	waiting := len(h.students) + len(h.labs)
 	for _, m := range slices.Concat(h.students, h.labs) {
 		m.Get(h.blob, func(a whole.Answer) {

@@ -62,7 +62,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Ring
 	}
 	switch rpc.Kind(message[0] &^ frameBits) {
-	case rpc.Ask, rpc.Borrow, rpc.Suspect, rpc.Confirm, rpc.Want, rpc.Have, rpc.Hail:
+	case rpc.Ask, rpc.Borrow, rpc.Suspect, rpc.Confirm, rpc.Want, rpc.Have, rpc.Hail, rpc.Stock:
 		return Asks
 	case rpc.Read, rpc.Notes, rpc.Locate:
 		return QuorumReads

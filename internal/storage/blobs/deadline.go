@@ -28,13 +28,16 @@ var (
 type deadline struct {
 	at      peer.Time
 	lookAt  peer.Time     // when watch is next due
-	carried int64         // by the downlink, when the get began
 	starved time.Duration // for how long the processors have held the get up
+
+	inLine           bool          // see downlink.admits
+	waited           time.Duration // behind the node's other gets
+	carried, counted int64         // by the downlink, and by this get, when that was last reckoned
 }
 
 func (g *get) setDeadline(now peer.Time) {
 	g.downlink.age(now)
-	g.deadline = deadline{at: now + timeLimit, lookAt: now + budget.Call/2, carried: g.downlink.carried}
+	g.deadline = deadline{at: now + timeLimit, lookAt: now + budget.Call/2, carried: g.downlink.carried, inLine: g.downlink.admits(now, g.gets)}
 	g.Alarms.SetUnless(g.deadline.at, g.fetch.Over, g.expire)
 	g.Alarms.SetUnless(g.deadline.lookAt, g.fetch.Over, g.watch)
 }
@@ -76,10 +79,15 @@ func (g *get) watch(now peer.Time) {
 	if lag >= budget.Call/2 || lag >= starvedLag && (g.gets > 1 || g.Door.Overloaded(now)) { // alone, it holds up nobody
 		d.starved += now - d.lookAt + budget.Beat
 	}
+	g.noteWait(now)
+	end := d.at + min(g.wireTime(), g.earnedTime())
+	if d.inLine {
+		end += d.waited
+	}
 	switch {
 	case d.starved > took/4 && now+4*lag > d.at+g.timeAt(usualRate): // it waited before it began, and will wait ever longer
 		g.fetch.Abandon(now, errStarved)
-	case now > d.at+min(g.wireTime(), g.earnedTime()):
+	case now > end:
 		g.fetch.Abandon(now, errStalled)
 	default:
 		d.lookAt = now + budget.Beat

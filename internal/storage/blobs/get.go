@@ -80,7 +80,7 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) Pe
 	g.fetch.Slow = func(now peer.Time) { g.turn(now, overdue) }
 	g.fetch.Dry = func(now peer.Time) { g.turn(now, exhausted) }
 	g.fetch.Refusal, g.fetch.Done = g.admitTransfer, g.finish
-	g.visit = s.Campus.Begin(now, key, g.fetch, func(now peer.Time) { g.turn(now, exhausted) })
+	g.visit = s.Campus.Begin(now, key, g.fetch, func(now peer.Time) { g.tryLikelyHolders(now) }, g.leaveCampus)
 	s.gets++
 	if s.Inventory.Banned(key) {
 		g.fetch.Finish(now, env.ErrGone)
@@ -141,6 +141,7 @@ func (g *get) finish(now peer.Time, err error) {
 	}
 	g.searching = finished
 	g.downlink.note(now, g.fetch.Received(), now-g.result.Offered)
+	g.noteWait(now)
 	g.gets--
 	if g.isLarge {
 		g.large--

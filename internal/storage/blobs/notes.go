@@ -33,10 +33,69 @@ func (s *Service) Notes(now peer.Time, from blob.Key, done func(now peer.Time, k
 	s.List(now, from, timeLimit, func(now peer.Time, page Page, err error) { done(now, page.Keys, page.Complete, err) })
 }
 
-// List asks a label's keepers for a page, and makes do with what it has heard when its patience ends.
-// It fails only if nobody answered, and calls done once.
+// List asks a label's keepers for a page, and makes do with what it has heard when its patience ends. Unless a quorum answers,
+// it adds the notes of the courses that the campus's lab machines follow. It fails only if nobody answered, and calls done once.
 func (s *Service) List(now peer.Time, from blob.Key, patience time.Duration, done func(peer.Time, Page, error)) {
-	s.list(now, listing{first: from}, now+min(patience-budget.Answer, timeLimit), done)
+	var followed []blob.Key
+	var asked, over bool
+	var labsLeft int
+	until, finish := now+min(patience-budget.Answer, timeLimit), func(peer.Time) {}
+	askLabs := func(now peer.Time) {
+		if asked || s.Peers.Congested(now) {
+			return
+		}
+		asked, labsLeft = true, s.Campus.AskForNotes(now, from, func(now peer.Time, keys []blob.Key) {
+			followed = append(followed, keys...)
+			if labsLeft--; labsLeft == 0 {
+				finish(now)
+			}
+		})
+	}
+	s.Alarms.SetUnless(now+budget.Call/2, func() bool { return over }, askLabs)
+	s.list(now, listing{first: from}, until, func(now peer.Time, page Page, err error) {
+		if over = page.Complete || page.Gap != nil; over {
+			done(now, page, err)
+			return
+		}
+		finish = func(now peer.Time) {
+			over, finish = true, func(peer.Time) {}
+			if len(followed) > 0 && err != nil {
+				page.Doubt, err = err.Error(), nil
+			}
+			page.Keys = blob.NotesPage(from, append(page.Keys, followed...))
+			done(now, page, err)
+		}
+		if askLabs(now); labsLeft == 0 || now >= until {
+			finish(now)
+		} else {
+			s.Alarms.SetUnless(until, func() bool { return over }, finish)
+		}
+	})
+}
+
+// Prove asks a note's keepers for its countersignatures. It calls done once.
+func (s *Service) Prove(now peer.Time, note blob.Key, done func(now peer.Time, proof string, err error)) {
+	var proof string
+	p := s.newPoll(note, rpc.Notes, listing{note, true})
+	end := func(now peer.Time) {
+		if p.calls.Close(); proof == "" {
+			done(now, "", errNoKeeper)
+		} else {
+			done(now, proof, nil)
+		}
+	}
+	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
+		if len(b.records) > 0 && b.records[0].Key == note && s.Index.Genuine(now, reply.From.ID, b.records[0]) {
+			proof = b.records[0].Proof
+		}
+	}
+	p.progress = func(now peer.Time) {
+		if proof != "" || p.exhausted() {
+			end(now)
+		}
+	}
+	s.Alarms.SetUnless(now+budget.Call, p.calls.Closed, end)
+	p.start(now, nil)
 }
 
 // list believes a key on two keepers' word. If only one names it, all are asked again, for the proofs.

@@ -83,16 +83,25 @@ func (g *get) try(now peer.Time, source Source, why need) bool {
 	}
 }
 
+// leaveCampus goes on with the other sources, of which the first may have been asked already.
+func (g *get) leaveCampus(now peer.Time) {
+	if g.visit.Missed() {
+		g.fetch.Hopeless = true
+		g.Alarms.SetUnless(now+secondTryTime, g.fetch.Over, g.endSecondTry)
+	}
+	if g.reached < LikelyHolders {
+		g.turn(now, exhausted)
+	} else {
+		g.fetch.Advance(now)
+	}
+}
+
 func (g *get) tryLikelyHolders(now peer.Time) bool {
 	if g.reached >= LikelyHolders {
 		return false
 	}
 	g.reached, g.searching = LikelyHolders, locating
 	g.fetch.OffCampus = g.visit.TriedHolder()
-	if g.visit.Missed() {
-		g.fetch.Hopeless = true
-		g.Alarms.SetUnless(now+secondTryTime, g.fetch.Over, g.endSecondTry)
-	}
 	keepers := g.Directory.Guess(now, partition.Of(g.key))
 	if g.visit.Denied() { // the home has just asked them
 		g.keepers = keepers

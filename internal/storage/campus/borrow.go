@@ -59,30 +59,6 @@ func (v *Visit) askAll(now peer.Time, lenders []fetch.Referral, patience time.Du
 	}
 }
 
-// AskLabs asks the key's other lab machines for a whole copy, once, and reports whether any has yet to answer. A home knows only of
-// what was read while it ran. A reader that is private, or whose home has searched in vain, leaves this to the home.
-func (v *Visit) AskLabs(now peer.Time) bool {
-	if v.askedLabs || v.Private || v.missed {
-		return v.labsLeft > 0
-	}
-	v.askedLabs = true
-	for _, lab := range v.Overlay.Homes(v.key.Position()) {
-		if !lab.Stable || lab.ID == v.Self.ID || v.shuns(now, lab.ID) || slices.Contains(v.bad, lab.ID) {
-			continue
-		}
-		v.labsLeft++
-		rpc.CallNear(v.Calls, now, lab.Contact, rpc.Want, v.patience(now), v.want(asLender, 0), func(now peer.Time, a answer, reply rpc.Reply) {
-			v.labsLeft--
-			isOffer := a.verdict == offered && reply.From.Campus == v.Self.Campus
-			if isOffer && !v.fetch.Over() && !v.fetch.Transferring() {
-				v.take(now, lab.Contact, a, reply.RTT)
-			}
-			v.fetch.Advance(now)
-		})
-	}
-	return v.labsLeft > 0
-}
-
 // take uses an offer. The first in answer to a call replaces the sources so far, unless it is too slow to do alone.
 func (v *Visit) take(now peer.Time, from peer.Contact, a answer, took time.Duration) {
 	rtt := min(took, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited

@@ -3,6 +3,7 @@
 // Each key has a home on each campus, which all its readers ask first (visit.go). The home lists them in a hall
 // (hall.go), and gives each a source (home.go, choice.go): itself, or a node that came earlier. Only one for which
 // there is none crosses to the ring. Whoever has the body, or is getting it, lends it (lend.go).
+// A reader leaves a home that would make it late (hedge.go).
 //
 // All of this is hints. The host proves every block, and no word from here leads to a 404.
 package campus
@@ -18,6 +19,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/role"
 )
 
@@ -36,30 +38,36 @@ type Parts struct {
 type Campus struct {
 	Parts
 	// Get has this node get a blob for others, or go on doing so if its own clients leave. It may decline.
-	// The node's assembler sets it.
-	Get func(peer.Time, blob.Key)
+	// Release takes the request back. The node's assembler sets it.
+	Get func(peer.Time, blob.Key) (release func(peer.Time))
 	// Limit is the lower of the operator's limits on bodies, in bytes a second, or zero. The host sets it.
 	Limit int64
 	// Followed may be nil. It lists the bodies that this node keeps for its campus. The host sets it.
 	Followed func() []blob.Key
+	// FollowedNotes is the same for a page of those courses' notes, with their proofs.
+	FollowedNotes func(from blob.Key) keyindex.Records
 
-	visits   map[blob.Key]*Visit
-	errands  int       // those of them that were begun for others
-	flowedAt peer.Time // when any of them was last seen to go well
-	halls    halls
-	notices  notices
-	shunned  map[ring.ID]shunning
-	deserted bool                          // all the homes of some key were silent, and no machine of the campus has answered since
-	probes   map[ring.ID][]func(peer.Time) // under way, with who waits for each
+	visits     map[blob.Key]*Visit
+	errands    int       // those of them that were begun for others
+	hedges     int       // and those that have asked the holders too
+	slowUntil  peer.Time // see dropErrand
+	halls      halls
+	notices    notices
+	shunned    map[ring.ID]shunning
+	noFollower map[ring.ID]peer.Time         // until when a lab machine is taken to follow nothing
+	deserted   bool                          // all the homes of some key were silent, and no machine of the campus has answered since
+	probes     map[ring.ID][]func(peer.Time) // under way, with who waits for each
 }
 
 // New begins to serve.
 func New(parts Parts) *Campus {
 	c := &Campus{
-		Parts: parts, Get: func(peer.Time, blob.Key) {},
+		Parts: parts, Get: func(peer.Time, blob.Key) func(peer.Time) { return nil },
 		visits: map[blob.Key]*Visit{}, shunned: map[ring.ID]shunning{}, probes: map[ring.ID][]func(peer.Time){},
+		noFollower: map[ring.ID]peer.Time{},
 	}
 	rpc.Handle(c.Calls, rpc.Want, c.serveWant)
+	rpc.Handle(c.Calls, rpc.Stock, c.serveStock)
 	rpc.Handle(c.Calls, rpc.Have, c.serveHave)
 	rpc.Handle(c.Calls, rpc.Hail, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	return c
@@ -76,7 +84,7 @@ func (c *Campus) serveWant(now peer.Time, from peer.Identity, w want, respond rp
 		c.admit(now, r)
 	case w.part.seats():
 		c.receive(now, r)
-	case w.part == asDeputy && c.mayDeputise(w.key):
+	case w.part == asDeputy && c.mayDeputise(w.key) && now >= c.slowUntil:
 		c.relay(now, r)
 	case w.part == asLender && w.pass == c.Fetcher.CampusPass(w.key), w.part == asLender && c.wired() && c.hasWhole(w.key):
 		c.lend(now, r)

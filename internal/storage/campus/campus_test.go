@@ -54,7 +54,7 @@ func newBench(m *machine) *bench {
 	e.Calls = rpc.NewEndpoint(rpc.Config{Self: e.Self, Sender: m, Alarms: e.Alarms, Peers: e.Peers, Ceiling: new(upkeep.Ceiling)})
 	copies := inventory.New(m, wal.New(nil))
 	c := New(Parts{Env: e, Inventory: copies, Fetcher: fetch.New(fetch.Parts{Env: e, Inventory: copies}), Directory: directory.New(e), Role: role.New(e)})
-	c.Get = func(peer.Time, blob.Key) { m.gets++ }
+	c.Get = func(peer.Time, blob.Key) func(peer.Time) { m.gets++; return nil }
 	return &bench{c, m, time.Hour}
 }
 
@@ -62,6 +62,7 @@ func (m *machine) Send(peer.Time, peer.Contact, []byte) int { return 0 }
 func (m *machine) Self() peer.Info                          { return peer.Info{Role: peer.Role{Stable: m.lab}} }
 func (m *machine) Guest() bool                              { return false }
 func (m *machine) Keepers() peer.Keepers                    { return peer.Keepers{Arc: ring.Whole} }
+func (m *machine) Labs() []peer.Info                        { return nil }
 func (m *machine) Homes(ring.ID) []peer.Info                { return m.homes }
 func (m *machine) Doubt(peer.Time, ring.ID)                 {}
 func (m *machine) UploadRate() int64                        { return m.rate }

@@ -168,7 +168,7 @@ func (c choice) cost(s *seat) int {
 // A lab machine with room always is. A laptop is troubled only for readers that cannot serve each other.
 func (c choice) recruit(best *seat) *seat {
 	switch {
-	case best != nil && best.wired && c.cost(best) < bodyCost:
+	case best != nil && best.wired && c.cost(best) < bodyCost, c.now < c.slowUntil:
 		return nil
 	case best == nil && c.reader.named && c.request.proven > 0: // only the rest need cross
 		return nil

@@ -130,6 +130,9 @@ func (c *Campus) assign(now peer.Time, r request) {
 	}
 	c.halls.send(reader, source)
 	switch {
+	case source == nil && now < c.slowUntil && r.from.ID != c.Self.ID:
+		c.halls.leave(r.key, r.from.ID)
+		r.answer(now, answer{verdict: declined})
 	case source == nil:
 		r.answer(now, answer{verdict: cross})
 	case source.ID == c.Self.ID:
@@ -211,6 +214,7 @@ func (c *Campus) serveHave(now peer.Time, from peer.Identity, m have, _ rpc.Resp
 			h.reading[place].heard = now
 		} else {
 			c.noteHaving(now, from, m.lender, body)
+			c.dropErrand(now, body.key, h)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (c *Campus) relay(now peer.Time, r request) {
 	c.lend(now, r)
 	if !v.owed {
 		v.owed = true
-		c.Get(now, r.key)
+		v.release = c.Get(now, r.key)
 	}
 	if v.stage == unbegun { // the node is overloaded
 		v.End(now, false, func() {})

@@ -16,6 +16,7 @@ type notices struct {
 	reads    []read     // the latest last
 	moveAt   peer.Time  // when new homes are told of them, or zero
 	followed []blob.Key // have yet to be told in this pass
+	follows  bool       // any course, as the latest pass began
 	passes   int
 	dueAt    peer.Time
 }
@@ -87,6 +88,7 @@ func (c *Campus) nextFollowed(now peer.Time) []blob.Key {
 	}
 	if len(n.followed) == 0 {
 		n.followed = c.Followed()
+		n.follows = len(n.followed) > 0
 		n.passes++
 	}
 	pace := laterPace

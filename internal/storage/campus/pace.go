@@ -15,7 +15,7 @@ type pace struct {
 }
 
 const (
-	// A transfer crawls if it brings under leastStep bytes in a stepTime, unless it waits for others that fill the node's link.
+	// A transfer crawls if it brings under leastStep bytes in a stepTime, unless it waits for its node's other gets.
 	leastStep, stepTime = 256 << 10, 300 * time.Millisecond
 	// A reader cannot tell a full uplink from a home that drips on purpose. After maxCrawls it leaves one that may only read,
 	// and any other if under leastCrawl bytes have come.
@@ -24,18 +24,16 @@ const (
 
 // watch keeps the reader's seat, and has the home reconsider its source. It also finds a dead home.
 func (v *Visit) watch(now peer.Time) {
-	had := v.received()
+	had, others := v.fetch.Received(), v.fetch.OthersReceived()
 	v.Alarms.SetUnless(now+stepTime, func() bool { return v.stage == ended }, func(now peer.Time) {
-		if v.received()-had >= leastStep {
-			v.flowedAt = now
-		}
-		waits := !v.wired() && now-v.flowedAt <= stepTime
-		crawling := v.received()-had < leastStep && now-v.pace.servedAt >= stepTime && !waits
+		waits := !v.wired() && v.fetch.OthersReceived() > others
+		crawling := v.fetch.Received()-had < leastStep && now-v.pace.servedAt >= stepTime && !waits
 		v.watch(now)
 		v.noteStep(crawling)
+		v.hedge(now)
 		switch {
 		case v.stage == onCampus && !v.calling:
-			v.askHome(now, crawling)
+			v.askHome(now, crawling && !v.fetch.HasBetterOffer()) // or else it is about to leave
 		case v.stage == onRing && v.seated && v.home.ID != v.Self.ID:
 			v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), reading: true, bodies: []held{{key: v.key}}})
 		}
@@ -48,16 +46,9 @@ func (v *Visit) noteStep(crawling bool) {
 	if crawling && p.crawls < maxCrawls {
 		return
 	}
-	excused := v.home.ID == v.Self.ID || v.trusted && v.received()-p.beforeCrawls >= leastCrawl
+	excused := v.home.ID == v.Self.ID || v.trusted && v.fetch.Received()-p.beforeCrawls >= leastCrawl
 	if crawling && !excused {
 		v.noteBad(v.home.ID)
 	}
-	p.crawls, p.beforeCrawls = 0, v.received()
-}
-
-func (v *Visit) received() int64 {
-	if v.fetch == nil {
-		return 0
-	}
-	return v.fetch.Received()
+	p.crawls, p.beforeCrawls = 0, v.fetch.Received()
 }

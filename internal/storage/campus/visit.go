@@ -22,6 +22,11 @@ type Visit struct {
 	stage   stage
 	crossed func(peer.Time)
 
+	askHolders func(peer.Time)
+	hedged     bool      // it has called that
+	leaves     int       // how often it has left a source that was too slow
+	askedAt    peer.Time // when it turned to its present home
+
 	home    peer.Contact // the last one asked
 	seated  bool         // it waits to hear of the end
 	trusted bool         // it may store
@@ -44,8 +49,9 @@ type Visit struct {
 	askedLabs bool
 	labsLeft  int // that have yet to answer
 
-	errand    ring.ID // the member for whom it was begun, or zero
-	owed      bool    // it goes on for others, even if this node's clients leave
+	errand    ring.ID         // the member for whom it was begun, or zero
+	owed      bool            // it goes on for others, even if this node's clients leave
+	release   func(peer.Time) // takes that back
 	lent      bool
 	borrowers []request // that wait for the transfer to begin
 	miss      verdict   // what they are told if it never does
@@ -70,13 +76,14 @@ func (c *Campus) newVisit(key blob.Key) *Visit {
 }
 
 // Begin returns the visit of a new get, which must End it. It calls crossed, once, if the get is to go on with its other sources.
-func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, crossed func(peer.Time)) *Visit {
+// Before that it may call askHolders, whose offers the fetch holds back.
+func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, askHolders, crossed func(peer.Time)) *Visit {
 	v := c.visits[key]
 	if v == nil || v.stage != unbegun {
 		v = c.newVisit(key)
 	}
-	v.fetch, v.crossed, v.stage, v.miss = f, crossed, onCampus, missed
-	f.Began, f.Failed = v.began, v.failed
+	v.fetch, v.askHolders, v.crossed, v.stage, v.miss = f, askHolders, crossed, onCampus, missed
+	f.Since, f.Began, f.Failed, f.Hedge = now, v.began, v.failed, v.hedge
 	v.watch(now)
 	return v
 }
@@ -112,8 +119,8 @@ func (v *Visit) IsForOneOther() bool { return v.errand != 0 && len(v.borrowers) 
 // after which another get of the key may begin.
 func (v *Visit) End(now peer.Time, whole bool, done func()) {
 	v.stage = ended
-	if v.received() >= leastStep {
-		v.flowedAt = now
+	if v.hedged {
+		v.hedges--
 	}
 	if v.errand != 0 {
 		v.errands--
@@ -287,8 +294,8 @@ func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
 			v.hear(now, to, w.part, a, reply)
 		}
 	}
-	if w.part.seats() {
-		v.home, v.seated = to, v.seated && v.home == to
+	if w.part.seats() && v.home != to {
+		v.home, v.seated, v.askedAt = to, false, now
 	}
 	if to.ID == v.Self.ID && w.part == asHome {
 		v.receive(now, request{w, v.Self, func(now peer.Time, a answer) { heard(now, a, rpc.Reply{OK: true, From: v.Self}) }})
@@ -378,6 +385,6 @@ func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Durat
 
 // cross leaves the get to its other sources, with the bytes that it has.
 func (v *Visit) cross(now peer.Time) {
-	v.stage = onRing
+	v.stage, v.fetch.Hedge = onRing, nil
 	v.crossed(now)
 }

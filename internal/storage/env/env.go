@@ -59,6 +59,7 @@ type Overlay interface {
 	Keepers() peer.Keepers
 	KeepersVersion() uint64
 	Homes(position ring.ID) []peer.Info
+	Labs() []peer.Info
 	Population() float64
 	Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found))
 	Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found))

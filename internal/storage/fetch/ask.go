@@ -99,6 +99,7 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 			f.Advance(now)
 		}
 	})
+	f.late = f.late || f.Hedge != nil
 	f.ranked = placement.Rank(f.key, keepers, nil, 2*placement.Copies)
 	likely := f.ranked[:min(len(f.ranked), placement.Copies)]
 	distance := func(k peer.Info) time.Duration {

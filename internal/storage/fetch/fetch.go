@@ -21,6 +21,10 @@ type Fetch struct {
 	Began func(peer.Time)
 	// Failed is told of each source from Borrow that a transfer has given up.
 	Failed func(now peer.Time, id ring.ID, fault env.Fault)
+	// Hedge is set while the owner has sources of its own to Borrow. Offers are then held back, and it is called at each Advance.
+	Hedge func(peer.Time)
+	// Since is when a client began to wait.
+	Since peer.Time
 	// Done is called once.
 	Done func(peer.Time, error)
 	// Hopeless has each silent node asked only twice, and nobody on a guess once holders are named.
@@ -54,10 +58,14 @@ func (f *Fetch) Advance(now peer.Time) { f.asks.Advance(now) }
 
 func (f *Fetch) advance(now peer.Time) {
 	f.widen(now)
+	if f.Hedge != nil {
+		f.Hedge(now)
+	}
 	switch {
+	case f.Over():
 	case f.transfer != nil:
 		f.reinforce(now)
-	case len(f.offers) > 0:
+	case len(f.offers) > 0 && f.Hedge == nil:
 		f.choose(now)
 	case len(f.asks.Expected()) == 0:
 		f.search(now)

@@ -37,11 +37,13 @@ type Fetcher struct {
 
 	secret  []byte
 	strikes map[ring.ID]strike
+	intake  int64
+	reach   int64 // the most that its gets can hope for together, in bytes a second
 }
 
 // New begins to serve.
 func New(parts Parts) *Fetcher {
-	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}}
+	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}, reach: 2 * goodRate}
 	n.secret = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Rand.Uint64()), n.Rand.Uint64())
 	for _, kind := range []rpc.Kind{rpc.Ask, rpc.Borrow} {
 		rpc.Handle(n.Calls, kind, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {

@@ -20,19 +20,21 @@ type moving struct {
 	sources    []candidate // of the transfer, that the fetch has asked
 	borrowed   []candidate // and those that it was given
 	successors []candidate // wait for the transfer to end
-	watched    bool
-	crawling   bool // the transfer is slow
-	yielding   bool // it was cancelled for a smaller offer, through no known fault of theirs
+	yielding   bool        // it was cancelled for a smaller offer, through no known fault of theirs
+	joinedAt   peer.Time   // when it last gained a source
 	attempts   int
 	received   int64 // by the transfers that have ended
+	counted    int64 // in the node's intake
+	pace
 }
 
 type candidate struct {
 	env.Source
 	afar bool // its bytes cross into this campus for this fetch
-	// Its offer was asked for because the transfer is slow, and has met a queue as well. So the campus's uplink is full,
-	// and a second source would only send some blocks twice.
+	// Its offer was asked for because the transfer is slow, and has met a queue as well. So the campus's uplink or this node's own link
+	// is full, and a second source would only send some blocks twice.
 	queued bool
+	spare  bool // it was asked for as a Hedge, like all the holders', and one of them will do
 }
 
 const (
@@ -43,15 +45,6 @@ const (
 	// maxAttempts is more sources than fail any honest fetch, one after another.
 	maxAttempts = 16
 )
-
-// A step is what a transfer must bring, again and again, if the offers that were held back are to stay so.
-type step struct {
-	bytes int64
-	time  time.Duration
-}
-
-// One is for a holder on this campus, and one for a source beyond a full uplink.
-var nearStep, queuedStep = step{512 << 10, 500 * time.Millisecond}, step{64 << 10, 300 * time.Millisecond}
 
 // Transferring reports whether bytes may be flowing.
 func (f *Fetch) Transferring() bool { return f.transfer != nil }
@@ -111,19 +104,44 @@ func (f *Fetch) Borrows(id ring.ID) bool {
 	return len(f.successors) == 0 && slices.ContainsFunc(f.borrowed, func(c candidate) bool { return c.ID == id })
 }
 
+// Lenders lists those of them that had the whole body.
+func (f *Fetch) Lenders() (ids []ring.ID) {
+	for _, c := range f.borrowed {
+		if !c.Arriving {
+			ids = append(ids, c.ID)
+		}
+	}
+	return ids
+}
+
+// HasBetterOffer reports whether others have offered the body, and at least half of those offers have met no queue.
+func (f *Fetch) HasBetterOffer() bool {
+	var prompt, queued int
+	for _, c := range f.offers {
+		switch {
+		case f.Borrows(c.ID), c.RTT == 0:
+		case c.queued:
+			queued++
+		default:
+			prompt++
+		}
+	}
+	return prompt >= max(queued, 1)
+}
+
 func (f *Fetch) take(now peer.Time, source env.Source) {
 	same := func(c candidate) bool { return c.ID == source.ID }
 	if slices.Contains(f.liars, source.ID) || slices.ContainsFunc(f.offers, same) || slices.ContainsFunc(f.sources, same) {
 		return
 	}
 	f.FirstOffer = cmp.Or(f.FirstOffer, now)
-	f.offers = append(f.offers, candidate{Source: source, afar: !source.Near, queued: f.late && f.metQueue(source)})
+	f.offers = append(f.offers, candidate{Source: source, afar: !source.Near, queued: f.late && f.metQueue(source), spare: f.Hedge != nil})
 }
 
 // metQueue goes by an offer's round trip, which is unknown if its question had to be repeated.
 func (f *Fetch) metQueue(source env.Source) bool {
 	const telling = 10 * time.Millisecond
-	return f.purpose == env.ForClient && !source.Near && (source.RTT == 0 || source.RTT > 2*f.n.Peers.OneWay(source.Campus)+telling)
+	return f.purpose == env.ForClient && (source.RTT == 0 || source.RTT > 2*f.n.Peers.OneWay(source.Campus)+telling)
 }
 
 // The ranks of sources.
@@ -165,10 +183,10 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 		}
 	}
 	f.attempts++
-	f.Size, f.watched, f.crawling, f.yielding = first.Size, false, false, false
+	f.Size, f.pace, f.yielding = first.Size, pace{}, false
 	f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first, f.transferred)
-	if f.keepsToCampus() {
-		f.watch(now, nearStep)
+	if f.purpose == env.ForClient {
+		f.watch(now)
 	}
 	f.reinforce(now)
 	if f.Began != nil {
@@ -178,30 +196,16 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 
 // keepsToCampus reports whether a client's body comes from a holder on this campus, and so need not cross at all.
 func (f *Fetch) keepsToCampus() bool {
-	return f.purpose == env.ForClient && len(f.sources) > 0 && f.sources[0].Near && !f.crawling
+	return f.purpose == env.ForClient && len(f.sources) > 0 && f.sources[0].Near && !f.behind && !f.crawling
 }
 
-// watch notices a transfer that crawls. The holder may be on a bad link, or drip on purpose.
-func (f *Fetch) watch(now peer.Time, least step) {
-	if f.watched {
+// reinforce adds the offers that are as good as the first, or all if the transfer is behind.
+func (f *Fetch) reinforce(now peer.Time) {
+	if f.Hedge != nil {
 		return
 	}
-	f.watched = true
-	t, had := f.transfer, f.transfer.Received()
-	moot := func() bool { return f.Over() || f.transfer != t }
-	f.n.Alarms.SetUnless(now+least.time, moot, func(now peer.Time) {
-		f.watched, f.crawling = false, t.Received()-had < least.bytes
-		if f.crawling {
-			f.Advance(now)
-		} else {
-			f.watch(now, least)
-		}
-	})
-}
-
-// reinforce adds the offers that are as good as the first, or all if the transfer crawls.
-func (f *Fetch) reinforce(now peer.Time) {
 	asGood := func(c candidate) bool { return len(f.sources) == 0 || f.rank(now, c) <= f.rank(now, f.sources[0]) }
+	needsMore := (f.behind || f.crawling) && len(f.sources) > 0 && now-f.joinedAt >= stepTime/2
 	var left []candidate
 	dissenters, smaller := 0, false
 	for _, c := range f.offers {
@@ -209,11 +213,11 @@ func (f *Fetch) reinforce(now peer.Time) {
 		case c.Size != f.Size:
 			dissenters++
 			smaller = smaller || c.Size < f.Size && asGood(c)
-		case c.afar && f.keepsToCampus():
-		case c.queued && !f.crawling && f.transfer.Received() > 0:
-			f.watch(now, queuedStep)
-		case asGood(c), f.crawling, f.late && f.rank(now, c) == engaged:
-			f.sources = append(f.sources, c)
+		case c.afar && f.keepsToCampus(), f.Borrows(c.ID):
+		case c.afar && c.queued && !f.crawling && f.transfer.Received() > 0:
+		case c.spare && len(f.sources) > 0 && !needsMore:
+		case asGood(c), f.behind, f.crawling, f.late && f.rank(now, c) == engaged:
+			f.sources, f.joinedAt = append(f.sources, c), now
 			f.transfer.Add(c.Source)
 			continue
 		}
@@ -234,6 +238,10 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	sources, borrowed, successors := f.sources, f.borrowed, f.successors
 	f.received = f.Received()
 	f.transfer, f.sources, f.borrowed, f.successors, f.Body = nil, nil, nil, nil, result.Body
+	if f.purpose == env.ForClient {
+		f.count()
+		f.learn(now, result.Err == nil && f.attempts+len(sources)+len(borrowed) > 2)
+	}
 	last := f.attempts >= maxAttempts && len(successors) == 0
 	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || last
 	for _, lender := range borrowed {

@@ -1,0 +1,78 @@
+package fetch
+
+import (
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+)
+
+// pace is how a client's transfer has done in its latest step.
+type pace struct {
+	behind     bool  // at this rate it will be late, though this node's link has room for more
+	wasBehind  bool  // in the step before, and it has not doubled its rate since
+	crawling   bool  // it has hardly moved
+	intake     int64 // bytes a second, of all the node's gets together
+	measuredAt peer.Time
+}
+
+const (
+	stepTime = 200 * time.Millisecond
+	// A get aims to end within aimTime, which leaves the rest of its two seconds for a change of source.
+	aimTime = 1200 * time.Millisecond
+	// At goodRate even 8 MB come in time. It is in bytes a second, as is crawlRate.
+	goodRate, crawlRate = 40e6 / 8, 200 << 10
+)
+
+// OthersReceived counts the bytes that this node's other gets have brought, up to each one's latest step.
+func (f *Fetch) OthersReceived() int64 { return f.n.intake - f.counted }
+
+// fills reports whether so many bytes in a time are about all that other sources could bring this node. They count in whole pieces.
+func (n *Fetcher) fills(bytes int64, in time.Duration) bool {
+	return float64(bytes+blob.PieceSize) >= min(goodRate, float64(n.reach)*2/3)*in.Seconds()
+}
+
+// IsBehind reports whether the transfer is too slow to be in time, and another source might do better.
+func (f *Fetch) IsBehind() bool { return f.transfer != nil && f.behind }
+
+// StaysBehind reports whether a step that has just ended shows that to be more than a pause.
+func (f *Fetch) StaysBehind(now peer.Time) bool {
+	return f.IsBehind() && len(f.successors) == 0 && f.wasBehind && f.measuredAt == now
+}
+
+// watch measures a client's transfer. Its source may be on a bad link, or drip on purpose.
+func (f *Fetch) watch(since peer.Time) {
+	n, t, had, before := f.n, f.transfer, f.Received(), f.n.intake
+	n.Alarms.SetUnless(since+stepTime, func() bool { return f.Over() || f.transfer != t }, func(now peer.Time) {
+		f.count()
+		step := (now - since).Seconds()
+		rate := float64(f.Received()-had) / step
+		isLate := float64(f.Size-f.Received()) > rate*(f.Since+aimTime-now).Seconds()
+		intake := int64(float64(n.intake-before) / step)
+		gains := float64(n.intake-before-2*blob.PieceSize) > 2*float64(f.intake)*step
+		f.pace = pace{
+			behind: isLate && !n.fills(n.intake-before, now-since), wasBehind: f.behind && !gains,
+			crawling: rate < crawlRate, intake: intake, measuredAt: now,
+		}
+		n.reach = max(n.reach, f.intake)
+		f.watch(now)
+		if f.behind || f.crawling {
+			f.Advance(now)
+		}
+	})
+}
+
+// count adds a client's new bytes to the node's intake.
+func (f *Fetch) count() {
+	received := f.Received()
+	f.n.intake, f.counted = f.n.intake+received-f.counted, received
+}
+
+// learn follows a client's transfer. If the body has come no faster for having had other sources, the limit is this node's own
+// link or its campus's, and later gets need not leave theirs at that rate.
+func (f *Fetch) learn(now peer.Time, hadOthers bool) {
+	if f.behind && hadOthers && f.intake > 0 {
+		f.n.reach = f.intake
+	}
+	f.n.reach = max(f.n.reach, int64(float64(f.received)/max(now-f.Since, stepTime/4).Seconds()))
+}
