@@ -41,12 +41,13 @@ func (r *Repairer) scrub(now peer.Time) {
 		s.next = keyset.FirstAt(ring.ID(r.Rand.Uint64()))
 	}
 	key := append(copies.Keys(s.next, 1), copies.Keys(blob.Key{}, 1)...)[0]
+	due := min(max(s.at, now-budget.Call), now) // neither the wait for a beat nor the hashing makes the cycle longer
 	s.next, s.at, s.owed = keyset.After(key), peer.Never, max(0, s.owed-1)
 	copies.Check(key, func(now peer.Time, _ bool) {
 		if s.checks++; s.checks%checksPerRecord == 0 {
 			s.Snapshot(r.Log.Append)
 		}
-		s.at = now + min(scrubCycle/time.Duration(copies.Len()+1), budget.Refresh/2)
+		s.at = min(due+scrubCycle/time.Duration(copies.Len()+1), now+budget.Refresh/2)
 		r.scrub(now)
 	})
 }
