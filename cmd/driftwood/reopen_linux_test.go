@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -191,5 +192,35 @@ func TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown(t *
 	status := succeed(t, s.program, "", "status", "--json", "--api", addr)
 	if _, err := os.Stat(file); err != nil && !strings.Contains(status, "vanished") {
 		t.Error("the copy stays beneath the mount")
+	}
+}
+
+func TestCopiesThatALateDiskRefusesAreServedAndHandedOver(t *testing.T) {
+	t.Parallel()
+	for _, dir := range []string{".", "store"} {
+		t.Run(dir, func(t *testing.T) {
+			m, data := oneCampus(t), []byte("put beneath the mounts")
+			m.restartAll(func(n *localnet.Node) error { return os.CopyFS(n.DataDir()+".disk", os.DirFS(n.DataDir())) })
+			holders := m.Nodes()
+			key := m.Put(holders[0], data).Key
+			for _, n := range holders {
+				disk := filepath.Join(n.DataDir()+".disk", dir)
+				m.mount(disk, disk)
+				m.must(unix.Mount("", disk, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY, ""))
+				m.mount(disk, filepath.Join(n.DataDir(), dir))
+			}
+			m.everywhere(holders, func(n *localnet.Node) error {
+				if status, err := n.Client.Status(t.Context()); err != nil || status.Store.Blobs > 0 && !slices.Contains(status.Troubles, "vanished") {
+					return fmt.Errorf("it has not seen the disk: %v", err)
+				}
+				return nil
+			})
+			m.everywhere(m.Grow(3, "--always-on"), func(n *localnet.Node) error {
+				if !m.holds(n, key) {
+					return errors.New("it lacks the copy")
+				}
+				return nil
+			})
+		})
 	}
 }

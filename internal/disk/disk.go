@@ -72,7 +72,7 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 	if string(text) != formatText {
 		// A full disk may keep the file as it is, if that still says the right thing. Or else it is written in place.
 		err := vfs.WriteFile(fsys, formatFile, []byte(formatText))
-		if err != nil && formatOf(string(text)) != Format && overwriteFormat(fsys) != nil {
+		if err != nil && !vfs.IsDamage(err) && formatOf(string(text)) != Format && overwriteFormat(fsys) != nil {
 			return nil, errors.Join(err, lock.Close())
 		}
 	}

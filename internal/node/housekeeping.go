@@ -141,6 +141,7 @@ func (h *housekeeper) mindManners() {
 	h.loop.enter(func(peer.Time) {
 		changed, h.resting = h.resting != why, why
 		h.core.Storage.Role.Resting, h.core.Storage.Role.Unreadable = why != "", dead
+		h.core.Storage.Role.Draining = h.drains || h.folder.store.ServesBuried()
 	})
 	if changed && why != "" {
 		h.log.Info("resting: not storing or serving for others", "why", why)

@@ -111,6 +111,7 @@ type Node struct {
 	accounting  accounting
 	bannedStubs map[blob.Key]bool
 	heard       peer.Time // when gossip last came, if ever
+	drains      bool      // at its operator's word
 	resting     string    // why
 	started     peer.Time
 }
@@ -264,7 +265,7 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 		n.run.bind(replaceRunFile(n.folder.fs))
 	}
 	n.journal.settleDoubt(restarted)
-	n.core.Storage.Role.Draining = left.draining
+	n.drains, n.core.Storage.Role.Draining = left.draining, left.draining
 	if err := n.restoreOrders(now); err != nil {
 		return err
 	}
@@ -315,7 +316,7 @@ func (n *Node) Drain() error {
 	if !n.config.Credential.MayStore && !n.folder.store.Empty() {
 		return errMayNotDrain
 	}
-	n.loop.enter(func(peer.Time) { n.core.Storage.Role.Draining = true })
+	n.loop.enter(func(peer.Time) { n.drains, n.core.Storage.Role.Draining = true, true })
 	return nil
 }
 
@@ -333,6 +334,9 @@ func (n *Node) shutDown() error {
 		defer close(done)
 		n.workers.Wait() // before the shelf, to which they give work
 		n.shelf.Close()
+		if copies := n.folder.store.Stranded(); copies > 0 {
+			n.log.Error("copies are left in the former data folder, and may be last ones: see \"A disk fails\" in docs/guide/recovery.md", "copies", copies)
+		}
 		closing = errors.Join(n.journal.Close(), n.orderFile.Close(), n.folder.close())
 	}()
 	if n.folder.fs.Wait(done) != nil { // which is as safe as a power cut. The folder stays claimed while anything is left to do

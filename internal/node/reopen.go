@@ -6,6 +6,7 @@ import (
 
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/journal"
+	"driftwood/internal/disk/store"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host/snapshot"
 	"driftwood/internal/peer"
@@ -62,7 +63,12 @@ func tryFolder(config Config) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.fs.SyncDir("."), f.close())
+	for _, name := range []string{journalFile, ordersFile} {
+		if _, unread := vfs.ReadFile(f.fs, name, 1); !vfs.IsDamage(unread) {
+			err = errors.Join(err, vfs.UnlessAbsent(unread))
+		}
+	}
+	return errors.Join(err, store.CheckFolder(f.fs), f.fs.SyncDir("."), f.close())
 }
 
 // Moved is closed once the data folder's path names another folder that the node can use, or the machine has been rolled back. Its user then calls Reopen.
@@ -90,7 +96,7 @@ type legacy struct {
 func (n *Node) Reopen(config Config) (*Node, error) {
 	left := legacy{folder: n.folder}
 	n.loop.enter(func(peer.Time) {
-		left.standing, left.members, left.draining = n.core.Storage.Standing(), n.core.Overlay.Remember(), n.core.Storage.Role.Draining
+		left.standing, left.members, left.draining = n.core.Storage.Standing(), n.core.Overlay.Remember(), n.drains
 	})
 	config.Listen = n.sockets.main.Addr()
 	_ = n.Close() // the old disk may fail at anything

@@ -112,3 +112,15 @@ func TestTheNextProcessKnowsWhichCopiesWereNotRescued(t *testing.T) {
 		t.Error("it has forgotten the copies")
 	}
 }
+
+func TestANodeDoesNotMoveToAFolderOnWhichItCouldNotStart(t *testing.T) {
+	f := newFleet(t)
+	for _, name := range []string{ordersFile, journalFile, "store"} {
+		config := f.config()
+		config.Disk, config.DataDir = nil, t.TempDir()
+		f.must(tryFolder(config), os.Symlink(name, filepath.Join(config.DataDir, name)))
+		if tryFolder(config) == nil {
+			t.Errorf("it would move, though %s cannot be opened", name)
+		}
+	}
+}

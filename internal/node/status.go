@@ -34,8 +34,8 @@ func (n *Node) Status() (status client.Status) {
 	n.loop.enter(func(now peer.Time) {
 		ring, storage := n.core.Overlay.Status(), n.core.Storage.Stats()
 		status = client.Status{
-			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.core.Storage.Voting(), Resting: n.resting, Draining: n.core.Storage.Role.Draining,
-			Drained: n.core.Storage.Drained() && !n.accounting.unaware && n.folder.store.Empty(),
+			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.core.Storage.Voting(), Resting: n.resting, Draining: n.drains,
+			Drained: n.drains && n.core.Storage.Drained() && !n.accounting.unaware && n.folder.store.Empty(),
 			Round:   ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:      n.describeAll(ring.Successors),
 			Predecessors:    n.describeAll(ring.Predecessors),
@@ -166,7 +166,7 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 			"mend the disk, or delete those that the log names once `driftwood where` finds each on three other machines", files)
 	}
 	if files := n.folder.store.Stranded(); files > 0 {
-		add("vanished", "%d copies have yet to come from the former data folder, which only this process may be able to read: do not kill it, and see that the store has room", files)
+		add("vanished", "%d copies have yet to come from the former data folder, which only this process may be able to read: do not kill it, and see that the store has room and takes writes", files)
 	} else if files := n.folder.store.Unaccounted(); files > 0 {
 		add("vanished", "%d copies have gone from the store, and a drain waits until three other machines are found to have each: if `driftwood health` misses blobs, "+
 			"mount this machine's disk or put the files back (after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT); "+

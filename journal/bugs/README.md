@@ -14,6 +14,7 @@
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)
 - [A cut-off campus could not open by name what its lab followed](a-cut-off-campus-cannot-name-what-it-follows.md)
 - [A cut-off campus missed copies that its labs had](a-cut-off-campus-missed-its-own-copies.md)
+- [A damaged inode stopped a node](a-damaged-inode-stopped-a-node.md)
 - [One dead lab slowed every read by name](a-dead-lab-slowed-reads-by-name.md)
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
@@ -51,6 +52,7 @@
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
+- [A late disk that took no copy hid those beneath it](a-late-disk-without-room.md)
 - [A late mount made a node delete its whole store](a-late-mount-deleted-the-store.md)
 - [A node went back an edition when its disk was mounted late](a-late-mount-went-back-an-edition.md)
 - [A keeper fetched a lecture twice](a-lecture-was-fetched-twice.md)
@@ -379,6 +381,7 @@
 - [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
 - [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
 - [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
+- [The advice on restores let the only copies go](the-advice-on-restores-lost-blobs.md)
 - [The API dropped what it did not understand](the-api-dropped-what-it-did-not-understand.md)
 - [Where a witness's proof runs out (open)](the-bounds-of-a-witness.md)
 - [The cache took the inodes that the store needed](the-cache-took-the-stores-inodes.md)
@@ -392,6 +395,7 @@
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
 - [The page let in a name of another case](the-page-let-in-another-case.md)
 - [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)
+- [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
 - [Two crashes at night stop all puts and 404s (open)](two-crashes-at-night-stop-puts.md)

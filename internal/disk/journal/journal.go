@@ -58,6 +58,9 @@ func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, dam
 	if errors.Is(err, fs.ErrNotExist) {
 		j.replace = true
 		return j, 0, nil
+	} else if vfs.IsDamage(err) {
+		j.gone, j.damaged = true, true
+		return j, 1, nil // at least
 	} else if err != nil {
 		return nil, 0, err
 	}

@@ -14,9 +14,10 @@ import (
 // A stranded copy lies in a folder that the path no longer names.
 // Its rescue does not delete it: nothing proves that the store's file of that name is not a second view of the same one.
 type stranded struct {
-	fs   *vfs.Watchdog
-	name string
-	size int64
+	fs     *vfs.Watchdog
+	name   string
+	size   int64
+	served bool // it could not be fetched, and counts as a copy where it lies
 }
 
 // Inherit notes the copies of a store that this one takes the place of, for Rescue. Until then they count as vanished.
@@ -29,6 +30,7 @@ func (s *Store) Inherit(old *Store) {
 		s.SetVanished(key, true)
 	}
 	for key, c := range old.stranded {
+		c.served = false
 		s.strand(key, c, false)
 	}
 	for key, files := range old.buried {
@@ -36,11 +38,16 @@ func (s *Store) Inherit(old *Store) {
 			s.strand(key, c, true)
 		}
 	}
+	own := func(key blob.Key, size int64) {
+		if !old.stranded[key].served {
+			s.strand(key, stranded{fs: from, name: fileName(key, size), size: size}, covered)
+		}
+	}
 	for key, size := range old.aside {
-		s.strand(key, stranded{from, fileName(key, size), size}, covered)
+		own(key, size)
 	}
 	for key, size := range old.sizes {
-		s.strand(key, stranded{from, fileName(key, int64(size)), int64(size)}, covered)
+		own(key, int64(size))
 	}
 }
 
@@ -64,6 +71,7 @@ func (s *Store) Stranded() int {
 }
 
 // Rescue brings the stranded copies into the store, and tells of each. One that finds no room, or cannot be read, waits for the next call.
+// If it is buried, it is served meanwhile.
 // It cannot be called off, since a later process may be unable to go on with it. Calls must not overlap.
 func (s *Store) Rescue(rescued func(blob.Key)) {
 	s.followMounts()
@@ -75,17 +83,20 @@ func (s *Store) Rescue(rescued func(blob.Key)) {
 		if c.fs.Hangs() || s.fs.CheckPath() != nil {
 			continue
 		}
-		err := s.Check(key)
-		if err != nil {
+		var err error
+		if c.served || s.Check(key) != nil {
 			err = c.fs.Do(func() error { return s.copyIn(key, c) })
 		}
-		if err == nil {
+		switch {
+		case err == nil:
 			s.SetVanished(key, false)
 			rescued(key)
-		} else if errors.Is(err, spool.ErrCorrupt) {
+		case errors.Is(err, spool.ErrCorrupt):
 			s.mu.Lock()
 			delete(s.stranded, key)
 			s.mu.Unlock()
+		case s.serveBuried(key):
+			rescued(key)
 		}
 	}
 }

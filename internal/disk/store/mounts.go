@@ -55,7 +55,7 @@ func (s *Store) noteBuried(covered []vfs.FS) {
 		return from.List(".", func(name string) {
 			if key, size, ok := disk.ParseCopyName(name); ok {
 				_ = s.Touch(key) // the index may still count the file that has been covered
-				s.strand(key, stranded{from, name, size}, true)
+				s.strand(key, stranded{fs: from, name: name, size: size}, true)
 			}
 		}) == nil
 	})
@@ -66,6 +66,45 @@ func (s *Store) IsBuried(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.buried[key]) > 0
+}
+
+// serveBuried counts a copy where it lies, so that readers and repair can have it. It reports whether that is news.
+func (s *Store) serveBuried(key blob.Key) bool {
+	defer s.lockName(key)()
+	s.mu.Lock()
+	c, waits := s.stranded[key]
+	isNews := waits && !c.served && len(s.buried[key]) > 0
+	if c.served = true; isNews {
+		s.stranded[key] = c
+	}
+	s.mu.Unlock()
+	if isNews {
+		s.index(key, c.size, 0)
+	}
+	return isNews
+}
+
+// ServesBuried reports whether any copy is served so. A later process may be unable to, so the node must hand it over.
+func (s *Store) ServesBuried() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, c := range s.stranded {
+		if _, counts := s.sizes[key]; counts && c.served {
+			return true
+		}
+	}
+	return false
+}
+
+// open opens a copy's file, wherever it is served from.
+func (s *Store) open(key blob.Key, size int64) (vfs.File, error) {
+	s.mu.Lock()
+	c := s.stranded[key]
+	s.mu.Unlock()
+	if c.served {
+		return c.fs.Open(c.name)
+	}
+	return s.fs.Open(fileName(key, size))
 }
 
 // deleteBuried needs the name locked, since a buried file may be a second view of the store's own.

@@ -111,6 +111,9 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	return s, nil
 }
 
+// CheckFolder returns nil if Open could list the copies. It changes nothing.
+func CheckFolder(fsys vfs.FS) error { return vfs.UnlessAbsent(fsys.List(dir, func(string) {})) }
+
 // Size reports whether there is a copy, without touching the disk.
 func (s *Store) Size(key blob.Key) (int64, bool) {
 	s.mu.Lock()
@@ -287,7 +290,7 @@ func (s *Store) inspect(key blob.Key, c check) error {
 }
 
 func (s *Store) look(key blob.Key, size int64, c check) error {
-	file, err := s.fs.Open(fileName(key, size))
+	file, err := s.open(key, size)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.missed.Store(true)
 		if err := s.checkMount(); spool.Passes(err) {
@@ -386,7 +389,9 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 	delete(s.aside, key)
 	s.unstick(key)
 	delete(s.vanished, key)
-	delete(s.stranded, key)
+	if !s.stranded[key].served {
+		delete(s.stranded, key)
+	}
 	delete(s.slow, key)
 }
 

@@ -100,6 +100,7 @@ func (w *Writer) publish() error {
 		s.release(w)
 		return err
 	}
+	s.SetVanished(w.key, false)
 	s.index(w.key, w.size, disk.Footprint(w.size))
 	return nil
 }

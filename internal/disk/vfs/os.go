@@ -206,6 +206,8 @@ func (o osFS) Lock() (io.Closer, error) {
 		if readOnly, failed := o.root.Open(LockFile); failed == nil {
 			file, err = readOnly, nil
 		}
+	} else if IsDamage(err) { // as it is for any other process
+		file, err = o.root.Open(".")
 	}
 	if err != nil {
 		return nil, err

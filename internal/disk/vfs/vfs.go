@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"runtime"
 	"syscall"
 
 	"driftwood/internal/host/fileid"
@@ -131,7 +132,10 @@ func CreateAnyway(fsys FS, name string) (File, error) {
 }
 
 // IsDamage reports whether an error says that the disk cannot give back what was written there.
-func IsDamage(err error) bool { return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) }
+func IsDamage(err error) bool {
+	const badMetadata = syscall.Errno(117) // EUCLEAN, which only Linux has
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || runtime.GOOS == "linux" && errors.Is(err, badMetadata)
+}
 
 // ListAnyway lists a directory of disposable files, which it makes if need be. A damaged one is renamed and made anew.
 // A node can do without it, so the only error is ErrLink, which the operator must hear of.

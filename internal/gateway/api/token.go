@@ -40,7 +40,7 @@ func LoadToken(dir string) (string, error) {
 	token := strings.TrimSpace(string(text))
 	if token == "" || !utf8.ValidString(token) || strings.ContainsFunc(token, unicode.IsControl) { // as a power cut may leave it
 		token = rand.Text()
-		if err := os.WriteFile(path, []byte(token+"\n"), 0o600); err != nil && !errors.Is(err, syscall.EROFS) {
+		if err := os.WriteFile(path, []byte(token+"\n"), 0o600); err != nil && !errors.Is(err, syscall.EROFS) && !vfs.IsDamage(err) {
 			return "", fmt.Errorf("cannot keep the API's token: %w", err)
 		}
 	}
