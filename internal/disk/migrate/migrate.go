@@ -50,6 +50,9 @@ func Open(fsys vfs.FS, restore func(record []byte)) (*Replayer, error) {
 		}
 		t.unmarkedWriteOff = t.unmarkedWriteOff || order.Kind == member.LegacyWriteOff
 	})
+	if vfs.IsDamage(err) { // which loses the orders, as a bad sector would
+		err = nil
+	}
 	return &Replayer{translator: t, restore: restore}, err
 }
 
