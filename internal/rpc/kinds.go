@@ -55,6 +55,8 @@ const (
 	Statement             // your histories, for a write-off's roll call
 	Attend                // I am a guest, and this is where your roll call finds me
 	Stock                 // as a lab machine of our campus: have you this body, or notes under its label?
+	CallUp                // have the members on this arc bring their old records to the keepers
+	Bring                 // pull my records of this span, which I once kept
 
 	kinds
 )
@@ -171,5 +173,7 @@ var rules = [kinds]rule{
 	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Statement: {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Attend:    {mayAsk: keeper, mayAnswer: anybody},
+	CallUp:    {mayAsk: keeper, mayAnswer: anybody, class: Maintenance, work: sweeping},
+	Bring:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: long},
 	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief},
 }

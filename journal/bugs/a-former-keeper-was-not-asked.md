@@ -1,4 +1,4 @@
-# A former keeper that knew the key was not asked (open)
+# A former keeper that knew the key was not asked
 
 **How it shows** (simulated). Storm 51102035, at a8926124 and at 4089f070. Under a standing vouch, all 13 members of a list go back to old disks, and a blob that was put 21 s before gets 404.
 The operator's word was untrue. But the contract counts such a 404 apart only if every node that recorded the key is silent, emptied or rolled back.
@@ -17,7 +17,7 @@ The founder, a laptop that had left the list and had been written off while it r
 - `authority vouch` first asks the keepers for their histories, and then for up to ten seconds the other machines that may store. It refuses if one holds a hand-off that a rebooted disk lacks, or has retired a list of which such disks are a quorum:
   `TestAVouchIsRefusedIfAFormerKeeperCanProveARestore`. The storms' judge fails a refusal where nothing was restored. Among tens of thousands of laptops that may store, it does not get round to all.
 
-**Why it stays under a standing vouch,** which has no command to ask. In the second row the restored keepers are, bit for bit, a network to which the tenth lab never came. These were weighed, and none was built.
+**A standing vouch** has no command to ask. In the second row the restored keepers are, bit for bit, a network to which the tenth lab never came. These were weighed, and dropped.
 
 | Option | Why not |
 |---|---|
@@ -26,7 +26,13 @@ The founder, a laptop that had left the list and had been written off while it r
 | Former keepers report when a vouch arrives | Under a standing vouch nothing arrives. |
 | No vouch brings 404s back | That is the side with no wrong answer, and it leaves the vouch without a use. |
 
-**What to try next.** Heirs that count only by a standing vouch could withhold their votes on reads until every member on the ring that may store has been asked. Each keeper would ask those between it and the next keeper,
-who then offer their old histories as they do after a write-off (`member.offer`), and the tree of `health` would tell when all have. The leader pulls a teller's keys even where it refuses its history. That was not attempted, so nothing here proves the bug beyond mending.
+**The fix** is a *call-up*. A standing vouch now lets heirs record keys and back proposals, but their hand-offs count for nothing, so a mass reboot leaves the usual gap.
+A leader that has such a gap has every member on the ring bring the records that it keeps no more to their leaders, and only then counts those heirs. Whoever hears of that retirement has the leader's keys.
+Requests go up one tree and down another, so leaders share the work. A second call-up follows 40 s later, since a young ring may lack members. A former keeper also brings its records unasked when it starts, wakes or sees a new keeper, at most twice a minute.
 
-The 404 needs an untrue vouch, and would be given just the same had the tenth lab been switched off. The judge is unchanged.
+We had meant to offer histories, as after a write-off. That would not do: the restored keepers' epochs soon overtake the former keeper's, whose history then looks outlived. Records alone are enough, and need no trust.
+
+**Cost.** Puts come back as soon as before. FIGURES
+A node that has records all round a large ring asks one leader after another, and all 404s wait for it. So they do for a member that may store and never finishes, until it is revoked or the operator vouches. No call-up was run among thousands.
+
+**Tests.** The second row's, `TestACallUpFindsAFormerKeeperAmongLaptopsAndReaders` and `TestAFormerKeeperThatMissedTheCallUpBringsItsRecordsOnItsReturn`. The case on real processes passes on three seeds. The judge is unchanged.

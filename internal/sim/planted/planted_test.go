@@ -56,7 +56,7 @@ var stormPlants = map[string]stormPlant{
 	"take a shorter log for a restart": {
 		[]bug{{"storage/keyindex/run.go", " && x.log.Appended() >= n.synced", ""}}, whole.SameRun, "data folders put back"},
 	"heed no standing vouch": {
-		[]bug{{"storage/quorum/orders.go", "(o.Standing || o.Vouched[run])", "o.Vouched[run]"}}, storm.PutsWork, "power cut of everybody"},
+		[]bug{{"storage/quorum/vote.go", "orders.allVouched || orders.Standing", "orders.allVouched && !orders.Standing"}}, storm.PutsWork, "power cut of everybody"},
 	"serve from the cache after a takedown": {
 		[]bug{{"core/orders.go", "n.config.Host.Ban(banned)", ""}}, whole.TakedownsHold, ""},
 	"keep a copy after a takedown": {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 )
@@ -154,10 +153,49 @@ func TestAVouchForRestoredDisksDeniesNothingThatAFormerKeeperOnTheirListsRemembe
 }
 
 func TestAVouchForRestoredDisksDeniesNothingThatAKeeperUnknownToThemRemembers(t *testing.T) {
-	known.Issue(t, "could have told it")
 	university(t, 9, 3, func(t *testing.T, s *storm) {
 		s.keepAsking(s.Machines, s.restoreAllButAFormerKeeper(false), 2*time.Minute)
 	})
+}
+
+// The judge excuses a 404 for as long as the ring may be young. A call-up does not need that.
+func TestACallUpFindsAFormerKeeperAmongLaptopsAndReaders(t *testing.T) {
+	university(t, 60, 3, func(t *testing.T, s *storm) {
+		blobs := s.restoreAllButAFormerKeeper(false)
+		s.enrol(40, whole.Spec{})
+		s.enrol(40, whole.Spec{Reader: true})
+		former := s.Machines[60].Process.Storage.Index
+		blobs = slices.DeleteFunc(blobs, func(b *whole.Blob) bool { _, known := former.Locate(b.Key); return !known })
+		s.denyNothing(t, s.Machines[:60], blobs)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+func TestAFormerKeeperThatMissedTheCallUpBringsItsRecordsOnItsReturn(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*storm, *whole.Machine) (back func()){
+		"off":    func(_ *storm, m *whole.Machine) func() { m.ShutDown(); return func() { m.Start() } },
+		"asleep": func(_ *storm, m *whole.Machine) func() { pause(m); return func() { resume(m) } },
+		"cut off": func(s *storm, m *whole.Machine) func() {
+			s.isolate([]*whole.Machine{m}, time.Hour)
+			return func() { s.end(s.undo[0]) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			university(t, 9, 3, func(t *testing.T, s *storm) {
+				blobs := s.restoreAllButAFormerKeeper(false)
+				back := leave(s, s.Machines[9])
+				s.Run(3 * time.Minute)
+				if err := s.answerOf(s.Machines[0].Get, s.NewBlob(1)); !errors.Is(err, env.ErrNotFound) {
+					t.Errorf("the call-up has not ended: %v", err)
+				}
+				s.mustPut(s.Machines[:9], 50)
+				back()
+				s.Run(whole.RingTime)
+				s.denyNothing(t, s.Machines, blobs)
+			})
+		})
+	}
 }
 
 func TestAVouchForRestoredDisksDeniesNothingAtTheFormerKeeperThatRemembersIt(t *testing.T) {

@@ -16,7 +16,10 @@ import (
 	"driftwood/internal/storage/quorum"
 )
 
-var errNoHolder = errors.New("no machine that holds the blob can be reached")
+var (
+	errNoHolder = errors.New("no machine that holds the blob can be reached")
+	errCallUp   = errors.New("this key's keepers have rebooted, and are still asking the other machines for records that they may lack")
+)
 
 // A search asks all of a key's keepers about it. It is the only way to a 404, and takes two proofs:
 //

@@ -168,6 +168,8 @@ func gapError(gap quorum.Gap) error {
 		return env.ErrGapAfterWriteOff
 	case quorum.GapAfterReboots:
 		return env.ErrGapAfterReboots
+	case quorum.GapUntilCallUp:
+		return errCallUp
 	}
 	return nil
 }

@@ -113,7 +113,7 @@ func FuzzRead(f *testing.F) {
 		var votes Tally
 		for _, m := range h.Pending() {
 			v := Vote{Member: m, History: h}
-			v.History = v.HandOff(Orders{Standing: len(message)%2 == 0}).Folded(1)
+			v.History = v.HandOff(Orders{allVouched: len(message)%2 == 0}).Folded(1)
 			votes.Add(v)
 		}
 		votes.Recorded()

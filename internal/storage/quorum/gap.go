@@ -14,6 +14,8 @@ type Gap uint8
 const (
 	// NoGap leaves a 404 to wait only for machines.
 	NoGap Gap = iota
+	// GapUntilCallUp is a GapAfterReboots under a standing vouch. The leader ends it by itself.
+	GapUntilCallUp
 	// GapAfterReboots says that some configuration's heirs could have been a quorum, with any members that are written off.
 	// Had their disks been restored they would say the same. The configuration stays active until a vouch retires it.
 	GapAfterReboots
@@ -42,13 +44,16 @@ func (t *Tally) Gap() (worst Gap) {
 	for _, c := range t.History.Active {
 		worst = max(worst, t.heard(c).gap(t.Orders))
 	}
+	if worst == GapAfterReboots && t.Orders.Standing {
+		return GapUntilCallUp
+	}
 	return worst
 }
 
 // afterVouch is the tally as it would be if the operator vouched for every reboot.
 func (t *Tally) afterVouch() *Tally {
 	after := *t
-	after.Orders.Standing = true
+	after.Orders.allVouched = true
 	return &after
 }
 
@@ -61,9 +66,9 @@ func (t *Tally) PutsAwaitVouch() bool {
 	return t.afterVouch().Recorded() || t.afterVouch().Told(next).MayOpen(next.ConfigID)
 }
 
-// HasUnvouched reports whether some heir has voted or handed off, and would count if it were vouched for.
+// HasUnvouched reports whether some heir has voted or handed off, and needs the operator's vouch to count.
 func (t *Tally) HasUnvouched() bool {
-	return slices.ContainsFunc(t.History.Active, func(c Config) bool { return t.heard(c).HandedOff != t.afterVouch().heard(c).HandedOff })
+	return !t.Orders.Standing && slices.ContainsFunc(t.History.Active, func(c Config) bool { return t.heard(c).HandedOff != t.afterVouch().heard(c).HandedOff })
 }
 
 // Reboot is a run that a vouch could name.

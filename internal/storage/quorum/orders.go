@@ -10,10 +10,13 @@ type Orders struct {
 	// Vouched is the runs, by their incarnations, that started on their machines' own latest disks. No other run has
 	// the same incarnation, not even one that starts from the same image. So a vouch says nothing of any later reboot.
 	Vouched map[uint32]bool
-	// Standing says that no disk is ever restored, so that every run counts as vouched for.
+	// Standing says that no disk is ever restored, so that every heir may record keys and back proposals.
+	// Its word proves no absence until a leader has called up the former keepers, and then vouches for it: see History.Vouched.
 	Standing bool
 	// Replaced is the date of the latest write-off that may replace a lost quorum of this partition: see roll.go.
 	Replaced int64
+
+	allVouched bool // to see what a vouch would change
 }
 
 // standIns returns those of some silent members of c that count as agreeing to a successor, because they are written off.
@@ -28,7 +31,7 @@ func (o Orders) standIns(c Config, silent Set) Set {
 
 // vouchesFor reports whether a run may stand for the member of c in some place. None may for one that is written off.
 func (o Orders) vouchesFor(run uint32, c Config, place int) bool {
-	return (o.Standing || o.Vouched[run]) && !o.Gone.Among(c).has(place) && !c.GivenUp.has(place)
+	return (o.allVouched || o.Vouched[run]) && !o.Gone.Among(c).has(place) && !c.GivenUp.has(place)
 }
 
 // MayVouchFor reports whether a run is not vouched for yet, and its machine has not been written off since.
@@ -77,6 +80,17 @@ func (c Config) vouched(o Orders) Config {
 		}
 	}
 	return c.merge(Config{HandedOff: members})
+}
+
+// Vouched counts the hand-offs of the heirs that some orders vouch for.
+func (h History) Vouched(o Orders) History {
+	return h.superseded(func(c Config) Config { return c.vouched(o) })
+}
+
+// AwaitsVouch reports whether a vouch for the heirs that have handed off would retire some configuration.
+func (h History) AwaitsVouch(o Orders) bool {
+	o.allVouched = true
+	return len(h.Vouched(o).Active) < len(h.Active)
 }
 
 // WriteOff stops waiting for the machines that the operator has given up. That leaves a gap for ever if they may have known

@@ -89,10 +89,12 @@ func (t *Tally) Has(id ring.ID) bool {
 // Len counts the votes.
 func (t *Tally) Len() int { return len(t.votes) }
 
-// count returns the members of c whose votes pass a test.
+// count returns the members of c whose votes on a write pass a test.
 func (t *Tally) count(c Config, test func(Vote) bool) (members Set) {
+	orders := t.Orders
+	orders.allVouched = orders.allVouched || orders.Standing
 	for _, v := range t.votes {
-		if member, _ := v.place(c, t.Orders); member != 0 && test(v) {
+		if member, _ := v.place(c, orders); member != 0 && test(v) {
 			members |= member
 		}
 	}

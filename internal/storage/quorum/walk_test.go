@@ -49,6 +49,7 @@ func newWalk(seed uint64, size int, m mistake, totals *walkTotals) *walk {
 	w.rollbacks, w.rashWriteOffs = !w.writeOffs || w.IntN(2) == 0, w.writeOffs && w.IntN(2) == 0
 	if m == "" && w.IntN(4) == 0 { // no disk is ever restored, and half of those networks say so
 		w.rollbacks, w.orders.Standing = false, w.IntN(2) == 0
+		w.orders.allVouched = w.orders.Standing // every call-up ends at once
 	}
 	w.backups = [][]run{slices.Clone(w.runs)}
 	w.cut()

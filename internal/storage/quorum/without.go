@@ -3,7 +3,7 @@ package quorum
 // Without tells how the configurations that have some member would fare if machines stopped. running are the runs that have just answered.
 // records says that the newest can still record keys, and retires that all can be retired with no word of the operator's.
 func (h History) Without(member Member, stops func(Member) bool, running []Member, o Orders) (records, retires bool) {
-	records, retires = true, true
+	records, retires, o.allVouched = true, true, o.Standing
 	for _, c := range h.Active {
 		if c.Settled() || !c.Includes(member) {
 			continue

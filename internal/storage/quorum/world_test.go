@@ -84,7 +84,7 @@ func writeOf(id ConfigID) int { return maxKeys + int(uint8(id.Nonce)) }
 
 // newWorld has a first configuration of the first few nodes, which every node knows.
 func newWorld(campuses string, members int, m mistake) *world {
-	w := &world{campuses: campuses, mistake: m, orders: Orders{Standing: m == heirsAsMembers}}
+	w := &world{campuses: campuses, mistake: m, orders: Orders{allVouched: m == heirsAsMembers}}
 	first := Config{ConfigID: ConfigID{Epoch: 1}}
 	for i, campus := range campuses {
 		w.runs = append(w.runs, run{Vote: Vote{Member: Member{ID: ring.ID(i), Campus: peer.Campus(campus)}}})

@@ -46,6 +46,7 @@ func (l *leader) decide(now peer.Time) {
 	l.writeOff()
 	pieces := slices.DeleteFunc(l.pieces(), l.skips)
 	l.count(pieces)
+	l.callUpFor(now, pieces)
 	next := l.nextConfig(pieces)
 	var replaceable, lost []piece
 	for _, p := range pieces {
@@ -118,7 +119,7 @@ func (l *leader) count(pieces []piece) {
 		if p.refuses() {
 			l.refusing += p.span.Len()
 		}
-		if !p.tally().Covered() {
+		if t := p.tally(); !t.Covered() || t.Gap() == quorum.GapUntilCallUp {
 			l.doubting += p.span.Len()
 		}
 		if p.awaitsVouch() {

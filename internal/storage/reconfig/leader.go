@@ -41,6 +41,7 @@ type leader struct {
 	standingBy bool
 
 	fetching   wait // for a history
+	callingUp  bool // see callUpFor
 	canvassing bool // its proposal is with the backers alone
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid

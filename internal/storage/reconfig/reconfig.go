@@ -26,13 +26,13 @@ import (
 // Reconfigurer is one node's part: as the leader of some partitions, and as a member of others.
 type Reconfigurer struct {
 	exchanger
-	leaders  []*leader
-	member   member
-	deputy   deputy
-	resets   int // of the index, that it has seen
-	stats    Stats
-	counted  bool                     // see Starting
-	standing map[int64]bool           // see vouch.go
+	leaders []*leader
+	member  member
+	deputy  deputy
+	resets  int // of the index, that it has seen
+	stats   Stats
+	counted bool // see Starting
+	standingVouch
 	searchAt peer.Time                // see maySearch
 	caller   ring.ID                  // of the latest roll call
 	guests   map[ring.ID]peer.Contact // that have come to this node's
@@ -57,7 +57,11 @@ func New(parts Parts) *Reconfigurer {
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.renewed = r.askAgain
 	r.deputy = deputy{unfit: map[ring.ID]peer.Time{}, restarts: map[ring.ID][2]peer.Time{}}
+	r.tasks, r.bringing.work = map[task]*rounds{}, func(now peer.Time, done func(peer.Time)) { r.bringFrom(now, 0, 0, done) }
+	r.pulled = map[pulled]bool{}
 	r.Puller.MayList = r.mayList
+	rpc.Handle(r.Calls, rpc.CallUp, r.serveCallUp)
+	rpc.Handle(r.Calls, rpc.Bring, r.serveBring)
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Reports, r.servePair)
 	rpc.Handle(r.Calls, rpc.Roll, r.serveRoll)
@@ -205,7 +209,7 @@ func (r *Reconfigurer) Settling(now peer.Time) bool {
 // Founding reports whether the node leads partitions that have yet to take their first put, as far as it knows.
 func (r *Reconfigurer) Founding() bool { return slices.ContainsFunc(r.leaders, (*leader).isFounding) }
 
-// Voting reports whether the node has its votes after a reboot: the configurations of its former runs wait for nobody, and this run
+// Voting reports whether the node has its votes after a reboot: the configurations of its former runs wait for nobody, nor for a call-up, and this run
 // is a member wherever the node keeps, unless a large configuration is complete without it.
 // The next machine can then reboot, or fail, at no more than its own cost.
 func (r *Reconfigurer) Voting() bool {
@@ -213,7 +217,7 @@ func (r *Reconfigurer) Voting() bool {
 	for _, run := range r.Index.In(partition.Everything) {
 		for _, c := range run.Value.History.Active {
 			concerned := r.Role.Ranges().At(run.First) != nil || run.Value.History.Awaits(self)
-			if concerned && !c.Settled() && slices.ContainsFunc(c.Members, self.HeirOf) {
+			if concerned && (!c.Settled() || r.Index.Orders.Standing) && slices.ContainsFunc(c.Members, self.HeirOf) {
 				return false
 			}
 		}

@@ -1,0 +1,113 @@
+package reconfig
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/wire"
+)
+
+// Restored keepers do not know who has kept their keys since the backup, and their epochs may have overtaken that one's.
+// So under a standing vouch a former keeper brings them its records, whatever the histories say:
+// at a call-up, and whenever it may have missed one.
+
+// A receipt answers rpc.Bring. With neither flag, the keeper is still pulling.
+type receipt struct{ taken, refused bool }
+
+func (m receipt) Write(w *wire.Writer) { w.Flags(m.taken, m.refused) }
+func (m *receipt) Read(r *wire.Reader) { r.Flags(&m.taken, &m.refused) }
+
+// bringTries is how often a list may fail to take some records, before it counts as out of reach.
+const bringTries = 6
+
+// bringFrom has the leaders pull this node's records of all that it does not keep, from a partition on.
+func (r *Reconfigurer) bringFrom(now peer.Time, from partition.ID, tries int, done func(peer.Time)) {
+	first, has := r.firstUnkept(from)
+	if !has {
+		done(now)
+		return
+	}
+	span := partition.Span{First: first, Last: r.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Last}
+	next := func(now peer.Time, m receipt, reply rpc.Reply) {
+		if !reply.OK || m.refused {
+			tries++
+		}
+		switch {
+		case !m.taken && tries < bringTries:
+			r.Alarms.Set(now+budget.Call, func(now peer.Time) { r.bringFrom(now, first, tries, done) })
+		case span.Last == partition.Everything.Last:
+			done(now)
+		default:
+			r.bringFrom(now, span.Last+1, 0, done)
+		}
+	}
+	take := func(now peer.Time, found directory.Located) {
+		if len(found.Keepers) == 0 {
+			next(now, receipt{}, rpc.Reply{})
+			return
+		}
+		to := leaderOf(found.Keepers[tries/2%len(found.Keepers):])
+		mine := r.compose(partition.LedFrom(first, found.Keepers[0].ID), nil)
+		span, mine.located, mine.runs = mine.span, keyset.Digest{}, []run{{Span: mine.span}}
+		rpc.Call(r.Calls, now, to.Contact, rpc.Bring, mine, next)
+	}
+	r.Ceiling.Bill(func() { r.Directory.Leader(now, first, take) })
+}
+
+// firstUnkept finds the next partition that this node has records of, though it is not on the preference list.
+func (r *Reconfigurer) firstUnkept(from partition.ID) (partition.ID, bool) {
+	for record := range r.Index.From(keyset.FirstAt(from.Start()), ring.Whole.Last) {
+		p := partition.Of(record.Key)
+		own := r.Role.Ranges().At(p)
+		if own == nil || own.Last == partition.Everything.Last {
+			return p, own == nil
+		}
+		return r.firstUnkept(own.Last + 1)
+	}
+	return 0, false
+}
+
+// pulled stands for keys that this node has had since its index got that serial. To search for the difference again would be dear.
+type pulled struct {
+	keys   keyset.Digest
+	serial uint32
+}
+
+// serveBring gives a member no more say than rpc.Publish does.
+func (r *Reconfigurer) serveBring(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {
+	switch theirs, ok := readReport(body, from, r.knownNear, nil); {
+	case !ok || r.Role.Ranges().At(theirs.span.First) == nil || r.Role.Ranges().At(theirs.span.Last) == nil:
+		respond(now, receipt{refused: true})
+	case r.pulled[pulled{theirs.keys, r.Index.Serial}]:
+		respond(now, receipt{taken: true})
+	case r.Puller.Pulling(from.Contact, theirs.span):
+		respond(now, receipt{})
+	default:
+		these := pulled{theirs.keys, r.Index.Serial}
+		r.Puller.Pull(now, theirs.source(from.Contact), true, func(now peer.Time, ok bool) {
+			if len(r.pulled) == maxFellows {
+				clear(r.pulled)
+			}
+			r.pulled[these] = ok
+			respond(now, receipt{ok, !ok})
+		})
+	}
+}
+
+// bringIfMissed brings the records unasked after a sleep, and once a keeper has come into view, since either may have been away.
+func (r *Reconfigurer) bringIfMissed(now peer.Time) {
+	view := r.Overlay.Keepers().List
+	r.mayHaveMissed = r.mayHaveMissed || now-r.awakeAt > budget.Call || slices.ContainsFunc(view, func(k peer.Info) bool { return !placement.Includes(r.lastView, k.ID) })
+	r.lastView, r.awakeAt = append(r.lastView[:0], view...), now
+	if r.mayHaveMissed && now >= r.bringAt {
+		r.mayHaveMissed, r.bringAt = false, now+budget.Refresh/2
+		r.join(now, &r.bringing, 0, func(peer.Time) {})
+	}
+}

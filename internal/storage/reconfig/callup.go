@@ -1,0 +1,184 @@
+package reconfig
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/wire"
+)
+
+// A call-up has every member on the ring bring its old records to their keepers (bring.go). It goes down a tree:
+// the first member of an arc answers for all of it, and divides the rest. Thousands of leaders may need one at once,
+// so their requests go up another tree, and each node on the way passes one on for all who have asked it.
+
+// A task is one node's part in a call-up.
+type task struct {
+	// last ends the arc that it answers for, from itself on.
+	last ring.ID
+	// If it answers for the whole ring instead, level is one more than its distance from the root.
+	level uint8
+}
+
+// A callUp asks for a round of a task that begins after the request. If that takes long, the reply is a ticket to ask again with.
+type callUp struct {
+	task
+	ticket
+}
+
+// A ticket is the number of a round. As a reply, zero says that the round is over.
+type ticket uint64
+
+func (m ticket) Write(w *wire.Writer) { w.Uvarint(uint64(m)) }
+func (m *ticket) Read(r *wire.Reader) { *m = ticket(r.Uvarint()) }
+func (m callUp) Write(w *wire.Writer) { w.U64(uint64(m.last)); w.U8(m.level); m.ticket.Write(w) }
+func (m *callUp) Read(r *wire.Reader) {
+	m.last, m.level = ring.ID(r.U64()), min(r.U8(), maxLevel)
+	m.ticket.Read(r)
+}
+
+const (
+	// An arc is divided in four on the way down, and sixteen are joined on the way up.
+	arcParts, levelBits, maxLevel = 4, 4, 5
+	// A node has a few tasks, and a few dozen callers for each.
+	maxTasks, maxCallers = 64, 1024
+)
+
+// rounds does one piece of work again and again, each time for all who have asked since it last began.
+type rounds struct {
+	work                 func(now peer.Time, done func(peer.Time))
+	wanted, begun, ended ticket
+	waiting              []waiter
+}
+
+type waiter struct {
+	ticket
+	done func(peer.Time)
+}
+
+// join calls done after a round: the one of an earlier ticket, or else the next. It returns that round's ticket.
+func (x *exchanger) join(now peer.Time, r *rounds, t ticket, done func(peer.Time)) ticket {
+	if t == 0 || t > r.begun {
+		t = r.begun + 1
+	}
+	if t <= r.ended {
+		done(now)
+		return t
+	}
+	if r.wanted == r.ended {
+		x.beginRound(now+budget.Answer, r)
+	}
+	r.wanted, r.waiting = max(r.wanted, t), append(r.waiting, waiter{t, done})
+	return t
+}
+
+func (x *exchanger) beginRound(at peer.Time, r *rounds) {
+	x.Alarms.Set(at, func(now peer.Time) {
+		r.begun++
+		r.work(now, func(now peer.Time) {
+			if r.ended++; r.wanted > r.ended {
+				x.beginRound(max(now, at+budget.Call), r)
+			}
+			waiting := slices.Clone(r.waiting)
+			r.waiting = slices.DeleteFunc(r.waiting, func(w waiter) bool { return w.ticket <= r.ended })
+			for _, w := range waiting {
+				if w.ticket <= r.ended {
+					w.done(now)
+				}
+			}
+		})
+	})
+}
+
+// callUpAll calls done once every member on the ring that answers, and may store, has brought its records since now.
+func (r *Reconfigurer) callUpAll(now peer.Time, done func(peer.Time)) {
+	r.askAbove(now, uint8(max(1, math.Log2(r.Overlay.Population())/levelBits)), done)
+}
+
+// askAbove leaves the whole ring to the first member that shares some leading bits with this one. At level 1, that is the root.
+func (r *Reconfigurer) askAbove(now peer.Time, level uint8, done func(peer.Time)) {
+	first := r.Self.ID &^ (ring.Whole.Last >> (levelBits * (level - 1)))
+	r.assign(now, ring.Arc{First: first, Last: r.Self.ID}, task{level: level}, done)
+}
+
+func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
+	switch {
+	case t.level > 1:
+		r.askAbove(now, t.level-1, done)
+	case t.level == 1:
+		r.assign(now, ring.Arc{First: r.Self.ID, Last: r.Self.ID}, task{last: r.Self.ID - 1}, done)
+	default:
+		one := rpc.Countdown(now, 1+arcParts, done)
+		r.join(now, &r.bringing, 0, one)
+		width := ring.ID(r.Self.ID.DistanceTo(t.last) / arcParts)
+		for i, after := ring.ID(arcParts), r.Self.ID; i > 0; i-- {
+			last := t.last - (i-1)*width
+			if last == after {
+				one(now)
+				continue
+			}
+			r.assign(now, ring.Arc{First: after + 1, Last: last}, task{last: last}, one)
+			after = last
+		}
+	}
+}
+
+// assign has the first member of an arc that answers, and may store, do a task. It calls done after that, or if there is none.
+func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(peer.Time)) {
+	var ask func(peer.Time, peer.Contact, ticket)
+	ask = func(now peer.Time, to peer.Contact, earlier ticket) {
+		rpc.Call(r.Calls, now, to, rpc.CallUp, callUp{t, earlier}, func(now peer.Time, round ticket, reply rpc.Reply) {
+			switch answered := reply.OK && reply.From.MayStore; {
+			case answered && round != 0, !answered && to.ID == r.Self.ID:
+				r.Alarms.Set(now+budget.Call, func(now peer.Time) { ask(now, to, round) })
+			case answered, to.ID == arc.Last:
+				done(now)
+			default:
+				r.assign(now, ring.Arc{First: to.ID + 1, Last: arc.Last}, t, done)
+			}
+		})
+	}
+	take := func(now peer.Time, found peer.Found) {
+		switch {
+		case !found.OK:
+			r.Alarms.Set(now+budget.Call, func(now peer.Time) { r.assign(now, arc, t, done) })
+		case arc.Contains(found.Owner.ID):
+			ask(now, found.Owner.Contact, 0)
+		case arc.Contains(r.Self.ID): // the ring has yet to show it
+			ask(now, r.Overlay.Self().Contact, 0)
+		default:
+			done(now)
+		}
+	}
+	r.Ceiling.Bill(func() { r.Overlay.Lookup(now, arc.First, false, take) })
+}
+
+func (r *Reconfigurer) serveCallUp(now peer.Time, from peer.Identity, m callUp, respond rpc.Respond) {
+	if !r.Self.MayStore {
+		respond(now, ticket(0))
+		return
+	}
+	if len(r.tasks) == maxTasks {
+		maps.DeleteFunc(r.tasks, func(_ task, its *rounds) bool { return its.wanted == its.ended })
+	}
+	if r.tasks[m.task] == nil && len(r.tasks) < maxTasks {
+		r.tasks[m.task] = &rounds{work: func(now peer.Time, done func(peer.Time)) { r.perform(now, m.task, done) }}
+	}
+	its, answered := r.tasks[m.task], false
+	if its == nil || len(its.waiting) >= maxCallers || !r.Budget.Grant(now, from.ID, budget.CallUps, 1) {
+		respond(now, ticket(math.MaxUint64))
+		return
+	}
+	answer := func(now peer.Time, round ticket) {
+		if !answered {
+			answered = true
+			respond(now, round)
+		}
+	}
+	round := r.join(now, its, m.ticket, func(now peer.Time) { answer(now, 0) })
+	r.Alarms.SetUnless(now+rollTime, func() bool { return answered }, func(now peer.Time) { answer(now, round) })
+}
