@@ -48,6 +48,7 @@ type Role struct {
 	Stable  bool  // it has proved to be a lab machine
 	Nightly bool  // it is off for some hours of every day
 	Failing bool  // its journal cannot be written, or it rests, so it only serves what it has
+	LeftOn  bool  // it is one of a few labs, but only since the others have closed for the night
 	Weight  uint8 // how much it attracts new copies, on a log scale; zero if it is nearly full
 }
 
@@ -68,13 +69,13 @@ func (i Info) Write(w *wire.Writer) {
 
 // Write appends two bytes.
 func (r Role) Write(w *wire.Writer) {
-	w.Flags(r.Keeper, r.Stable, r.Nightly, r.Failing)
+	w.Flags(r.Keeper, r.Stable, r.Nightly, r.Failing, r.LeftOn)
 	w.U8(r.Weight)
 }
 
 // ReadRole takes what Role.Write wrote.
 func ReadRole(r *wire.Reader) (role Role) {
-	r.Flags(&role.Keeper, &role.Stable, &role.Nightly, &role.Failing)
+	r.Flags(&role.Keeper, &role.Stable, &role.Nightly, &role.Failing, &role.LeftOn)
 	role.Weight = r.U8()
 	return role
 }

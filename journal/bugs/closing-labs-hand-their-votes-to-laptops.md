@@ -11,7 +11,9 @@
 **Cost.** Where just three stay on, the night's blobs have three copies until morning. If one of the three dies, calls fail until the laptops are drafted, under 20 s later.
 If the others had also been switched off only a minute into their hand-over, some absent keys still got 503 four minutes later. That was not traced, and did not happen after a whole hand-over (all simulated).
 
-**Still open.** A laptop that starts after the hand-over cannot tell a night from a small network, since labs that have resigned are in no view. Telling it needs a new field in the gossip.
-Laptops are also still drafted where the labs that stay on are too few, too full or on under three campuses, since their copies are needed. They would have to store without voting. Neither was tried.
+A laptop that starts after the hand-over cannot tell a night from a small network, since labs that have resigned are in no view. So those that stay on tell it, by a bit of their role.
+Up to two laptops [fill in](two-crashes-at-night-stop-puts.md) all the same.
 
-**Tests.** `TestLaptopsThatLeaveAtClosingTimeTakeNoVotesAlong` and `TestLaptopsStandInForALabThatDiesAtNight`. `TestLaptopsThatComeAfterTheHandOverTakeNoVotesAlong` is marked.
+**Still open.** Laptops are still drafted where the labs that stay on are too few, too full or on under three campuses, since their copies are needed. They would have to store without voting. That was not tried.
+
+**Tests.** `TestLaptopsThatLeaveAtClosingTimeTakeNoVotesAlong` and `TestLaptopsStandInForALabThatDiesAtNight`. So is `TestLaptopsThatComeAfterTheHandOverTakeNoVotesAlong`. `TestLaptopsTakeNoVotesAlongWhereLabsStayOnAtTwoCampuses` is marked.

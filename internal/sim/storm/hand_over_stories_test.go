@@ -99,7 +99,6 @@ func TestLaptopsThatLeaveAtClosingTimeTakeNoVotesAlong(t *testing.T) {
 }
 
 func TestLaptopsThatComeAfterTheHandOverTakeNoVotesAlong(t *testing.T) {
-	known.Issue(t, `\d+ of 20 puts are taken at night`)
 	s, staying, nightly := ringOfLabs(t, 18, 0, 7, 14)
 	each(nightly, s.openFor(placement.HandOver))
 	s.Run(time.Minute)
@@ -114,14 +113,13 @@ func TestLaptopsStandInForALabThatDiesAtNight(t *testing.T) {
 	each(nightly, s.openFor(placement.HandOver))
 	s.Run(placement.HandOver - time.Minute)
 	each(nightly, (*whole.Machine).CutPower)
-	s.demand(PutsWork, s.keepersNumber(3)())
+	s.demand(PutsWork, s.keepersNumber(5)()) // two laptops fill in, and no more
 	staying[1].Destroy()
 	s.Run(time.Minute)
 	s.mustServe()
 }
 
 func TestLaptopsStandInForTwoLabsThatDieAtNight(t *testing.T) {
-	known.Issue(t, `\d+ of 20 puts are taken after two deaths`)
 	s, staying, nightly := ringOfLabs(t, 18, 0, 7, 14)
 	s.enrol(9, whole.Spec{})
 	s.Run(time.Minute)
@@ -159,4 +157,14 @@ func TestAHandOverLeavesRoomForTheNightsPuts(t *testing.T) {
 		}
 	}
 	s.mustPut(staying, 3)
+}
+
+func TestLaptopsTakeNoVotesAlongWhereLabsStayOnAtTwoCampuses(t *testing.T) {
+	known.Issue(t, `\d+ of 20 puts are taken at night`)
+	s, _, nightly := ringOfLabs(t, 18, 0, 7, 12)
+	laptops := s.enrol(9, whole.Spec{})
+	s.Run(time.Minute)
+	each(nightly, s.openFor(placement.HandOver))
+	s.Run(30 * time.Second)
+	s.closeWith(t, nightly, laptops)
 }

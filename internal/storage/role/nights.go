@@ -3,6 +3,7 @@ package role
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -139,7 +140,7 @@ func labsIn(view peer.Keepers) (l labs) {
 }
 
 // onlyClosed reports whether labs are scarce just because some have closed, and the rest can do without them.
-// Laptops are then not drafted: they would outvote those that stay on, and go home together as the building closes.
+// Laptops are then not all drafted: they would outvote those that stay on, and go home together as the building closes.
 func (r *Role) onlyClosed(now peer.Time) bool {
 	view, day := r.env.Overlay.Keepers(), &r.draft.byDay
 	if left := labsIn(view); left.nightly >= day.nightly || left.staying < day.staying {
@@ -147,4 +148,30 @@ func (r *Role) onlyClosed(now peer.Time) bool {
 	}
 	day.closedAt = cmp.Or(day.closedAt, now)
 	return now-day.closedAt < placement.LongestWeekend && placement.StayersBearANight(view, r.env.Overlay.Population())
+}
+
+// hearsOfNight is onlyClosed for a node that has started since.
+func (r *Role) hearsOfNight() bool {
+	view := r.env.Overlay.Keepers()
+	return slices.ContainsFunc(view.List, func(k peer.Info) bool { return k.LeftOn }) && placement.StayersBearANight(view, r.env.Overlay.Population())
+}
+
+// fillIn has just so many laptops keep for the night that the keepers bear two crashes. That is two at most, who may
+// therefore also go home together. Each waits for a time of its own, and if too many come, those with the lowest ids stay.
+func (r *Role) fillIn(now peer.Time) {
+	d, self, others := &r.draft, r.env.Self.ID, 0
+	for _, k := range r.env.Overlay.Keepers().List {
+		if k.ID != self && !k.Nightly && (k.Stable || !d.fillsIn || k.ID < self) {
+			others++
+		}
+	}
+	wait := time.Duration(uint64(self) % uint64(time.Duration(1+r.env.Overlay.Population())*time.Second))
+	switch {
+	case r.Stable || others >= quorum.BearsTwoCrashes:
+		d.fillsIn, d.scarceFrom = false, 0
+	case d.fillsIn || d.scarceFrom != 0 && now-d.scarceFrom >= wait:
+		d.fillsIn, d.scarceFrom = true, 0
+	default:
+		d.scarceFrom = cmp.Or(d.scarceFrom, now)
+	}
 }

@@ -40,6 +40,8 @@ type Role struct {
 // draft is whether laptops must store, for want of stable machines.
 type draft struct {
 	needed, judged bool
+	fillsIn        bool // see fillIn
+	leftOn         bool // see peer.Role
 	hadPlenty      bool
 	firstRun       bool
 	isNew          bool      // in its first run, it has yet to see a keeper
@@ -113,10 +115,10 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	r.judgeClosing(now)
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest() && !r.Spared()
 	rests := r.Resting || r.Unreadable
-	wanted := (!rests || r.lastResort()) && (r.Stable || d.needed) && !r.HandedOver()
+	wanted := (!rests || r.lastResort()) && (r.Stable || d.needed || d.fillsIn) && !r.HandedOver()
 	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && wanted, Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {
-		r.keptAt, healthy = now, healthy && !rests
+		r.keptAt, healthy, next.LeftOn = now, healthy && !rests, d.leftOn && now-d.byDay.closedAt < placement.LongestWeekend
 		if next.Nightly, next.Failing = r.Stable && (r.Off != 0 || r.Closing), !healthy; healthy && r.env.Bodies.Writable() {
 			next.Weight = r.weigh(now)
 		}
@@ -176,14 +178,17 @@ func (r *Role) judgeScarcity(now peer.Time) {
 	d.judged, d.isNew = true, d.isNew && len(overlay.Keepers().List) == 0
 	stable := len(slices.DeleteFunc(slices.Clone(overlay.Keepers().List), func(k peer.Info) bool { return !k.Stable }))
 	filling := stable > d.stable // as it is while machines that started together find each other
-	d.stable = stable
+	d.stable, d.leftOn = stable, false
 	switch scarce := placement.StableScarce(overlay.Keepers(), overlay.Population(), r.env.Self.Campus, d.needed); {
 	case !scarce:
 		d.scarceFrom, d.hadPlenty, d.byDay = 0, true, labsIn(overlay.Keepers())
-		d.needed = d.needed && now < d.stayUntil
+		d.needed, d.fillsIn = d.needed && now < d.stayUntil, false
 	case d.needed:
 	case r.onlyClosed(now):
-		d.scarceFrom = 0
+		d.leftOn = r.Stable
+		r.fillIn(now)
+	case r.hearsOfNight():
+		r.fillIn(now)
 	case r.env.Peers.Congested(now):
 		d.scarceFrom = now // a node that is late does not trust its view, and is in no state to take on more
 	case first && stable == 0 && len(overlay.Keepers().List) > 0: // only laptops store
