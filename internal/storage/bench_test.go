@@ -134,8 +134,15 @@ func (h *host) Keepers() peer.Keepers {
 	return keepers
 }
 
-func (h *host) Lookup(now peer.Time, _ ring.ID, _ bool, done func(peer.Time, peer.Found)) {
-	done(now, peer.Found{})
+// Lookup finds owners, but no keepers.
+func (h *host) Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found)) {
+	owner := h
+	for _, other := range h.hosts {
+		if target.DistanceTo(other.self.ID) < target.DistanceTo(owner.self.ID) {
+			owner = other
+		}
+	}
+	done(now, peer.Found{OK: !withWindow, Owner: owner.Self()})
 }
 
 func (h *host) Search(now peer.Time, _ ring.ID, done func(peer.Time, peer.Found)) {

@@ -40,7 +40,7 @@
 - [A followed course could not be listed on a slow link](a-followed-course-could-not-be-listed.md)
 - [A follower kept the first keepers of a mass start](a-follower-kept-the-first-keepers.md)
 - [A form that was cut short was published](a-form-cut-short-was-published.md)
-- [A former keeper that knew the key was not asked (open)](a-former-keeper-was-not-asked.md)
+- [A former keeper that knew the key was not asked](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A get that waited behind its node's other gets was refused](a-get-behind-its-nodes-others-was-refused.md)
@@ -398,7 +398,7 @@
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
-- [Two crashes at night stop all puts and 404s (open)](two-crashes-at-night-stop-puts.md)
+- [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)
 - [Two fetches into one folder left a mix of editions](two-fetches-left-a-mixed-folder.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
