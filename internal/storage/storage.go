@@ -223,6 +223,9 @@ func (n *Node) planBeat(now peer.Time) (period time.Duration) {
 
 // Receive implements peer.Layer.
 func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) {
+	if len(message) > 0 {
+		n.Index.NoteAlive(from.ID)
+	}
 	n.env.Calls.Receive(now, from, message)
 }
 
@@ -252,6 +255,10 @@ func (n *Node) Found(now peer.Time, key blob.Key) {
 func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	n.reconfig.WriteOff(now, id, issued)
 	n.partners.WriteOff(id, issued)
+	// The order may have been long on its way. But the dead stay in a view for a while.
+	if seenAt := n.directory.SeenAt(now, id); seenAt != 0 && n.env.Wall(now).Add(seenAt-now-2*budget.Settle).UnixMilli() > n.Index.Orders.Gone[id] {
+		n.Index.NoteAlive(id)
+	}
 	if n.env.Wall(now).Sub(issued) < time.Hour {
 		n.repair.RecordAnew()
 	}

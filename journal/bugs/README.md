@@ -169,6 +169,7 @@
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
 - [An old list of members passed for the original](an-old-list-of-members-passed-for-the-original.md)
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
+- [An old write-off undid a withdrawal](an-old-write-off-undid-a-withdrawal.md)
 - [An older fetch undid a newer one](an-older-fetch-undid-a-newer-one.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)

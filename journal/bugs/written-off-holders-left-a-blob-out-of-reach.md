@@ -7,7 +7,7 @@
 **Fix.** A keeper that names a holder also says whether it was written off, and has not been seen since. A get does not wait for a holder of which all say so. Older nodes never say so, and ignore the flag.
 The order alone would not do: machines that were restored are written off and go on running, and a later pause of theirs is no loss.
 
-**Cost.** None on the wire. Keepers forget whom they have seen when they restart, so if all of them do, they take a silent machine that was ever written off for gone.
+**Cost.** None on the wire. Keepers forgot whom they had seen when they restarted, which was [a bug](an-old-write-off-undid-a-withdrawal.md).
 
 **Test.** `TestABlobIsLostOnceItsSilentHoldersAreWrittenOff` in `internal/storage`.
 

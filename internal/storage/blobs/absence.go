@@ -95,9 +95,8 @@ func (s *search) soFar() error {
 
 // missesALab reports whether a keeper that has not been written off is silent. It may have a copy that the record does not name.
 func (s *search) missesALab() bool {
-	orders := s.Index.Orders
 	isMissed := func(k peer.Contact) bool {
-		return !s.poll.tally.Has(k.ID) && orders.Gone[k.ID] == 0 && !orders.Revoked[k.ID]
+		return !s.poll.tally.Has(k.ID) && !s.Index.IsGivenUp(k.ID)
 	}
 	return slices.ContainsFunc(s.poll.lost, isMissed) || slices.ContainsFunc(s.poll.named, isMissed)
 }

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -98,8 +97,7 @@ func (a *audit) mayReturn(named []ring.ID) bool {
 		}
 	}
 	inView := func(id ring.ID) bool { _, is := a.Directory.InView(id); return is }
-	// Nobody misses the rest, so nobody has heard one of them since its write-off.
-	isAwaited := func(id ring.ID) bool { return !a.answers(id) && !a.isGivenUp(id, time.Time{}) }
+	isAwaited := func(id ring.ID) bool { return !a.answers(id) && !a.Index.IsGivenUp(id) }
 	return slices.ContainsFunc(a.silent, inView) || slices.ContainsFunc(named, isAwaited)
 }
 

@@ -56,14 +56,17 @@ type Index struct {
 	states  partition.Map[State]
 	rulings partition.Map[Ruling]
 	brought brought
+
+	survivors survivors
 }
 
 // New returns an empty index, which the log then restores.
 func New(e *env.Env, log *wal.Log) *Index {
-	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}}
+	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}, survivors: survivors{}}
 	x.Orders = quorum.Orders{Gone: quorum.WriteOffs{}, Revoked: map[ring.ID]bool{}, Vouched: map[uint32]bool{}}
 	x.Latest.records = &x.records
 	log.Attach(x)
+	log.Attach(x.survivors)
 	return x
 }
 

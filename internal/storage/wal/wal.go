@@ -28,9 +28,10 @@ const (
 	History   Kind = 12 // of package keyindex
 	Forgotten Kind = 13 // of package keyindex
 	Partner   Kind = 14 // of package partners
+	Survivor  Kind = 15 // of package keyindex
 )
 
-var kinds = []Kind{position, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner}
+var kinds = []Kind{position, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor}
 
 const (
 	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.
