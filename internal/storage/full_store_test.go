@@ -41,8 +41,13 @@ func TestOnePublisherCannotFillTheStores(t *testing.T) {
 }
 
 func TestFourthCopiesMakeWayForThirdOnes(t *testing.T) {
-	known.Issue(t, "have under three copies")
-	b := benchOf(15, 3)
+	for _, labs := range []int{15, 10, 6, 5} {
+		t.Run(fmt.Sprint(labs, " labs"), func(t *testing.T) { loseTwoOfAFullFleet(t, labs) })
+	}
+}
+
+func loseTwoOfAFullFleet(t *testing.T, labs int) {
+	b := benchOf(labs, 3)
 	each(b.hosts, func(h *host) { h.env.Bodies = smallStore{h} })
 	b.run(time.Minute)
 	var keys []blob.Key
@@ -58,6 +63,9 @@ func TestFourthCopiesMakeWayForThirdOnes(t *testing.T) {
 	b.run(10 * time.Second)
 	if b.switchOff(2); 3*len(keys) > 100*len(b.hosts) {
 		t.Fatalf("there is no room for three copies of %d blobs", len(keys))
+	}
+	if 4*len(keys) < 60*labs {
+		t.Fatalf("only %d puts were taken", len(keys))
 	}
 	b.run(2 * time.Minute)
 	if blobs := b.health().Blobs; blobs.OneCopy+blobs.TwoCopies > 0 {

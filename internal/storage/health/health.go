@@ -115,7 +115,7 @@ func (s *Service) describe(now peer.Time, a *audit) Sum {
 	own := Campus{ID: s.Self.Campus, Name: s.Self.CampusName, Keepers: 1, Used: used, Limit: limit}
 	own.Versions = Groups{{Name: machine.Version, Count: 1}}
 	sum := Sum{Campuses: []Campus{own}, RefusingPuts: int64(waits.RefusingPuts), InDoubt: int64(waits.InDoubt), AwaitingVouch: int64(waits.AwaitingVouch)}
-	if limit-used < min(lecturePart, limit/2) || limit == 0 || !s.Bodies.Writable() {
+	if limit -= s.Partners.Reserve(limit); limit-used < min(lecturePart, limit/2) || limit == 0 || !s.Bodies.Writable() {
 		machine.Troubles = append(machine.Troubles, NoRoom)
 	}
 	sum.Troubles = s.troubles(machine.Troubles)

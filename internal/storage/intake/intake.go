@@ -91,7 +91,7 @@ func (l *load) add(sender ring.ID, size int64, change int) {
 	if l.senders[sender] += change; l.senders[sender] == 0 {
 		delete(l.senders, sender)
 	}
-	l.count, l.bytes = l.count+change, l.bytes+int64(change)*size
+	l.count, l.bytes = l.count+change, l.bytes+int64(change)*max(size, placement.Block)
 }
 
 // admits lets a sender that has under an even share go beyond the bound, since those that fill it may send nothing on purpose.
@@ -265,7 +265,7 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
 // refusal is Stored if there is none.
 func (n *Intake) refusal(r Request) Receipt {
 	used, limit := n.Bodies.Space()
-	if r.Reason == placement.Night { // those that are on their way could fill the room that it must leave
+	if !r.Purpose().Class().AtRisk() { // those that are on their way could fill the room that it must leave
 		for _, l := range n.loads {
 			used += l.bytes
 		}
@@ -275,7 +275,7 @@ func (n *Intake) refusal(r Request) Receipt {
 		return Banned
 	case !n.Role.TakesCopies():
 		return NotKeeper
-	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit)):
+	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit, n.Partners.Reserve(limit))):
 		return NoRoom
 	}
 	return Stored

@@ -226,6 +226,11 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 	return false, 0
 }
 
+// Reserve is placement.Reserve for a store of some size near this node. Partners count though they are closed for the night.
+func (t *Table) Reserve(limit int64) int64 {
+	return placement.Reserve(limit, max(len(t.list)+1, len(t.Overlay.Keepers().List)))
+}
+
 // LatelyLost counts the partners that have fallen silent in the last five minutes, as of the last beat.
 func (t *Table) LatelyLost() int { return t.lost }
 

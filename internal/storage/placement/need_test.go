@@ -264,7 +264,7 @@ func TestAMachineIsAsleepOnlyWithThoseThatShareItsHabit(t *testing.T) {
 // Campuses c and d may have been lost.
 func TestAStoreThatIsNineTenthsFullTakesACopyOfABlobWithTwoAwake(t *testing.T) {
 	need := NeedOf(copiesFrom("a:nightly b:nightly c:asleep d:asleep"), ChoiceAmong(labs(24, 4)))
-	if !Takes(need.Reason, 1, 91, 100) {
+	if !Takes(need.Reason, 1, 91, 100, 0) {
 		t.Error("no copy is made, and two more crashes could lose it")
 	}
 }

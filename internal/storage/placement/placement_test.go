@@ -174,7 +174,7 @@ func TestWeightDoesNotFlap(t *testing.T) {
 func TestTheFullerAStoreTheBetterTheReasonMustBe(t *testing.T) {
 	for used, least := range map[int64]Reason{50: MakeRoom, 85: Routine, 92: Night, 98: Night, 99: Drain, 100: Put + 1} {
 		for why := MakeRoom; why <= Put; why++ {
-			if got := Takes(why, 1, used, 100); got != (why >= least) {
+			if got := Takes(why, 1, used, 100, 0); got != (why >= least) {
 				t.Errorf("%d%% full, reason %d: takes is %v", used, why, got)
 			}
 		}
@@ -182,7 +182,7 @@ func TestTheFullerAStoreTheBetterTheReasonMustBe(t *testing.T) {
 }
 
 func TestNoCopyForANightReachesIntoTheLastHundredth(t *testing.T) {
-	if Takes(Night, 20, 980, 1000) || !Takes(Night, 10, 980, 1000) || !Takes(Urgent, 20, 980, 1000) {
+	if Takes(Night, 20, 980, 1000, 0) || !Takes(Night, 10, 980, 1000, 0) || !Takes(Urgent, 20, 980, 1000, 0) {
 		t.Error("a store that is 98% full should have 1% for a night, and 2% for a certain loss")
 	}
 }

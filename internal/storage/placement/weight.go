@@ -11,7 +11,7 @@ const (
 	Full = 0.90
 	// Overfull stores move copies to others.
 	Overfull = 0.93
-	// Brimful stores keep the rest for puts, and for losses that are certain. A night could otherwise use it up.
+	// Brimful stores keep the rest, up to their Reserve, for puts. A night could otherwise use it up.
 	Brimful = 0.99
 )
 
@@ -37,6 +37,9 @@ func Weight(was uint8, used, limit int64) uint8 {
 	return uint8(min(max(steps, 1), math.MaxUint8))
 }
 
+// Block is the least room that a copy takes.
+const Block = 4 << 10
+
 // Fill is the share of a store that is in use. One with no room at all is full.
 func Fill(used, limit int64) float64 {
 	if limit <= 0 {
@@ -45,15 +48,30 @@ func Fill(used, limit int64) float64 {
 	return float64(used) / float64(limit)
 }
 
-// Takes reports whether a store should accept a copy for a reason, as far as its fill goes.
-func Takes(why Reason, size, used, limit int64) bool {
-	switch fill := Fill(used+size, limit); why {
-	case MakeRoom:
-		return fill < Crowded
-	case Routine:
-		return Fill(used, limit) < Full && fill <= 1
-	case Night:
-		return fill <= Brimful
+// Reserve is the room that a store keeps for blobs with under three live copies, since no fourth copy is ever deleted to make any.
+// It is enough for any two crashes among the machines that share its blobs. Of n such machines, each survivor then has to take
+// 3/((n-1)(n-2)) of what it holds. Under five machines, two crashes leave none that could take a third copy.
+func Reserve(limit int64, machines int) int64 {
+	const least, needed = 0.05, 5 // and not 3, since some pairs share more blobs than others
+	share := least
+	if machines > Copies {
+		share = max(least, needed/float64((machines-1)*(machines-2)+needed))
 	}
-	return used+size <= limit
+	return int64(share * float64(limit))
+}
+
+// Takes reports whether a store should accept a copy for a reason, as far as its fill goes.
+func Takes(why Reason, size, used, limit, reserve int64) bool {
+	fits := used+size <= limit-reserve
+	switch why {
+	case MakeRoom:
+		return fits && Fill(used+size, limit) < Crowded
+	case Routine:
+		return fits && Fill(used, limit) < Full
+	case Night:
+		return Fill(used+size, limit-reserve) <= Brimful
+	case Urgent, Critical:
+		return used+size <= limit
+	}
+	return fits
 }

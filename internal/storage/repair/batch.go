@@ -145,10 +145,14 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	size, class := b.Bodies.Size(key), b.working[key].class
 	// However urgent, a copy for the night may not take the room that a store keeps for puts and for certain losses.
 	forNight := a.need.Reason >= placement.Urgent && placement.SafeUnlessLostAsleep(counted) && !b.Role.Draining
+	// A drain may take that room only for a blob that it would leave with under three copies.
+	forThird := a.need.Reason < placement.Urgent && b.Role.Draining && len(liveOthers(a.copies)) < placement.SafeCopies
 	requestTo := func(k peer.Info) intake.Request {
 		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason}
 		if forNight && !b.stores[k.ID].isRoomy(k, size) {
 			r.Reason = placement.Night
+		} else if forThird && !b.stores[k.ID].hasRoom(k, r) {
+			r.Reason = placement.Urgent
 		}
 		return r
 	}
@@ -249,7 +253,7 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests, c
 		if !reply.OK {
 			r.Overlay.Doubt(now, to.ID)
 		}
-		if r.stores.learn(now, to, requests, m) {
+		if r.stores.learn(now, to, requests, m, r.Partners.Reserve(m.Limit)) {
 			r.sweepAt = now
 		}
 		r.stores[to.ID].took = now - sentAt

@@ -40,7 +40,7 @@ func (r *Repairer) needWithout(key blob.Key, others []placement.Copy) placement.
 	return placement.NeedOf(others, r.choice.After(r.Overlay.Self(), placement.Fill(used, limit)))
 }
 
-func (r *Repairer) roomOf(key blob.Key) int64 { return max(r.Bodies.Size(key), block) }
+func (r *Repairer) roomOf(key blob.Key) int64 { return max(r.Bodies.Size(key), placement.Block) }
 
 // wouldShed says why this node wants to be rid of its copy, if it does.
 func (r *Repairer) wouldShed(key blob.Key, copies []placement.Copy) placement.Reason {

@@ -22,6 +22,7 @@ type store struct {
 	known       bool      // it has been asked
 	heardAt     peer.Time // when it last stored something
 	used, limit int64     // as it said
+	reserve     int64     // of that limit
 	weight      uint8     // that it gossiped then
 	// load is the part of the window that is on its way to it, and promised the bytes of that which it should take.
 	load, promised int64
@@ -41,7 +42,7 @@ func (s *store) hasRoom(k peer.Info, r intake.Request) bool {
 	if s == nil || !s.known {
 		return k.Weight > 0 && r.Reason != placement.MakeRoom
 	}
-	return placement.Takes(r.Reason, r.Size, s.used+s.promised, s.limit)
+	return placement.Takes(r.Reason, r.Size, s.used+s.promised, s.limit, s.reserve)
 }
 
 // isRoomy reports whether both its gossip and its own word say that one more copy leaves it short of full.
@@ -94,26 +95,24 @@ func (all stores) mayTake(now peer.Time, k peer.Info, r intake.Request) bool {
 	return s == nil || s.hasRoom(k, r) || s.load == 0 && (now >= s.tryAt || k.Weight > s.weight)
 }
 
-// block is the least that a file takes.
-const block = 4 << 10
-
 // promise sets no room aside for a trial, or a blob that will never fit would keep out all those that do.
 func (all stores) promise(k peer.Info, r intake.Request) {
 	s := cmp.Or(all[k.ID], new(store))
 	if all[k.ID], s.load = s, s.load+loadOf(r.Size); !s.known || s.hasRoom(k, r) {
-		s.promised += max(r.Size, block)
+		s.promised += max(r.Size, placement.Block)
 	}
 }
 
 // learn takes a keeper's reply, and reports whether it has room that it seemed not to have.
-func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m intake.Outcome) (opened bool) {
+func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m intake.Outcome, reserve int64) (opened bool) {
 	s, stored, fits := all[k.ID], false, false
 	for i, r := range requests {
-		s.load, s.promised = s.load-loadOf(r.Size), max(0, s.promised-max(r.Size, block))
-		stored, fits = stored || m.Stored.Has(i), fits || placement.Takes(r.Reason, r.Size, m.Used, m.Limit)
+		s.load, s.promised = s.load-loadOf(r.Size), max(0, s.promised-max(r.Size, placement.Block))
+		stored, fits = stored || m.Stored.Has(i), fits || placement.Takes(r.Reason, r.Size, m.Used, m.Limit, reserve)
 		opened = opened || !s.hasRoom(k, r) && (m.Stored.Has(i) || m.Limit-m.Used > max(0, s.limit-s.used) && s.limit > 0)
 	}
-	if s.known, s.used, s.limit, s.weight = true, m.Used, m.Limit, k.Weight; fits && !stored { // it fails, or is no keeper: as good as full
+	s.known, s.used, s.limit, s.reserve, s.weight = true, m.Used, m.Limit, reserve, k.Weight
+	if fits && !stored { // it fails, or is no keeper: as good as full
 		s.limit = -1
 	}
 	if stored {
