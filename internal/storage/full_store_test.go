@@ -50,17 +50,7 @@ func loseTwoOfAFullFleet(t *testing.T, labs int) {
 	b := benchOf(labs, 3)
 	each(b.hosts, func(h *host) { h.env.Bodies = smallStore{h} })
 	b.run(time.Minute)
-	var keys []blob.Key
-	for i := range 400 {
-		key := blob.KeyOf(fmt.Append(nil, i))
-		b.hosts[0].Blobs.Put(b.now, key, 1, false, func(_ peer.Time, _ []ring.ID, err error) {
-			if err == nil {
-				keys = append(keys, key)
-			}
-		})
-		b.run(200 * time.Millisecond)
-	}
-	b.run(10 * time.Second)
+	keys := b.offer(400)
 	if b.switchOff(2); 3*len(keys) > 100*len(b.hosts) {
 		t.Fatalf("there is no room for three copies of %d blobs", len(keys))
 	}
@@ -71,4 +61,35 @@ func loseTwoOfAFullFleet(t *testing.T, labs int) {
 	if blobs := b.health().Blobs; blobs.OneCopy+blobs.TwoCopies > 0 {
 		t.Errorf("%d of %d blobs have under three copies", blobs.OneCopy+blobs.TwoCopies, len(keys))
 	}
+}
+
+func TestRefusedPutsLeaveTheRoomForThirdCopiesFree(t *testing.T) {
+	b := benchOf(12, 3)
+	small := b.hosts[2:] // so that two copies of every put are stored
+	each(small, func(h *host) { h.env.Bodies = smallStore{h} })
+	b.run(time.Minute)
+	if taken := len(b.offer(600)); taken > 500 {
+		t.Fatalf("%d puts were taken", taken)
+	}
+	b.run(2 * time.Minute)
+	for _, h := range small {
+		if len(h.store) > 95 {
+			t.Errorf("a store is %d%% full", len(h.store))
+		}
+	}
+}
+
+// offer puts blobs of one byte, and returns those that were acknowledged.
+func (b *bench) offer(blobs int) (keys []blob.Key) {
+	for i := range blobs {
+		key := blob.KeyOf(fmt.Append(nil, i))
+		b.hosts[0].Blobs.Put(b.now, key, 1, false, func(_ peer.Time, _ []ring.ID, err error) {
+			if err == nil {
+				keys = append(keys, key)
+			}
+		})
+		b.run(200 * time.Millisecond)
+	}
+	b.run(10 * time.Second)
+	return keys
 }

@@ -50,6 +50,12 @@ func (r *Repairer) guidanceOf(key blob.Key, copies []placement.Copy) guidance {
 	return sound
 }
 
+// seemsRefused reports whether nothing shows that a blob has ever had the three copies that a put needs.
+func (r *Repairer) seemsRefused(key blob.Key) bool {
+	record, _ := r.Index.Get(key)
+	return max(len(record.Holders()), 1+len(r.Inventory.Others(key))) < placement.SafeCopies
+}
+
 // reviewRecord replaces a blind record at once, and has a frail one wait in line.
 func (r *Repairer) reviewRecord(key blob.Key, copies []placement.Copy) {
 	switch r.guidanceOf(key, copies) {

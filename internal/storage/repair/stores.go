@@ -47,7 +47,7 @@ func (s *store) hasRoom(k peer.Info, r intake.Request) bool {
 
 // isRoomy reports whether both its gossip and its own word say that one more copy leaves it short of full.
 func (s *store) isRoomy(k peer.Info, size int64) bool {
-	return k.Weight > 0 && (s == nil || !s.known || placement.Fill(s.used+s.promised+size, s.limit) < placement.Full)
+	return k.Weight > 0 && (s == nil || !s.known || placement.Takes(placement.Routine, 0, s.used+s.promised+size, s.limit, s.reserve))
 }
 
 // delay is how long one more copy seems likely to wait there.
