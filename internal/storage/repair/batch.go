@@ -143,13 +143,13 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 // copy chooses the keeper for one more copy. If there is none, a drain makes do with three, and any other step has failed for now.
 func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placement.Copy) {
 	size, class := b.Bodies.Size(key), b.working[key].class
-	// However urgent, a copy for the night or of a refused put may not take the room that a store keeps for puts and for certain losses.
-	unsure := a.need.Reason >= placement.Urgent && !b.Role.Draining && (placement.SafeUnlessLostAsleep(counted) || b.seemsRefused(key))
+	// However urgent, a copy for the night may not take the room that a store keeps for puts and for certain losses.
+	forNight := a.need.Reason >= placement.Urgent && placement.SafeUnlessLostAsleep(counted) && !b.Role.Draining
 	// A drain may take that room only for a blob that it would leave with under three copies.
 	forThird := a.need.Reason < placement.Urgent && b.Role.Draining && len(liveOthers(a.copies)) < placement.SafeCopies
 	requestTo := func(k peer.Info) intake.Request {
 		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason}
-		if unsure && !b.stores[k.ID].isRoomy(k, size) {
+		if forNight && !b.stores[k.ID].isRoomy(k, size) {
 			r.Reason = placement.Night
 		} else if forThird && !b.stores[k.ID].hasRoom(k, r) {
 			r.Reason = placement.Urgent

@@ -51,9 +51,10 @@ func (r *Repairer) guidanceOf(key blob.Key, copies []placement.Copy) guidance {
 }
 
 // seemsRefused reports whether nothing shows that a blob has ever had the three copies that a put needs.
+// A record that has been replaced does show it.
 func (r *Repairer) seemsRefused(key blob.Key) bool {
 	record, _ := r.Index.Get(key)
-	return max(len(record.Holders()), 1+len(r.Inventory.Others(key))) < placement.SafeCopies
+	return record.Version <= 1 && max(len(record.Holders()), 1+len(r.Inventory.Others(key))) < placement.SafeCopies
 }
 
 // reviewRecord replaces a blind record at once, and has a frail one wait in line.
@@ -81,7 +82,7 @@ func (r *Repairer) mendRecords() {
 // relocate sends the key's keepers a new record, unless the old one is sound.
 func (r *Repairer) relocate(key blob.Key) {
 	copies := r.assess(key).copies
-	if !r.Inventory.Has(key) || r.guidanceOf(key, copies) == sound {
+	if g := r.guidanceOf(key, copies); !r.Inventory.Has(key) || g == sound || g == frail && r.seemsRefused(key) {
 		return
 	}
 	// So few copies with no record may be all that a refused put has left. Those on the key's own keepers are found without one, and others by a tentative one.

@@ -274,6 +274,9 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		return a
 	}
 	a.need = placement.NeedOf(a.copies, r.choice)
+	if a.need.Reason >= placement.Urgent && r.seemsRefused(key) { // it takes neither the turn nor the room of acknowledged blobs
+		a.need.Reason = placement.Night
+	}
 	primary := r.isPrimary(key, a) && r.late[key] == 0 // or it stands in for itself, after all other work
 	unwanted := r.wouldShed(key, a.copies) != placement.None
 	switch reason := a.need.Reason; {
