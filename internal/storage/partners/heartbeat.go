@@ -44,8 +44,6 @@ const (
 	leastGap, gapPerPartner = budget.Refresh / 2, 500 * time.Millisecond
 	// startUp is how long a node that has started may need to ask all its partners twice.
 	startUp = 4 * budget.Settle
-	// A run asks each partner first between these times. In its first seconds the link challenges every hello.
-	firstHeartbeat, lastFirstHeartbeat = budget.Settle * 4 / 10, budget.Settle * 8 / 10
 	// longestHeld is how long a heartbeat waits for room, if the partner's copies count as live.
 	longestHeld = budget.Settle
 	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
@@ -117,7 +115,7 @@ func (t *Table) Restarted(id ring.ID) {
 }
 
 // settled reports whether this node has run for long enough to repair.
-func (t *Table) settled() bool { return t.now-t.openedAt >= budget.Settle }
+func (t *Table) settled() bool { return t.now >= t.SettleAt }
 
 // Starting reports whether a partner has restarted so lately that it repairs nothing yet.
 func (t *Table) Starting(id ring.ID) bool {
@@ -200,7 +198,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	if !p.sought && (!at.Addr.IsValid() || p.silent && p.beatAt != 0 && beyond) {
 		return w.seek(now, p, priority)
 	}
-	if !at.Addr.IsValid() && !p.tried && now-w.openedAt < budget.Settle { // after a mass start, the ring and the view may have yet to find it
+	if !at.Addr.IsValid() && !p.tried && now < w.SettleAt { // after a mass start, the ring and the view may have yet to find it
 		p.sought = false
 		return false
 	} else if !at.Addr.IsValid() {
@@ -249,7 +247,7 @@ func (w watcher) isLate(now peer.Time, p *partner) bool {
 }
 
 func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool {
-	if w.Role.Current().Keeper && w.Overlay.Keepers().Copied && now-w.openedAt < budget.Settle { // its own view will soon show most
+	if w.Role.Current().Keeper && w.Overlay.Keepers().Copied && now < w.SettleAt { // its own view will soon show most
 		return false
 	}
 	if w.Directory.NeedsLookup(now, p.ID) {
@@ -313,9 +311,8 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	} else if view := w.Overlay.Keepers(); view.Arc.Contains(p.ID) && !view.Copied { // the view has missed it too, and will tell of its return
 		gap = max(gap, budget.Refresh)
 	}
-	settled := w.openedAt + budget.Settle // which is when repair begins
-	if p.early = now < settled && p.absentFrom >= w.openedAt; p.early {
-		gap = min(gap, settled-now)
+	if p.early = now < w.SettleAt && p.absentFrom >= w.openedAt; p.early {
+		gap = min(gap, w.SettleAt-now)
 	}
 	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
 		p.beatAt = now + gap

@@ -16,6 +16,8 @@ const (
 	lately = 5 * budget.Refresh
 	// Labs are dying if one has lately been lost for every so many that are live. Chance absences are far rarer.
 	livePerLoss = 8
+	// fewLosses is one more than the two crashes that every blob survives.
+	fewLosses = placement.SafeCopies
 )
 
 func (p *partner) isLatelyLost(now peer.Time) bool { return p.silent && now-p.absentFrom < lately }
@@ -32,7 +34,7 @@ func (t *Table) mayHaveDied(now peer.Time, p *partner, on []peer.Campus) bool {
 func (t *Table) isGivenUp(now peer.Time, p *partner) bool { return t.mayHaveDied(now, p, t.dyingOn) }
 
 // watchLosses finds out whether labs are dying. It leaves out campuses that are silent as a whole, for those nearly always return.
-// And the losses must be on several, since those of one may have a single cause.
+// And the losses must be on several, where there are several, since those of one may have a single cause.
 func (t *Table) watchLosses(now peer.Time) {
 	t.lost, t.dyingOn = 0, nil
 	for _, p := range t.list {
@@ -40,11 +42,14 @@ func (t *Table) watchLosses(now peer.Time) {
 			t.lost++
 		}
 	}
-	if t.lost < placement.Campuses {
+	if t.lost < fewLosses {
 		return
 	}
-	var live, lost []peer.Campus // of each such partner
+	var known, live, lost []peer.Campus // of each such partner
 	for _, p := range t.list {
+		if p.isKnownLab() {
+			known = append(known, p.Campus)
+		}
 		if p.state == placement.Live {
 			live = append(live, p.Campus)
 		}
@@ -54,9 +59,13 @@ func (t *Table) watchLosses(now peer.Time) {
 			lost = append(lost, p.Campus)
 		}
 	}
-	many := livePerLoss*len(lost) >= len(live)
-	slices.Sort(lost)
-	if many && len(slices.Compact(lost)) >= placement.Campuses {
+	many := len(lost) >= fewLosses && livePerLoss*len(lost) >= len(live)
+	if many && distinct(lost) >= min(distinct(known), placement.Campuses) {
 		t.dyingOn = live
 	}
+}
+
+func distinct(campuses []peer.Campus) int {
+	slices.Sort(campuses)
+	return len(slices.Compact(campuses))
 }

@@ -23,9 +23,10 @@ func (t *Table) Missed(now peer.Time) (missed []Missed) {
 	return missed
 }
 
+func (p *partner) isKnownLab() bool { return p.Stable && !p.heardAt.IsZero() && p.Addr.IsValid() }
+
 func (t *Table) isMissed(p *partner) bool {
-	isKnownLab := p.Stable && !p.heardAt.IsZero() && p.Addr.IsValid()
-	return isKnownLab && p.absentFrom != 0 && !p.writtenOff && t.Inventory.Shared(p.ID).Count > 0
+	return p.isKnownLab() && p.absentFrom != 0 && !p.writtenOff && t.Inventory.Shared(p.ID).Count > 0
 }
 
 // Contact is where a partner last was. The address may be missing.

@@ -40,6 +40,8 @@ type Table struct {
 	Parts
 	// ChangedAt is when some partner's copies last became worth more or less.
 	ChangedAt peer.Time
+	// SettleAt is when the repair of the copies that the node started with may begin.
+	SettleAt peer.Time
 
 	list       []*partner // by id
 	revoked    map[ring.ID]bool
@@ -89,14 +91,15 @@ func New(parts Parts) *Table {
 
 // Open ends the loading. The waits for absent partners go on from where they were.
 func (t *Table) Open(now peer.Time) {
-	t.now, t.openedAt = now, now
+	wait := t.startingWait()
+	t.now, t.openedAt, t.SettleAt = now, now, now+wait
 	for _, id := range t.Inventory.Partners() {
 		p := t.meet(id)
 		if p == nil {
 			continue
 		}
 		t.Restarted(id)
-		p.firstAt = now + firstHeartbeat + time.Duration(t.Rand.Int64N(int64(lastFirstHeartbeat-firstHeartbeat)))
+		p.firstAt = now + wait*4/10 + time.Duration(t.Rand.Int64N(int64(wait*4/10))) // at first the link challenges every hello
 		if p.absentFrom != 0 {
 			p.absentFrom += now
 			if now-p.absentFrom >= longAbsence { // a restart has better uses for the ceiling, and the view shows most that are back
@@ -106,6 +109,17 @@ func (t *Table) Open(now peer.Time) {
 		}
 	}
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool { return t.Inventory.Shared(p.ID).Count == 0 })
+}
+
+// startingWait is how long repair lets the machines that were switched on together with this one come up.
+// It is short if the last run ended soon after a partner was missed, since this run may end as soon.
+func (t *Table) startingWait() time.Duration {
+	if slices.ContainsFunc(t.list, func(p *partner) bool {
+		return p.absentFrom != 0 && -p.absentFrom < longAbsence && t.Inventory.Shared(p.ID).Count > 0
+	}) {
+		return budget.Settle / 3
+	}
+	return budget.Settle
 }
 
 func (t *Table) search(id ring.ID) (int, bool) {
@@ -353,7 +367,7 @@ func (t *Table) WriteOff(id ring.ID, issued time.Time) {
 func (p *partner) entry(now peer.Time) wire.Writer {
 	var waited time.Duration
 	if p.absentFrom != 0 {
-		waited = max(0, now-p.absentFrom)
+		waited = max(time.Second, now-p.absentFrom)
 	}
 	w := wire.Writer{wal.Partner}
 	p.Info.Write(&w)

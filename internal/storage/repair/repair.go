@@ -185,8 +185,8 @@ func (r *Repairer) mayBeDown(now peer.Time, key blob.Key, reason placement.Reaso
 func (r *Repairer) Beat(now peer.Time) {
 	if r.startAt == 0 {
 		r.startAt = now
-		if r.Inventory.Len() > 0 { // let the machines that were switched on together with this one come up
-			r.startAt += budget.Settle
+		if r.Inventory.Len() > 0 {
+			r.startAt = r.Partners.SettleAt
 		}
 	}
 	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest

@@ -1,0 +1,60 @@
+package storm
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+)
+
+// replaceOneInTheDark is cutPowerAndLoseOne for a campus that may be the only one.
+func (s *storm) replaceOneInTheDark(campus int) {
+	all := s.Select((*whole.Machine).Running)
+	dark := s.Select(func(m *whole.Machine) bool { return m.Campus == campus && m.Running() })
+	each(dark, shutDown)
+	s.Run(3 * time.Second)
+	gone := s.Rand.IntN(len(dark))
+	dark[gone].Destroy()
+	dark[gone] = s.Add(whole.Spec{AlwaysOn: true, Campus: campus})
+	for _, m := range dark {
+		m.Join = all[:3]
+		m.Start()
+	}
+}
+
+// On one campus, no process runs for as long as machines that start together usually wait for each other.
+func TestATermOfPowerCutsLeavesTwoCopiesOnFewCampuses(t *testing.T) {
+	t.Parallel()
+	for _, campuses := range []int{1, 2} {
+		t.Run(fmt.Sprint(campuses), func(t *testing.T) {
+			university(t, 24, campuses, func(t *testing.T, s *storm) {
+				blobs := s.stocked(1000)
+				for cut := range 8 {
+					s.replaceOneInTheDark(cut % campuses)
+					for _, b := range blobs {
+						if b.Sound < 2 {
+							t.Fatalf("after cut %d, %v has %d copies", cut+1, b, b.Sound)
+						}
+					}
+					s.Run(9 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestFourthCopiesDoNotWaitWhileLabsDieOnFewCampuses(t *testing.T) {
+	t.Parallel()
+	for _, campuses := range []int{1, 2} {
+		t.Run(fmt.Sprint(campuses), func(t *testing.T) {
+			university(t, 15, campuses, func(t *testing.T, s *storm) {
+				blobs := s.stocked(300)
+				for range 4 - campuses {
+					s.loseOneOnEach(campuses, blobs)
+				}
+				s.demand(FullCopies, s.Await(2*repairTime, func() error { return lackingAFourth(blobs) }))
+			})
+		})
+	}
+}
