@@ -69,7 +69,6 @@ func TestAHandOverRefusesNoPut(t *testing.T) {
 }
 
 func TestPutsLeaveFourCopiesWhereFewLabsStayOn(t *testing.T) {
-	known.Issue(t, `\d+ of 100 blobs have a fifth copy`)
 	s, _, _ := ringOfLabs(t, 48, 0, 1, 2)
 	blobs := s.mustPut(s.Machines, 100)
 	s.Run(30 * time.Second)

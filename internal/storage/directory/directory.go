@@ -100,7 +100,8 @@ func (d *Directory) Fresh(now peer.Time, p partition.ID, done func(peer.Time, []
 }
 
 // Candidates finds the keepers that a partition's copies may go to: its preference list, and then the keepers
-// after it for as long as too few have room. It may call done before it returns.
+// after it for as long as too few have room. If too few stay on at night, those of the next list make up for them.
+// It may call done before it returns.
 func (d *Directory) Candidates(now peer.Time, p partition.ID, done func(peer.Time, []peer.Info)) {
 	var all []peer.Info
 	var take func(peer.Time, []peer.Info)
@@ -112,11 +113,15 @@ func (d *Directory) Candidates(now peer.Time, p partition.ID, done func(peer.Tim
 				all, roomy = append(all, k), roomy+min(int(k.Weight), 1)
 			}
 		}
-		if lists++; roomy >= enoughRoom || lists == maxLists || len(all) < known+peer.WindowSize {
+		lists++
+		switch isLast := lists == maxLists || len(all) < known+peer.WindowSize; {
+		case !isLast && roomy < enoughRoom:
+			d.Fresh(now, partition.At(all[len(all)-1].ID)+1, take)
+		case !isLast && placement.StayersLacking(all) > 0:
+			d.Fresh(now, partition.At(all[len(all)-1].ID)+1, func(now peer.Time, next []peer.Info) { done(now, placement.WithStayers(all, next)) })
+		default:
 			done(now, all)
-			return
 		}
-		d.Fresh(now, partition.At(all[len(all)-1].ID)+1, take)
 	}
 	d.Fresh(now, p, take)
 }

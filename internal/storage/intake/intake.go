@@ -43,6 +43,8 @@ type Intake struct {
 	Parts
 	// RepairedCopies and RepairedBytes count what has arrived other than for puts.
 	RepairedCopies, RepairedBytes int64
+	// Placed is to be set, and is told of each copy that arrives for a put.
+	Placed func(peer.Time, blob.Key)
 
 	arriving map[blob.Key][]*arrival
 	putBy    map[blob.Key]ring.ID  // of the copies whose put has yet to end
@@ -420,6 +422,7 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	if n.Inventory.Add(r.Key); r.Reason == placement.Put {
 		n.Inventory.SetPutting(r.Key, true) // but not for ever: its publisher may go
 		n.putBy[r.Key] = sender
+		n.Placed(now, r.Key)
 		ended := func() bool { return n.putBy[r.Key] != sender }
 		n.Alarms.SetUnless(now+2*budget.Settle, ended, func(peer.Time) { n.endPut(r.Key) })
 		return

@@ -24,6 +24,24 @@ func PreferenceList(known peer.Keepers, p partition.ID) (list []peer.Info, compl
 	return list, len(list) == peer.WindowSize || known.Arc.IsWhole() && len(list) > 0
 }
 
+// StayersLacking is how many more keepers that stay on it takes for a blob on some keepers to be read at night.
+func StayersLacking(keepers []peer.Info) int {
+	if !slices.ContainsFunc(keepers, func(k peer.Info) bool { return k.Nightly }) {
+		return 0
+	}
+	return stayOnCopies - len(ChoiceAmong(keepers).stayOn)
+}
+
+// WithStayers adds those that are lacking from among some more keepers. Repair would otherwise add them as fifth copies.
+func WithStayers(keepers, more []peer.Info) []peer.Info {
+	for _, k := range more {
+		if k.Weight > 0 && StaysOn(k.Role) && !Includes(keepers, k.ID) && StayersLacking(keepers) > 0 {
+			keepers = append(keepers, k)
+		}
+	}
+	return keepers
+}
+
 // Range is partitions that have the same preference list.
 type Range struct {
 	partition.Span

@@ -66,6 +66,7 @@ type Repairer struct {
 	waking  bool
 	stores  stores
 	returns returns
+	young   map[blob.Key]*youth
 	freeing int64 // the room of the deletions that are under way
 
 	startAt   peer.Time
@@ -151,7 +152,8 @@ func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 
 // New begins to serve.
 func New(parts Parts) *Repairer {
-	r := &Repairer{Parts: parts, working: map[blob.Key]*claim{}, late: map[blob.Key]int{}, stores: stores{}}
+	r := &Repairer{Parts: parts, working: map[blob.Key]*claim{}, late: map[blob.Key]int{}, stores: stores{}, young: map[blob.Key]*youth{}}
+	r.Intake.Placed = r.markYoung
 	r.Log.Attach(&r.scrubber)
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
@@ -172,6 +174,8 @@ func (r *Repairer) review(now peer.Time, key blob.Key) {
 	}
 	if a.priority > relocating && r.mayClaim(key, a.priority) {
 		r.queues[a.priority].Put(key, keyset.None{})
+	} else if a.priority == trimming {
+		r.trimSoon(now, key)
 	}
 	r.mayBeDown(now, key, a.need.Reason) // every holder asks, or the last to hear of a takedown would find the blob at risk
 }
@@ -206,6 +210,8 @@ func (r *Repairer) Beat(now peer.Time) {
 		}
 		if r.Inventory.Has(key) {
 			r.returns.stored(now, key)
+		} else {
+			delete(r.young, key)
 		}
 		r.review(now, key)
 	})
@@ -236,6 +242,9 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 		a := r.assess(key)
 		if a.priority != nothing && r.mayClaim(key, a.priority) {
 			r.queues[a.priority].Put(key, keyset.None{})
+		}
+		if r.mature(now, key, a.copies); a.priority == trimming {
+			r.trimSoon(now, key)
 		}
 		if a.priority >= routine && a.priority != backingUp { // its copy may be long in coming
 			r.reviewRecord(key, a.copies)
@@ -286,6 +295,8 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		a.priority = backingUp
 	case unwanted && !r.hasSlack():
 		a.priority = shedding
+	case reason == placement.None && unwanted && r.young[key] != nil:
+		a.priority = trimming
 	case reason == placement.None && r.guidanceOf(key, a.copies) == sound:
 		if unwanted {
 			a.priority = trimming

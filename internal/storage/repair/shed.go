@@ -8,13 +8,14 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
-// A surplus copy is kept until its room is needed, for it makes the next repair free (as in Carbonite).
+// A surplus copy is kept until its room is needed, for it makes the next repair free (as in Carbonite). A put's is not: see young.go.
 //
 // To delete one, a holder first marks it as leaving, and then asks the others. Each hashes its own copy, and
 // vouches only if that is not leaving. Whoever marked last was answered by enough that had not, so no race,
@@ -49,7 +50,7 @@ func (r *Repairer) wouldShed(key blob.Key, copies []placement.Copy) placement.Re
 	}
 	used, limit := r.Bodies.Space()
 	switch fill := placement.Fill(used, limit); {
-	case fill < placement.Crowded:
+	case fill < placement.Crowded && r.young[key] == nil:
 	case r.returns.keeping && used <= limit: // nothing comes back to a store that is beyond its limit
 	case len(copies) > placement.Copies && r.needWithout(key, liveOthers(copies)).Reason == placement.None,
 		fill >= placement.Overfull && r.choice.HasRoom():
@@ -78,7 +79,7 @@ func (b *batch) trim(now peer.Time, key blob.Key, others []placement.Copy) {
 	short := func(c placement.Copy) bool {
 		return !b.Calls.MayMaintain(now, c.Contact, upkeep.Routine, len(others)*(trimCallBytes+trimKeyBytes))
 	}
-	if b.trimmed >= trimPerSweep || slices.ContainsFunc(others, short) {
+	if b.trimmed >= trimPerSweep || slices.ContainsFunc(others, short) || !b.takesTurn(now, key, others) {
 		b.release(now, key)
 		return
 	}
@@ -122,15 +123,40 @@ type vouchRequest struct {
 	keys  keyset.Keys
 	again bool // the callee has just vouched for them, and need not hash them
 	trims bool // the call is upkeep
+	// holders is an optional last field. For each copy that is young, it has the others that the caller knows of.
+	holders [][]ring.ID
 }
 
-func (m vouchRequest) Write(w *wire.Writer) { m.keys.Write(w); w.Flags(m.again, m.trims) }
-func (m *vouchRequest) Read(r *wire.Reader) { m.keys.Read(r); r.Flags(&m.again, &m.trims) }
+func (m vouchRequest) Write(w *wire.Writer) {
+	m.keys.Write(w)
+	w.Flags(m.again, m.trims)
+	for _, ids := range m.holders {
+		w.Uvarint(uint64(len(ids)))
+		for _, id := range ids {
+			w.U64(uint64(id))
+		}
+	}
+}
+
+func (m *vouchRequest) Read(r *wire.Reader) {
+	m.keys.Read(r)
+	r.Flags(&m.again, &m.trims)
+	for m.holders = nil; len(m.holders) < len(m.keys) && r.More(); {
+		ids := make([]ring.ID, r.Count(inventory.MaxOthers))
+		for i := range ids {
+			ids[i] = ring.ID(r.U64())
+		}
+		m.holders = append(m.holders, ids)
+	}
+}
 
 func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*deletion) {
 	m := vouchRequest{again: deletions[0].asked > deletions[0].began, trims: r.hasSlack()}
-	for _, d := range deletions {
-		m.keys = append(m.keys, d.key)
+	for i, d := range deletions {
+		if m.keys = append(m.keys, d.key); m.trims && r.young[d.key] != nil {
+			m.holders = append(m.holders, make([][]ring.ID, i-len(m.holders))...)
+			m.holders = append(m.holders, slices.Clone(r.Inventory.Others(d.key)))
+		}
 	}
 	rpc.Call(r.Calls, now, holder.Contact, rpc.Vouch, m, func(now peer.Time, staying keyset.Bits, _ rpc.Reply) {
 		next := &batch{Repairer: r}
@@ -210,8 +236,17 @@ func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest,
 		respond(now, m.keys.Where(func(key blob.Key) bool { return r.pledge(key, from.ID) }))
 		return
 	}
-	checked, waiting := map[blob.Key]bool{}, len(m.keys)
-	for _, key := range m.keys {
+	var spared keyset.Keys
+	for i, key := range m.keys {
+		if i >= len(m.holders) || len(m.holders[i]) == 0 || r.agreesOnSurplus(now, from.ID, key, m.holders[i]) {
+			spared = append(spared, key)
+		}
+	}
+	if len(spared) == 0 {
+		respond(now, keyset.Bits{})
+	}
+	checked, waiting := map[blob.Key]bool{}, len(spared)
+	for _, key := range spared {
 		r.Inventory.CheckForPeer(now, key, func(now peer.Time, sound bool) {
 			checked[key] = sound && r.pledge(key, from.ID)
 			if waiting--; waiting == 0 {
