@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,36 @@ func TestALaptopThatRestsLeavesItsBlobsToTheOtherHolders(t *testing.T) {
 		}
 		if sent := laptop.BodyBytesNear - before; sent > 0 {
 			t.Errorf("it has uploaded %d bytes", sent)
+		}
+	})
+}
+
+// Holders whose lists of each other differ compare them for ever.
+func TestOverTwelveHoldersAgreeOnWhatTheyShare(t *testing.T) {
+	university(t, 18, 6, func(t *testing.T, s *storm) {
+		blobs := s.stocked(30)
+		for campus := range s.Campuses { // each in turn is alone with one holder
+			holder := blobs[0].Holders()[0]
+			isIn := func(m *whole.Machine) bool { return m == holder || m.Campus == campus }
+			heal := s.Sever(func(from, to *whole.Machine) bool { return isIn(from) != isIn(to) })
+			s.Run(time.Minute)
+			heal()
+			s.Run(time.Minute)
+		}
+		s.Run(3 * time.Minute)
+		holders := blobs[0].Holders()
+		if len(holders) <= 12 {
+			t.Fatalf("the cuts have left only %d copies", len(holders))
+		}
+		lists := func(m, other *whole.Machine) bool {
+			return slices.Contains(m.Process.Storage.Inventory.Others(blobs[0].Key), other.ID)
+		}
+		for _, m := range holders {
+			for _, other := range holders {
+				if lists(m, other) && !lists(other, m) {
+					t.Errorf("%v lists %v, which leaves it out", m, other)
+				}
+			}
 		}
 	})
 }

@@ -215,6 +215,9 @@ type Referral struct {
 // Referrals is a list of them in a message.
 type Referrals []Referral
 
+// MaxListed is four copies made on each of three sides of a cut.
+const MaxListed = 12
+
 func (m Referrals) Write(w *wire.Writer) {
 	w.Uvarint(uint64(len(m)))
 	for _, to := range m {
@@ -226,7 +229,7 @@ func (m Referrals) Write(w *wire.Writer) {
 }
 
 func (m *Referrals) Read(r *wire.Reader) {
-	for range r.Count(inventory.MaxOthers + 1) {
+	for range r.Count(MaxListed) {
 		to := Referral{Contact: peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, Pass: Pass(r.Uvarint())}
 		if r.Flags(&to.Gone, &to.GivenUp); to.ID != 0 {
 			*m = append(*m, to)

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// MaxOthers is four copies made on each of three sides of a cut. More need not be known.
-	MaxOthers = 11
+	// MaxOthers is far more than cuts and laptops leave. A holder that is left out of a list never agrees with its owner on their digests.
+	MaxOthers = 255
 	// maxChecking bounds the hashing that other nodes can have this one do at once.
 	maxChecking = 16
 	// givenUp follows the Entry of a copy that the node let go on purpose. Older programs pass over it.

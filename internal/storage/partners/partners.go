@@ -240,8 +240,18 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 	return false, 0
 }
 
-// Reserve is placement.Reserve for a store of some size near this node. Partners count though they are closed for the night.
+// Reserve is placement.Reserve for a store of some size near this node.
+// There is none while many labs are closed. The night's copies have then taken it until the morning, and puts must go on.
 func (t *Table) Reserve(limit int64) int64 {
+	closed := 0
+	for _, p := range t.list {
+		if p.Nightly && p.absentFrom != 0 {
+			closed++
+		}
+	}
+	if closed >= max(fewLosses, len(t.list)/4) {
+		return 0
+	}
 	return placement.Reserve(limit, max(len(t.list)+1, len(t.Overlay.Keepers().List)))
 }
 

@@ -11,7 +11,7 @@ const (
 	Full = 0.90
 	// Overfull stores move copies to others.
 	Overfull = 0.93
-	// Brimful stores keep the rest, up to their Reserve, for puts. A night could otherwise use it up.
+	// Brimful stores keep the rest for puts, and for losses that are certain. A night could otherwise use it up.
 	Brimful = 0.99
 )
 
@@ -69,7 +69,7 @@ func Takes(why Reason, size, used, limit, reserve int64) bool {
 	case Routine:
 		return fits && Fill(used, limit) < Full
 	case Night:
-		return Fill(used+size, limit-reserve) <= Brimful
+		return Fill(used+size, limit) <= Brimful
 	case Urgent, Critical:
 		return used+size <= limit
 	}

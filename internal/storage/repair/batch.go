@@ -186,7 +186,11 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact, MayStore: true})
 		r.Ticket = offer.Ticket
 	}
-	for _, c := range a.copies[1:] {
+	others := a.copies[1:]
+	if len(others) > fetch.MaxListed {
+		others = slices.SortedStableFunc(slices.Values(others), func(a, b placement.Copy) int { return int(b.State) - int(a.State) })[:fetch.MaxListed]
+	}
+	for _, c := range others {
 		if absent, _ := b.Partners.Absent(c.ID); absent {
 			c.Contact = peer.Contact{ID: c.ID}
 		}
