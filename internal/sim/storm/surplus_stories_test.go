@@ -2,6 +2,7 @@ package storm
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,4 +72,21 @@ func TestAHolderThatMissesAPutsRecordIsSentItAgain(t *testing.T) {
 			t.Errorf("%v has %d copies", b, b.Sound)
 		}
 	}
+}
+
+// The publisher does not hear that two keepers have stored the blob, and goes round them.
+func TestCopiesThatAPutDidNotHearOfLeaveNoSurplus(t *testing.T) {
+	university(t, 12, 3, func(t *testing.T, s *storm) {
+		publisher := s.enrol(1, whole.Spec{})[0]
+		s.Run(30 * time.Second)
+		s.mustPut([]*whole.Machine{publisher}, 30) // so that it has met every keeper
+		b, placed := s.NewBlob(stockedBlob), 0
+		heal := s.Sever(func(from, to *whole.Machine) bool {
+			return to == publisher && slices.Contains(b.Holders()[:min(len(b.Holders()), 2)], from)
+		})
+		publisher.Put(b, func(whole.Answer) { heal(); placed = b.Sound })
+		if s.Run(time.Minute); placed <= placement.Copies || b.Sound != placement.Copies {
+			t.Errorf("the put placed %d copies, and %d are left", placed, b.Sound)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -311,8 +312,12 @@ func (f *fleet) surplus(d time.Duration, perSecond float64) error {
 	before := len(f.World.Blobs)
 	f.repeat(d, perSecond, f.put(new(tally)))
 	f.Run(d + time.Minute)
+	return noSurplus(f.World.Blobs[before:])
+}
+
+func noSurplus(blobs []*whole.Blob) error {
 	acked, over := 0, 0
-	for _, b := range f.World.Blobs[before:] {
+	for _, b := range blobs {
 		if b.Acked {
 			if acked++; b.Sound > placement.Copies {
 				over++
@@ -332,6 +337,32 @@ func TestAPutBehindACutBetweenTwoCampusesLeavesFourCopiesAtMost(t *testing.T) {
 		f.labs(4, 4, 4)
 		f.Sever(betweenTwoCampuses)
 		return f.surplus(time.Minute, 2)
+	})
+}
+
+// Behind the cut a deletion would only be undone.
+func TestTheSurplusOfPutsBehindACutGoesOnceItHeals(t *testing.T) {
+	t.Parallel()
+	searchSeeds(t, 4, func(f *fleet) error {
+		f.labs(4, 4, 4)
+		heal, before := f.Sever(betweenTwoCampuses), len(f.World.Blobs)
+		if f.surplus(time.Minute, 2) == nil {
+			return errors.New("the cut has called for no fifth copy")
+		}
+		made := func() (copies int64) {
+			for _, m := range f.Keepers() {
+				copies += m.Process.Storage.Stats().RepairedCopies
+			}
+			return copies
+		}
+		f.Run(time.Minute)
+		had := made()
+		if f.Run(5 * time.Minute); made() > had {
+			return fmt.Errorf("an idle network has made %d more copies", made()-had)
+		}
+		heal()
+		f.Run(5 * time.Minute)
+		return noSurplus(f.World.Blobs[before:])
 	})
 }
 

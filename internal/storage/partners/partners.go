@@ -245,7 +245,7 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 func (t *Table) Reserve(limit int64) int64 {
 	closed := 0
 	for _, p := range t.list {
-		if p.Nightly && p.absentFrom != 0 {
+		if p.absentFrom != 0 && (p.off != 0 || p.told.Until != 0) {
 			closed++
 		}
 	}
