@@ -36,3 +36,21 @@ In the check's `overload` (seed 7201), 22 blobs of about 4,000 kept five copies,
 
 We had hoped that a put could hold its fifth ask back while its node lags. But fourteen of those seventeen were made with no lag yet known, most within a second of the start, in the first moments of the flood.
 A fixed wait would delay every put that meets two dead keepers, and leave the second row as it is. So nothing was changed, and it is a row in the known issues.
+
+## The surplus now goes when its cause does
+
+**No put can always stop at four.** It must succeed though two of the three keepers that it has asked die. It cannot tell those from two that have synced the blob and whose answers are late. So it asks two more, and five may have it.
+A store in two steps only moves that doubt to the second step. Behind a cut between A and B, each needs three copies in its own reach. Four serve both only if two are on the third campus, which may have one machine.
+
+**Fix.** A copy that a put has made is *young* until its blob has settled, and is deleted if it proves surplus, however empty the store is (`repair/young.go`). Three rules differ from the attempts above.
+
+- A holder agrees only if it reaches four copies without that one. So nothing is deleted behind a cut, and nothing comes back.
+- The request names all the holders, so that none replaces a copy for want of knowing another.
+- The holders take turns by lot, and none while congested. When all tried at once, about one try in ten succeeded (simulated).
+
+Simulated, on eight seeds: about 95% of the blobs that were put behind a cut had a surplus, and none did 90 s after the heal. A minute after a flood of puts, five seeds had none.
+On the other three the surplus stayed or grew for the four more minutes that were played, on hosts that the usual load keeps 70% busy.
+
+**Still open.** Both marked tests look while the cut or the load lasts. Youth is not saved, so a restart of all of a blob's holders leaves its surplus until a store is 80% full.
+
+**Tests.** `TestTheSurplusOfPutsBehindACutGoesOnceItHeals` and `TestCopiesThatAPutDidNotHearOfLeaveNoSurplus`.

@@ -1,4 +1,4 @@
-# Calm puts leave five copies where few labs stay on (open)
+# Calm puts left five copies where few labs stay on
 
 **Found by** an independent test of the core, on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A put chooses among its key's 24 keepers. If none of those stays on, repair adds two copies on labs that do, so that the blob can be read at night despite a crash.
 
-**Why it stays.** Dropping the second of those would trade gets at night for room. Letting a put reach beyond its key's keepers changes where gets find new blobs, and was not tried.
+**Fix.** If under two of a key's keepers stay on, the put also considers so many of the next 24 (`placement.WithStayers`). Where there are none either, and repair finds some, the [put's surplus is deleted](b4-five-copies.md).
 
-**Test.** `TestPutsLeaveFourCopiesWhereFewLabsStayOn`, marked.
+**Cost.** Such a put needs one more list of keepers, and a get's first guess finds its blob less often.
+
+**Test.** `TestPutsLeaveFourCopiesWhereFewLabsStayOn`.

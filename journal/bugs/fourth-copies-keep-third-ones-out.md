@@ -1,16 +1,21 @@
-# In a full fleet, fourth copies keep third ones out (open)
+# In a full fleet, fourth copies kept third ones out, and at night still can (open)
 
 **Found by** an independent test of the core, on real processes.
 
-**How it shows.** Fifteen labs take puts until they are full, and two die. There is room for three copies of everything, but 90 s later 180 blobs have four, 35 to 40 have two, and one or two have one. The next crash loses those. `health` says throughout that the stores are full.
+**How it showed.** Fifteen labs took puts until they were full, and two died. There was room for three copies of everything, but 90 s later 180 blobs had four, 35 to 40 had two, and one or two had one. The next crash lost those.
 
-**Cause.** Puts may fill a store to its last byte, and only a fifth copy is ever deleted.
+**Cause.** Puts could fill a store to its last byte, and only a fifth copy is ever deleted.
 
-**Why it stays.** Two fixes were weighed, and neither has been tried.
+**Fix.** Each store keeps a reserve (`placement.Reserve`) that only blobs with under three live copies may take. To delete a fourth copy in its place would break a promise.
+Among n machines, two crashes leave 12/(n(n-1)) of the blobs with two copies, so each survivor must take 3/((n-1)(n-2)) of what it holds. The reserve is five thirds of that, and at least 5%.
 
-| Option | Why not yet |
-|---|---|
-| A full store that is asked for an urgent copy gives up one that three others have just hashed | The design promises that only a drain deletes a fourth copy, and the simulator judges that. It is the better fix, and needs that promise changed first. |
-| Puts stop short of full | Two deaths among fifteen need a reserve of several percent, and a small fleet needs far more. Machines that stay on at night take puts when over 90% full. |
+**A wrong guess.** We thought that the reserve was enough. But a put that is refused for want of room leaves one or two copies, and repair took those for last copies.
+Six real labs that had acknowledged 308 blobs held 352, and 57 stayed at two copies. So a blob of which nothing shows that it ever had three copies is now repaired as routine work.
+In an overload such leftovers had also gone ahead of acknowledged blobs.
 
-**Test.** `TestFourthCopiesMakeWayForThirdOnes`, marked.
+**Cost.** Puts are refused at 95% full among twelve keepers or more, at 94% among ten, 89% among eight, 80% among six and 71% among five. The reserve is not sized for the loss of a campus.
+
+**Still open.** A hand-over fills the labs that stay on to 99% with copies of blobs that have under three awake, and puts must go on at night. Holding those copies to 94% left blobs at two copies after two campuses were lost at night (simulated).
+So there is no reserve while many labs are closed. To keep one, a store would have to count the night's copies apart.
+
+**Tests.** `TestFourthCopiesMakeWayForThirdOnes`, `TestRefusedPutsLeaveTheRoomForThirdCopiesFree`, and `TestTheNightsPutsLeaveRoomForThirdCopies`, which is marked.

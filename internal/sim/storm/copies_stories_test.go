@@ -97,9 +97,12 @@ func TestAWriteOffReachesHoldersThatWereOffWhenItWasGiven(t *testing.T) {
 	}
 }
 
-func TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain(t *testing.T) {
+func TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain(t *testing.T) { returnFromAWriteOff(t, 0) }
+
+func returnFromAWriteOff(t *testing.T, after time.Duration) {
 	s := storyOf(t, 1, 0, shape{Size: 12, Campuses: 12, AlwaysOn: 1})
 	s.stocked(300)
+	s.Run(after)
 	m := s.Machines[3]
 	s.Machines[0].Process.WriteOff([]ring.ID{m.ID})
 	s.Run(time.Minute)
@@ -107,6 +110,13 @@ func TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain(t *testing.T) {
 	s.rebootEveryFiveSeconds()
 	if s.Run(time.Minute); s.moved() > 0 {
 		t.Errorf("an old order had %d copies made", s.moved())
+	}
+}
+
+func TestAnAnswerInTheSecondOfAWriteOffOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < time.Second; offset += time.Second / 4 {
+		t.Run(offset.String(), func(t *testing.T) { returnFromAWriteOff(t, offset) })
 	}
 }
 

@@ -167,3 +167,21 @@ func TestLaptopsTakeNoVotesAlongWhereLabsStayOnAtTwoCampuses(t *testing.T) {
 	s.Run(30 * time.Second)
 	s.closeWith(t, nightly, laptops)
 }
+
+func TestTheNightsPutsLeaveRoomForThirdCopies(t *testing.T) {
+	known.Issue(t, `has no room left`)
+	s, staying, nightly := ringOfLabs(t, 9, 0, 1, 2, 3, 4)
+	each(staying, func(m *whole.Machine) { m.StoreSize = 100 * stockedBlob })
+	s.stocked(60)
+	each(nightly, s.openFor(placement.HandOver))
+	s.Run(2 * time.Minute)
+	for range 200 {
+		staying[0].Put(s.NewBlob(stockedBlob), func(whole.Answer) {})
+		s.Run(500 * time.Millisecond)
+	}
+	for _, m := range staying {
+		if m.Fill(0) > placement.Brimful {
+			t.Errorf("%v has no room left", m)
+		}
+	}
+}

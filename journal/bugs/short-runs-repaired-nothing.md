@@ -1,0 +1,16 @@
+# On one campus, repeated power cuts stopped all repair
+
+**Found by** an independent review, which asked for the case `a-term-of-power-cuts` on one and two campuses.
+
+**How it showed** (simulated). Every twelve seconds the only campus goes dark for three, and one machine is replaced. No copy was ever made, and blobs were down to one after three or four cuts.
+
+**Causes.** A node repaired nothing in its first ten seconds, and no run lasted so long. An absence of under a second was saved as none.
+And fourth copies stopped waiting for dead labs only if those were on three campuses.
+
+**Fix.** If the last run ended soon after a partner was missed, the next waits a third as long. Losses need only be on as many campuses as there are.
+
+**Cost.** After a staggered shutdown, machines that come up over three seconds apart can make needless copies. On one campus, three labs that are down together, if they are an eighth of those that run, start fourth copies.
+
+**Tests.** `TestATermOfPowerCutsLeavesTwoCopiesOnFewCampuses` and `TestFourthCopiesDoNotWaitWhileLabsDieOnFewCampuses`.
+On real processes, 24 labs lost nothing in 15 cuts on one campus, or on two. That copy of the case takes the number of campuses from `CAMPUSES`, and joins through the dark machines if there are no others.
+Under three campuses it demands no puts, since those may wait for a vouch.
