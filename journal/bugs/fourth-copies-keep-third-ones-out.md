@@ -10,7 +10,7 @@
 Among n machines, two crashes leave 12/(n(n-1)) of the blobs with two copies, so each survivor must take 3/((n-1)(n-2)) of what it holds. The reserve is five thirds of that, and at least 5%.
 
 **A wrong guess.** We thought that the reserve was enough. But a put that is refused for want of room leaves one or two copies, and repair took those for last copies.
-Six real labs that had acknowledged 308 blobs held 352, and 57 stayed at two copies. So a blob of which nothing shows that it ever had three copies is now repaired as routine work.
+Six real labs that had acknowledged 308 blobs held 352, and 57 stayed at two copies. So a blob of which nothing shows that it ever had three copies now takes none of the reserve. Its repair is routine work for a holder that saw its put go unrecorded.
 In an overload such leftovers had also gone ahead of acknowledged blobs.
 
 **Cost.** Puts are refused at 95% full among twelve keepers or more, at 94% among ten, 89% among eight, 80% among six and 71% among five. The reserve is not sized for the loss of a campus.

@@ -147,12 +147,17 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	forNight := a.need.Reason >= placement.Urgent && placement.SafeUnlessLostAsleep(counted) && !b.Role.Draining
 	// A drain may take that room only for a blob that it would leave with under three copies.
 	forThird := a.need.Reason < placement.Urgent && b.Role.Draining && len(liveOthers(a.copies)) < placement.SafeCopies
+	refused := a.need.Reason >= placement.Urgent && !b.Role.Draining && b.seemsRefused(key)
 	requestTo := func(k peer.Info) intake.Request {
 		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason}
-		if forNight && !b.stores[k.ID].isRoomy(k, size) {
-			r.Reason = placement.Night
-		} else if forThird && !b.stores[k.ID].hasRoom(k, r) {
+		switch s := b.stores[k.ID]; {
+		case forThird && !s.hasRoom(k, r):
 			r.Reason = placement.Urgent
+		case s.isRoomy(k, size):
+		case forNight:
+			r.Reason = placement.Night
+		case refused:
+			r.Reason = placement.Routine
 		}
 		return r
 	}

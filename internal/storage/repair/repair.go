@@ -283,7 +283,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		return a
 	}
 	a.need = placement.NeedOf(a.copies, r.choice)
-	if a.need.Reason >= placement.Urgent && r.seemsRefused(key) { // it takes neither the turn nor the room of acknowledged blobs
+	if a.need.Reason >= placement.Urgent && r.young[key] != nil && r.seemsRefused(key) { // it takes neither the turn nor the room of acknowledged blobs
 		a.need.Reason = placement.Routine
 	}
 	primary := r.isPrimary(key, a) && r.late[key] == 0 // or it stands in for itself, after all other work

@@ -81,10 +81,13 @@ func (r *Repairer) agreesOnSurplus(now peer.Time, from ring.ID, key blob.Key, ho
 	return inReach >= placement.Copies
 }
 
-// mature ends a copy's youth once the put is long over, and has left no surplus and no holder out of reach.
+// mature ends a copy's youth once the put is long over, and has left enough copies, no surplus and no holder out of reach.
 func (r *Repairer) mature(now peer.Time, key blob.Key, copies []placement.Copy) {
 	away := func(c placement.Copy) bool { return c.State == placement.Down }
-	if y := r.young[key]; y != nil && now-y.since > 2*budget.Refresh && len(copies) <= placement.Copies && !slices.ContainsFunc(copies, away) {
+	if y := r.young[key]; y == nil || now-y.since <= 2*budget.Refresh {
+		return
+	}
+	if len(copies) <= placement.Copies && !slices.ContainsFunc(copies, away) && !r.seemsRefused(key) {
 		delete(r.young, key)
 	}
 }
