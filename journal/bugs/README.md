@@ -159,6 +159,7 @@
 - [Advice that destroyed data, or a course's name](advice-that-destroyed-data.md)
 - ["All is well" just after every keeper had rebooted](all-is-well-after-every-reboot.md)
 - ["All is well" with dead disks, full disks, or no room for a put](all-is-well-with-failing-disks.md)
+- [An answer just after a write-off was forgotten](an-answer-just-after-a-write-off-was-forgotten.md)
 - [An assistant was refused on the word of an edition in doubt](an-assistant-was-refused-in-doubt.md)
 - [An assistant's edition changed its title (open)](an-assistants-edition-changed-its-title.md)
 - [An assistant's edition rested on a grant that was refused](an-edition-rested-on-a-refused-grant.md)
@@ -217,7 +218,7 @@
 - [`fetch` left the part of a file that the next edition dropped](fetch-left-the-part-of-a-dropped-file.md)
 - [`fetch` could lose a save made as it renamed](fetch-lost-a-save-as-it-renamed.md)
 - [`fetch` wrote through a link, and left a path with another file's bytes](fetch-through-a-link.md)
-- [Calm puts leave five copies where few labs stay on (open)](few-labs-that-stay-on-make-five-copies.md)
+- [Calm puts left five copies where few labs stay on](few-labs-that-stay-on-make-five-copies.md)
 - [Without birth times every restart was a reboot, and a chmod locked a node out](file-systems-without-births.md)
 - [A file that was being put back into the store was deleted](files-put-back.md)
 - [Two data folders that no longer started](folders-that-did-not-start.md)
@@ -225,7 +226,7 @@
 - [`follow` said "whole" of what did not open offline](follow-said-whole-of-what-did-not-open.md)
 - [The founder was asked again too late](founder-asked-too-late.md)
 - [The manual promised puts to four spread keepers that lose a campus](four-spread-keepers-and-a-lost-campus.md)
-- [In a full fleet, fourth copies keep third ones out (open)](fourth-copies-keep-third-ones-out.md)
+- [In a full fleet, fourth copies kept third ones out, and at night still can (open)](fourth-copies-keep-third-ones-out.md)
 - [A node whose disk is full opens no new edition by name (open)](full-disk-and-names.md)
 - [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
@@ -346,6 +347,7 @@
 - [A renewal overwrote a newer credential](renewal-overwrites-a-credential.md)
 - [A running node never used the `--join` list of a renewal](renewed-join-list.md)
 - [Reordering was taken for loss](reordering-was-taken-for-loss.md)
+- [Repair falls behind on hosts that refusals fill (open)](repair-on-a-host-that-refusals-fill.md)
 - [Revoking a mistyped id succeeded](revoking-a-mistyped-id-succeeded.md)
 - [Revoking keepers in quick succession left a permanent gap](revoking-keepers-in-quick-succession.md)
 - [Orders that were written again forgot their lists](rewritten-orders-forgot-their-lists.md)
@@ -364,6 +366,7 @@
 - [A course's script ran without consent, from the browser's cache](scripts-ran-from-the-browsers-cache.md)
 - [Settings and text were misread in silence](settings-and-text-misread.md)
 - [Sharing with an id of zeros ended the sharing](sharing-with-zeros-unshared.md)
+- [On one campus, repeated power cuts stopped all repair](short-runs-repaired-nothing.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [Slow laptops never answer the roll call (open)](slow-laptops-never-answer-the-roll.md)
@@ -398,6 +401,7 @@
 - [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
+- [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)

@@ -62,10 +62,11 @@ func Reserve(limit int64, machines int) int64 {
 
 // Takes reports whether a store should accept a copy for a reason, as far as its fill goes.
 func Takes(why Reason, size, used, limit, reserve int64) bool {
-	fits := used+size <= limit-reserve
+	ample := Fill(used+size, limit) < Crowded
+	fits := used+size <= limit-reserve || ample && why != Put // only five machines reserve more, and each may come to need every blob
 	switch why {
 	case MakeRoom:
-		return fits && Fill(used+size, limit) < Crowded
+		return ample
 	case Routine:
 		return fits && Fill(used, limit) < Full
 	case Night:
