@@ -8,8 +8,11 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/known"
+	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 )
 
@@ -85,5 +88,32 @@ func TestWhatARefusedPutLeftOnAFormerKeeperIsNotCountedAsLost(t *testing.T) {
 				t.Errorf("it counts %+v", b.health().Blobs)
 			}
 		})
+	}
+}
+
+func TestAnOldWriteOffGivesUpNoMachineThatHasRunSinceThoughTheKeepersRestart(t *testing.T) {
+	key := blob.KeyOf(nil)
+	b, reader, holders := grownBench(key)
+	issued := fake.Wall(b.now)
+	giveOrder := func() {
+		for _, h := range b.hosts {
+			each(holders, func(holder *host) { h.WriteOff(b.now, holder.self.ID, issued) })
+		}
+		b.run(time.Minute)
+	}
+	get := func() error {
+		return answerTo(b, func(now peer.Time, done func(peer.Time, error)) {
+			reader.Blobs.Get(now, key, func(now peer.Time, got blobs.Got) { done(now, got.Err) })
+		})
+	}
+	giveOrder()
+	b.hosts = slices.DeleteFunc(slices.Clone(b.hosts), func(h *host) bool { return slices.Contains(holders, h) })
+	each(b.hosts, func(h *host) { h.start(Boot{}) })
+	if giveOrder(); get() == env.ErrLost {
+		t.Error("a blob is lost whose holders are only off")
+	}
+	issued = fake.Wall(b.now)
+	if giveOrder(); get() != env.ErrLost {
+		t.Errorf("after a new write-off: %v", get())
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
-	"driftwood/internal/storage/placement"
 	"driftwood/internal/wire"
 )
 
@@ -136,16 +135,10 @@ func (n *Fetcher) complete(now peer.Time, key blob.Key, a Answer) Answer {
 func (n *Fetcher) Holders(now peer.Time, record keyindex.Record) (list []Referral) {
 	for _, id := range record.Holders() {
 		addr, gone := n.Directory.Address(now, id)
-		list = append(list, Referral{Contact: peer.Contact{ID: id, Addr: addr}, Gone: gone, GivenUp: n.isGivenUp(now, id)})
+		_, inView := n.Directory.InView(id)
+		list = append(list, Referral{Contact: peer.Contact{ID: id, Addr: addr}, Gone: gone, GivenUp: n.Index.IsGivenUp(id) && !inView})
 	}
 	return list
-}
-
-func (n *Fetcher) isGivenUp(now peer.Time, id ring.ID) bool {
-	date, isWrittenOff := n.Index.Orders.Gone[id]
-	seenAt := n.Directory.SeenAt(now, id)
-	aliveAt := n.Wall(now).Add(seenAt - now - 2*budget.Settle) // the dead stay in a view for a while
-	return n.Index.Orders.Revoked[id] || isWrittenOff && (seenAt == 0 || seenAt < now && placement.IsGivenUp(aliveAt, time.UnixMilli(date)))
 }
 
 // Question asks for a body.
