@@ -87,6 +87,9 @@ func (h *housekeeper) doChores() {
 		if spent, isNews := h.core.Statement(now); isNews {
 			h.memory.Spent, busy = spent, true
 		}
+		if health := h.core.Storage.Health; health.LabsChanged {
+			h.memory.Labs, health.LabsChanged, busy = health.Labs(), false, true
+		}
 		troubles, ready = h.troubles(now), h.core.Overlay.Ready()
 		if h.config.AlwaysOn && ready && !h.core.Overlay.Guest() { // labs that all turned guest in an outage of UDP would forget each other
 			h.sockets.main.KeepToUDP()

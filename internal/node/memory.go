@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/upkeep"
 )
@@ -23,6 +24,7 @@ type memory struct {
 	Saved   time.Time        `json:"saved"`
 	Uptime  placement.Uptime `json:"uptime"`
 	Members []acquaintance   `json:"members"`
+	Labs    []health.Lab     `json:"labs,omitempty"`
 	Spent   upkeep.Statement `json:"upkeep,omitzero"`
 	// BeganEmpty says that the journal may not tell of all the copies that the machine has had.
 	BeganEmpty bool `json:"began_empty,omitempty"`

@@ -191,6 +191,7 @@ func (n *Node) beat(now peer.Time) {
 		return
 	}
 	n.relay.Flush(now)
+	n.Health.TakeLeave(now, n.isEmpty())
 	if n.Role.CopiesCount() {
 		n.partners.Beat(now)
 		n.repair.Beat(now)
@@ -339,8 +340,10 @@ func (n *Node) Margin() (least int) {
 
 // Drained reports whether switching the machine off would cost nothing: no copy, here or on its way, and no vote.
 func (n *Node) Drained() bool {
-	return n.Role.Draining && n.Inventory.Len() == 0 && n.intake.Idle() && n.Released()
+	return n.Role.Draining && n.isEmpty() && n.Health.HasLeft() && n.Released()
 }
+
+func (n *Node) isEmpty() bool { return n.Inventory.Len() == 0 && n.intake.Idle() }
 
 // Released reports whether no configuration needs this node, or is about to.
 func (n *Node) Released() bool { return !n.Role.KeptLately() && n.reconfig.Released() }

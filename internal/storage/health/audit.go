@@ -48,12 +48,13 @@ type audit struct {
 	missed    []partners.Missed     // on its seats
 	awaited   map[ring.ID]bool      // all the labs that anybody misses
 	spoken    map[ring.ID]statement // what each lab has said of itself
+	words     map[ring.ID]Word      // the latest on each lab
 	refused   bool                  // by a holder, so the counts mean nothing
 }
 
 func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
 	a := &audit{Service: s, seats: seats, until: now + auditTime, rounds: maxRounds, holds: map[ring.ID]bool{}, named: map[ring.ID]bool{}}
-	a.awaited, a.spoken = map[ring.ID]bool{}, map[ring.ID]statement{}
+	a.awaited, a.spoken, a.words = map[ring.ID]bool{}, map[ring.ID]statement{}, map[ring.ID]Word{}
 	a.noteMissed(s.missedOn(now, ring.Whole))
 	for _, k := range s.Overlay.Keepers().From(s.Self.ID, peer.WindowSize) {
 		a.invite(k.Contact)
@@ -92,7 +93,7 @@ func (a *audit) answers(id ring.ID) bool {
 // A record need not name them all, and a holder may have run on after its write-off. So any lab that is missed could.
 func (a *audit) mayReturn(named []ring.ID) bool {
 	for id := range a.awaited {
-		if !a.answers(id) {
+		if !a.answers(id) && !a.words[id].Empty {
 			return true
 		}
 	}
@@ -137,12 +138,15 @@ func (a *audit) run(now peer.Time, arcs []ring.Arc, done func(peer.Time, *audit)
 	a.ask(now, labs, inquiry{}, func(statement) {}, func(now peer.Time) { done(now, a) })
 }
 
-func (a *audit) noteMissed(labs []partners.Missed) {
+func (a *audit) noteMissed(labs []partners.Missed, words []Lab) {
+	for _, lab := range words {
+		if lab.overrules(a.words[lab.ID]) {
+			a.words[lab.ID] = lab.Word
+		}
+	}
 	for _, lab := range labs {
 		i := slices.IndexFunc(a.missed, func(m partners.Missed) bool { return m.ID == lab.ID })
 		switch {
-		case slices.Contains(a.Overlay.Keepers().Drained, lab.ID):
-			continue
 		case i < 0 && len(a.missed) < maxMissed && a.seats.Contains(lab.ID):
 			a.missed = append(a.missed, lab)
 		case i >= 0 && !lab.Guess && (lab.Closed || a.missed[i].Guess): // a partner that was away itself may not have heard of the closing
@@ -170,12 +174,12 @@ func (a *audit) ask(now peer.Time, holders []peer.Contact, q inquiry, heard func
 	one := rpc.Countdown(now, len(holders), done)
 	for _, to := range holders {
 		rpc.Call(a.Calls, now, to, rpc.Tally, q, func(now peer.Time, m statement, reply rpc.Reply) {
-			if m.isLab {
-				a.spoken[to.ID] = statement{handedOver: m.handedOver, troubles: m.troubles}
+			if reply.OK {
+				a.spoken[to.ID] = statement{unreadable: m.unreadable, isLab: m.isLab, handedOver: m.handedOver, hasResigned: m.hasResigned, troubles: m.troubles}
 			}
 			if reply.OK && !m.unreadable {
 				a.holds[to.ID], a.refused = a.holds[to.ID] || m.holds, a.refused || m.refused
-				a.noteMissed(m.missed)
+				a.noteMissed(m.missed, m.words)
 				heard(m)
 			} else {
 				a.silent = append(a.silent, to.ID)

@@ -49,7 +49,8 @@ type Service struct {
 
 	sums    map[question]*kept
 	holders []peer.Contact // of this node's partitions, at the last audit
-	absences
+	ledger
+	leave
 }
 
 // New begins to serve.
@@ -120,10 +121,14 @@ func (s *Service) describe(now peer.Time, a *audit) Sum {
 	}
 	sum.Troubles = s.troubles(machine.Troubles)
 	for _, m := range a.missed {
-		said, isLab := a.spoken[m.ID]
-		if isLab {
+		said := a.spoken[m.ID]
+		switch _, keeps := s.Directory.InView(m.ID); {
+		case said.hasResigned && !said.unreadable:
+			sum.add(Sum{Resigned: []peer.Info{{Contact: m.Contact, Campus: m.Campus}}})
+			continue
+		case said.isLab && !keeps:
 			m.Closed = said.handedOver
-		} else if !a.isSilent(m.ID) {
+		case !a.isSilent(m.ID) || a.words[m.ID].Empty:
 			continue
 		}
 		campus := Campus{ID: m.Campus, Name: machine.Campuses[m.Campus], Closed: 1}

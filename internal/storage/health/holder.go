@@ -40,6 +40,7 @@ type inquiry struct {
 	arc    ring.Arc
 	seats  ring.Arc  // on which it is to name the machines that it misses
 	silent []ring.ID // their copies do not count
+	leaves bool      // the caller asks nothing, but says that it is empty
 }
 
 func (q inquiry) parts() []ring.Arc {
@@ -70,12 +71,14 @@ type statement struct {
 	holds             bool // any copy on the arc
 	unreadable        bool // its copies do not count, so it refuses to list them
 	isLab, handedOver bool
+	hasResigned       bool // it is neither a lab machine nor a keeper, but has copies
 	tallies           []tally
 	tags              []uint64
 	fellows           []peer.Contact
 	missed            []partners.Missed
 	away              []uint64 // the tags of the copies on a volume that seems not to be mounted
 	troubles          Groups   // if it is a lab, and no keeper
+	words             []Lab    // with only their ids and words
 }
 
 // tagOf is a key's short name, which does not give the key away.
@@ -87,8 +90,16 @@ func tagOf(key blob.Key) (tag uint64) {
 }
 
 func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
+	if q.leaves {
+		if from.MayStore {
+			s.note(Lab{Contact: from.Contact, Word: Word{s.Wall(now).Unix(), true}})
+		}
+		respond(now, statement{})
+		return
+	}
 	role := s.Role.Current()
 	m := statement{isLab: role.Stable, handedOver: s.Role.HandedOver(), unreadable: !s.Role.CopiesCount()}
+	m.hasResigned = !role.Stable && !role.Keeper && s.Inventory.Len() > 0
 	if m.isLab && !role.Keeper {
 		m.troubles = s.troubles(s.Machine(now).Troubles)
 	}
@@ -102,7 +113,8 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 		respond(now, m)
 		return
 	}
-	m.holds, m.missed = copies > 0, s.missedOn(now, q.seats)
+	m.holds = copies > 0
+	m.missed, m.words = s.missedOn(now, q.seats)
 	visit := func(key blob.Key, _ []ring.ID) { m.tags = append(m.tags, tagOf(key)) }
 	if q.detail != byKey {
 		visit = s.tallier(q, &m)
@@ -160,6 +172,9 @@ func (q inquiry) Write(w *wire.Writer) {
 	keyset.Arc(q.arc).Write(w)
 	keyset.Arc(q.seats).Write(w)
 	writeTags(w, q.silent)
+	if q.leaves {
+		w.U8(1)
+	}
 }
 
 func (q *inquiry) Read(r *wire.Reader) {
@@ -167,10 +182,11 @@ func (q *inquiry) Read(r *wire.Reader) {
 	(*keyset.Arc)(&q.arc).Read(r)
 	q.seats = ring.Arc{First: ring.ID(r.U64()), Last: ring.ID(r.U64())}
 	q.silent = readTags[ring.ID](r, maxHolders)
+	q.leaves = r.More() && r.U8() == 1
 }
 
 func (m statement) Write(w *wire.Writer) {
-	w.Flags(m.refused, m.holds, m.unreadable, m.isLab, m.handedOver)
+	w.Flags(m.refused, m.holds, m.unreadable, m.isLab, m.handedOver, m.hasResigned)
 	w.Uvarint(uint64(len(m.tallies)))
 	for _, t := range m.tallies {
 		writeNumbers(w, &t.One, &t.Two, &t.More, &t.Unsure)
@@ -187,15 +203,20 @@ func (m statement) Write(w *wire.Writer) {
 	for _, lab := range m.missed {
 		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Closed, Stable: !lab.Guess}}.Write(w)
 	}
-	if len(m.away)+len(m.troubles) > 0 {
+	if len(m.away)+len(m.troubles)+len(m.words) > 0 {
 		writeTags(w, m.away)
 		m.troubles.write(w)
+	}
+	for _, lab := range m.words {
+		w.U64(uint64(lab.ID))
+		writeNumbers(w, &lab.At)
+		w.Flags(lab.Empty)
 	}
 }
 
 func (m *statement) Read(r *wire.Reader) {
 	const maxParts = 16
-	r.Flags(&m.refused, &m.holds, &m.unreadable, &m.isLab, &m.handedOver)
+	r.Flags(&m.refused, &m.holds, &m.unreadable, &m.isLab, &m.handedOver, &m.hasResigned)
 	m.tallies = make([]tally, r.Count(maxParts))
 	for i := range m.tallies {
 		t := &m.tallies[i]
@@ -212,5 +233,11 @@ func (m *statement) Read(r *wire.Reader) {
 	}
 	if r.More() {
 		m.away, m.troubles = readTags[uint64](r, maxTags), readGroups(r)
+	}
+	for r.More() && len(m.words) < maxLabs {
+		lab := Lab{Contact: peer.Contact{ID: ring.ID(r.U64())}}
+		readNumbers(r, &lab.At)
+		r.Flags(&lab.Empty)
+		m.words = append(m.words, lab)
 	}
 }

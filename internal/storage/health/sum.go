@@ -15,6 +15,9 @@ import (
 // These bound a Sum, so that it fits one reply whatever it stands for.
 const maxCampuses, maxGroups, maxNamed, maxName = 128, 8, 8, 64
 
+// MaxResigned is how many of those a Sum names.
+const MaxResigned = 64
+
 // A Sum stands for some keepers, and the partitions that they lead.
 type Sum struct {
 	// Age is that of its oldest figure.
@@ -29,6 +32,8 @@ type Sum struct {
 	Blobs    Blobs
 	Campuses []Campus
 	Troubles Groups
+	// Resigned are former lab machines that run and still have copies, as in a drain.
+	Resigned []peer.Info
 
 	life time.Duration // for which it may still be reused
 }
@@ -100,6 +105,7 @@ func addNumbers(to, from []*int64) {
 func (s *Sum) add(other Sum) {
 	addNumbers(s.numbers(), other.numbers())
 	s.Troubles = s.Troubles.plus(other.Troubles)
+	s.Resigned = slices.Concat(s.Resigned, other.Resigned[:min(len(other.Resigned), MaxResigned-len(s.Resigned))])
 	for _, theirs := range other.Campuses {
 		i := slices.IndexFunc(s.Campuses, func(c Campus) bool { return c.ID == theirs.ID })
 		if i >= 0 {
@@ -214,6 +220,9 @@ func (s Sum) Write(w *wire.Writer) {
 		c.Down.write(w)
 		c.Versions.write(w)
 	}
+	for _, machine := range s.Resigned {
+		machine.Write(w)
+	}
 }
 
 func (s *Sum) Read(r *wire.Reader) {
@@ -225,5 +234,8 @@ func (s *Sum) Read(r *wire.Reader) {
 		readNumbers(r, c.numbers()...)
 		c.Down, c.Versions = readGroup(r), readGroups(r)
 		s.Campuses = append(s.Campuses, c)
+	}
+	for r.More() && len(s.Resigned) < MaxResigned {
+		s.Resigned = append(s.Resigned, peer.ReadInfo(r))
 	}
 }

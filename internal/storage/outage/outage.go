@@ -152,21 +152,28 @@ func (s *Service) Ask(now peer.Time, plan Plan, done func(peer.Time, Ruling)) {
 
 func (q *inquiry) askCampus(now peer.Time) {
 	q.open++
-	q.Directory.All(now, func(now peer.Time, keepers []peer.Info, complete bool) {
-		for _, k := range keepers {
+	var found int64
+	askThere := func(now peer.Time, machines []peer.Info) {
+		for _, k := range machines {
 			if k.Campus == q.plan.Campus {
+				found++
 				q.ask(now, k.Contact)
 			}
 		}
-		q.require(now, complete && len(q.asked) > 0)
-	})
-	if !q.plan.ForGood {
-		return
 	}
-	q.open++
-	q.Health.Fleet(now, func(now peer.Time, sum health.Sum) { // a machine that is off already would be wiped too
-		someOff := slices.ContainsFunc(sum.Campuses, func(c health.Campus) bool { return c.ID == q.plan.Campus && c.Down.Count+c.Closed > 0 })
-		q.require(now, !someOff && sum.Blobs.Awaited == 0 && sum.Partitions >= int64(partition.Everything.Len()))
+	q.Directory.All(now, func(now peer.Time, keepers []peer.Info, complete bool) {
+		if askThere(now, keepers); !q.plan.ForGood {
+			q.require(now, complete && found > 0)
+			return
+		}
+		q.Health.Fleet(now, func(now peer.Time, sum health.Sum) { // machines that are off, or no keepers any more, would be wiped too
+			askThere(now, sum.Resigned)
+			hasOthers := func(c health.Campus) bool {
+				return c.ID == q.plan.Campus && (c.Down.Count+c.Closed > 0 || c.Keepers > found)
+			}
+			isWhole := len(sum.Resigned) < health.MaxResigned && sum.Partitions >= int64(partition.Everything.Len())
+			q.require(now, complete && found > 0 && isWhole && !slices.ContainsFunc(sum.Campuses, hasOthers) && sum.Blobs.Awaited == 0)
+		})
 	})
 }
 

@@ -18,6 +18,8 @@ const (
 	offBelow = 0.6
 	// An absence between these is a closing. A longer one is that of a new machine, or too old to learn from.
 	shortestNight, longestBreak = 2 * time.Hour, 14 * 24 * time.Hour
+	// A lab that has been off for some days needs up to hintLasts to mend its averages.
+	hintLasts = 3 * 24 * time.Hour
 	// maxClosings is those of a fortnight.
 	maxClosings = 32
 )
@@ -30,6 +32,8 @@ type Uptime struct {
 	Hours  [24]float64 `json:"hours"` // UTC
 	Stable bool        `json:"stable"`
 	Hinted bool        `json:"hinted"` // the operator's --always-on has been taken into account
+	// Doubted is how long the averages have spoken against that hint.
+	Doubted time.Duration `json:"doubted,omitempty"`
 	// Closings are when its latest long absences began.
 	Closings []time.Time `json:"closings,omitempty"`
 }
@@ -64,7 +68,10 @@ func (u *Uptime) Pass(end time.Time, d time.Duration, running bool) {
 	for _, average := range u.Hours {
 		working += count(average > stableAbove || u.Stable && average >= unstableBelow)
 	}
-	u.Stable = working >= workingHours
+	if u.Doubted += d; working >= workingHours || !u.Stable {
+		u.Doubted = 0
+	}
+	u.Stable = working >= workingHours || u.Stable && u.Hinted && u.Doubted < hintLasts
 }
 
 // Off is the hours in which the machine is usually off.

@@ -68,3 +68,18 @@ func TestAnHourIsAroundItsNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestALabMachineIsStillOneAfterTwoHolidaysWithABootBetween(t *testing.T) {
+	var u Uptime
+	u.Hint(true)
+	for range 2 {
+		u.Pass(midnight, 7*24*time.Hour, false)
+		u.Pass(midnight.Add(time.Minute), time.Minute, true)
+	}
+	for day := range 7 {
+		if !u.Stable {
+			t.Fatal("it is none on day", day)
+		}
+		live(&u, 1, byDay)
+	}
+}

@@ -1,0 +1,131 @@
+package health
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/partners"
+)
+
+// A lab machine that has been in a keeper's view is missed whenever it is not, for it may have copies. That ends only with
+// an order, or with its own word that it has none left. To resign is not enough, since a drain may be cut short.
+
+const (
+	// maxMissed is a few views' worth.
+	maxMissed, maxLabs = 128, 256
+	// heirs are the keepers after a lab that it tells when it is empty. One that answers an audit is enough.
+	heirs = 8
+)
+
+// A Lab is what a keeper knows of a lab machine around it.
+type Lab struct {
+	peer.Contact
+	Campus  peer.Campus
+	Nightly bool `json:",omitempty"`
+	Word
+
+	inView bool
+}
+
+// A Word says that a lab was a keeper at some time, or had left for good with no copies. The later of two counts.
+type Word struct {
+	At    int64 // in Unix seconds
+	Empty bool  `json:",omitempty"`
+}
+
+func (w Word) overrules(other Word) bool { return w.At > other.At || w.At == other.At && !w.Empty }
+
+// ledger is this node's labs, the latest word last.
+type ledger struct {
+	labs []Lab
+	// LabsChanged is for the host to clear, once it has saved Labs.
+	LabsChanged bool
+}
+
+// Labs is what the host gives RecallLabs at the next start.
+func (l *ledger) Labs() []Lab { return slices.Clone(l.labs) }
+
+// RecallLabs must come before the first Follow.
+func (l *ledger) RecallLabs(labs []Lab) { l.labs = slices.Clone(labs[:min(len(labs), maxLabs)]) }
+
+func (l *ledger) note(lab Lab) {
+	l.labs = slices.DeleteFunc(l.labs, func(other Lab) bool { return other.ID == lab.ID })
+	if len(l.labs) == maxLabs {
+		oldest := max(0, slices.IndexFunc(l.labs, func(other Lab) bool { return !other.inView }))
+		l.labs = slices.Delete(l.labs, oldest, oldest+1)
+	}
+	l.labs, l.LabsChanged = append(l.labs, lab), true
+}
+
+// Follow takes up a change of the view. A lab that newcomers have pushed out of it is theirs to remember.
+func (s *Service) Follow(now peer.Time) {
+	view := s.Overlay.Keepers()
+	if !s.Role.Current().Keeper {
+		return
+	}
+	for i, lab := range s.labs {
+		k, stays := s.Directory.InView(lab.ID)
+		s.labs[i].inView = lab.inView && stays && k.Stable && k.Contact == lab.Contact && k.Nightly == lab.Nightly
+	}
+	for _, k := range view.List {
+		isKnown := func(lab Lab) bool { return lab.ID == k.ID && lab.inView }
+		if k.Stable && k.ID != s.Self.ID && !slices.ContainsFunc(s.labs, isKnown) {
+			s.note(Lab{k.Contact, k.Campus, k.Nightly, Word{At: s.Wall(now).Unix()}, true})
+		}
+	}
+	isWhole := !view.Copied && len(view.List) > 2*peer.WindowSize
+	s.labs = slices.DeleteFunc(s.labs, func(lab Lab) bool {
+		k, keeps := s.Directory.InView(lab.ID)
+		return keeps && !k.Stable || isWhole && !view.Arc.Contains(lab.ID)
+	})
+}
+
+// missedOn lists the lab machines on an arc that this node misses, some of them twice, and its words on those that have left its view.
+func (s *Service) missedOn(now peer.Time, arc ring.Arc) (missed []partners.Missed, words []Lab) {
+	view := s.Overlay.Keepers()
+	isElsewhere := func(id ring.ID) bool {
+		_, keeps := s.Directory.InView(id)
+		return keeps || !arc.Contains(id)
+	}
+	missed = slices.DeleteFunc(s.Partners.Missed(now), func(m partners.Missed) bool { return isElsewhere(m.ID) })
+	for _, lab := range s.labs {
+		if isElsewhere(lab.ID) || !view.Arc.Contains(lab.ID) || s.Index.IsGivenUp(lab.ID) {
+			continue
+		}
+		isOpen := func(k peer.Info) bool { return k.Nightly && k.Campus == lab.Campus }
+		if words = append(words, lab); !lab.Empty {
+			missed = append(missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly && !slices.ContainsFunc(view.List, isOpen), Guess: true})
+		}
+	}
+	return missed[:min(len(missed), maxMissed)], words
+}
+
+// leave is this node's own word that it is empty.
+type leave struct {
+	wasLab, taken bool
+	retryAt       peer.Time
+}
+
+// HasLeft reports whether other keepers know that this node is empty.
+func (l *leave) HasLeft() bool { return l.taken }
+
+// TakeLeave tells them, if this node has been a lab machine, is none now, and has no copies.
+func (s *Service) TakeLeave(now peer.Time, isEmpty bool) {
+	role := s.Role.Current()
+	s.wasLab = s.wasLab || role.Stable || s.Role.Draining || s.Role.Stable && !isEmpty
+	if role.Stable || role.Keeper || !isEmpty {
+		s.taken = false
+		return
+	}
+	if !s.wasLab || s.taken || now < s.retryAt {
+		return
+	}
+	keepers := s.Overlay.Keepers().From(s.Self.ID, heirs)
+	s.taken, s.retryAt = len(keepers) == 0, now+budget.Settle
+	for _, k := range keepers {
+		rpc.Call(s.Calls, now, k.Contact, rpc.Tally, inquiry{leaves: true}, func(_ peer.Time, _ statement, reply rpc.Reply) { s.taken = s.taken || reply.OK })
+	}
+}

@@ -1,0 +1,97 @@
+package storage
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/health"
+	"driftwood/internal/storage/outage"
+)
+
+// restartInTurn restarts every host with what its node would have saved of the labs.
+func (b *bench) restartInTurn(t *testing.T) {
+	for _, h := range b.hosts {
+		var labs []health.Lab
+		saved, _ := json.Marshal(h.Health.Labs())
+		if err := json.Unmarshal(saved, &labs); err != nil {
+			t.Fatal(err)
+		}
+		h.load()
+		h.Role.Stable = true
+		h.Health.RecallLabs(labs)
+		h.Start(b.now, Boot{})
+		h.VouchAlways(1)
+		b.run(5 * time.Second)
+	}
+	b.run(time.Minute)
+}
+
+// drainInVain begins a drain in which no copy can be made.
+func (b *bench) drainInVain(leaver *host) {
+	b.tap = func(_, _ *host, frame []byte) []byte {
+		if rpc.Kind(frame[0]&63) == rpc.Copy {
+			return nil
+		}
+		return frame
+	}
+	leaver.Role.Draining = true
+	b.run(time.Minute)
+}
+
+func TestALabWithNoPartnersIsDownThoughAllOthersHaveRestarted(t *testing.T) {
+	b := benchOf(8, 4)
+	b.restartWith(0, 0)
+	b.switchOff(1)
+	b.restartInTurn(t)
+	if down, _ := absentIn(b.health()); down != 1 {
+		t.Errorf("%d labs are down", down)
+	}
+}
+
+func TestALabThatGoesOffInItsDrainIsDown(t *testing.T) {
+	b := benchOf(8, 4)
+	b.restartWith(8, 0)
+	b.drainInVain(b.hosts[0])
+	if down, _ := absentIn(b.health()); down != 0 {
+		t.Errorf("while it runs, %d labs are down", down)
+	}
+	b.switchOff(1)
+	b.restartInTurn(t)
+	if down, _ := absentIn(b.health()); down != 1 {
+		t.Errorf("%d labs are down", down)
+	}
+}
+
+func TestADrainedLabIsNotMissedByAPartnerThatWasOff(t *testing.T) {
+	b := benchOf(12, 4)
+	b.restartWith(12, 0)
+	leaver, partner := b.hosts[0], b.hosts[1]
+	b.hosts = slices.Delete(slices.Clone(b.hosts), 1, 2)
+	leaver.Role.Draining = true
+	if b.run(5 * time.Minute); !leaver.Drained() {
+		t.Fatal("the drain has not ended")
+	}
+	b.hosts[0] = partner
+	b.restartInTurn(t)
+	if h := b.health(); h.Verdict != client.Well {
+		t.Errorf("%+v", h.Findings)
+	}
+}
+
+func TestACampusIsNotWipedWithoutAskingALabThatDrains(t *testing.T) {
+	b := benchOf(8, 8)
+	b.restartWith(8, 0)
+	leaver := b.hosts[0]
+	b.drainInVain(leaver)
+	ruling := answerTo(b, func(now peer.Time, done func(peer.Time, outage.Ruling)) {
+		b.hosts[7].Outage.Ask(now, outage.Plan{Campus: leaver.self.Campus, ForGood: true}, done)
+	})
+	if ruling.Machines != 1 {
+		t.Errorf("%+v", ruling)
+	}
+}
