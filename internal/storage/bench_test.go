@@ -113,8 +113,9 @@ func (b *bench) run(d time.Duration) {
 
 func (h *host) Send(_ peer.Time, to peer.Contact, frame []byte) int {
 	if i := slices.IndexFunc(h.hosts, func(other *host) bool { return other.self.Contact == to }); i >= 0 {
-		frame := h.tap(h, h.hosts[i], bytes.Clone(frame))
-		h.later(func(now peer.Time) { h.hosts[i].Receive(now, h.self, frame) })
+		callee := h.hosts[i]
+		frame := h.tap(h, callee, bytes.Clone(frame))
+		h.later(func(now peer.Time) { callee.Receive(now, h.self, frame) })
 	}
 	return len(frame)
 }

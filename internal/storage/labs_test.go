@@ -31,10 +31,10 @@ func (b *bench) restartInTurn(t *testing.T) {
 	b.run(time.Minute)
 }
 
-// drainInVain begins a drain in which no copy can be made.
+// drainInVain begins a drain in which no copy can be made or given up.
 func (b *bench) drainInVain(leaver *host) {
 	b.tap = func(_, _ *host, frame []byte) []byte {
-		if rpc.Kind(frame[0]&63) == rpc.Copy {
+		if kind := rpc.Kind(frame[0] & 63); kind == rpc.Copy || kind == rpc.Vouch {
 			return nil
 		}
 		return frame
