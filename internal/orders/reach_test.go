@@ -113,6 +113,17 @@ func TestALeadThatHasBecomeSlowIsAwaited(t *testing.T) {
 	}
 }
 
+func TestANodeWithNoNetworkServesItsUserWithinTwoSeconds(t *testing.T) {
+	known.Issue(t, "its user waits")
+	f := newFleet(6)
+	n, began := f.add(), f.now
+	n.delay, n.calling = time.Hour, true
+	f.await(t, time.Minute, func(m *node) bool { return m != n || m.Offline(f.now) })
+	if f.now-began > 2*time.Second {
+		t.Error("its user waits", f.now-began)
+	}
+}
+
 func TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown(t *testing.T) {
 	known.Issue(t, "it would serve the blob")
 	f := newFleet(6)

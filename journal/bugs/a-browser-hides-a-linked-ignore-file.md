@@ -1,6 +1,6 @@
 # The page publishes what a linked ignore file lists (open)
 
-**How it showed.** `.driftwoodignore` was a symbolic link. The command refuses such a folder, but the page published its solutions. A file whose name is not UTF-8 was left out in silence. Found by an independent test of the clients.
+**How it showed.** `.driftwoodignore` was a symbolic link. The command refuses such a folder, but the page published its solutions. A file whose name is not UTF-8 was left out in silence, and so, with "Choose a folder", is a subfolder that the lecturer may not read. Found by an independent test of the clients.
 
 **Cause.** Chromium shows a page neither links nor such names, so the folder looks like one without them.
 

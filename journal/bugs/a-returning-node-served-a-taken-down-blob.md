@@ -20,4 +20,6 @@ A lead is awaited for six seconds, unless a partner that has every order has ans
 
 **Left.** Members that send nothing for six seconds look like no network, and the link gives up a hello then. At round trips of 5.6 s one real run of two served the blob for half a second, just after those six. That was not traced. All runs at 1.4 to 4 s held. The marked test is `TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown`.
 
+A later test measured the other side: 6.0 s for a followed file after an offline start, where two are promised. No timer serves both, since a slow link and no link look the same until the first answer. `TestANodeWithNoNetworkServesItsUserWithinTwoSeconds` is marked.
+
 **Tests.** `TestALabThatReturnsOnASlowLinkServesNothingThatWasTakenDown`, and `reach_test.go` in `internal/orders`.

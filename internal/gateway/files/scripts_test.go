@@ -61,3 +61,9 @@ func TestAPageWithoutConsentNamesNoSiteToConnectToEarly(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestTheLinkToConsentKeepsThePagesScheme(t *testing.T) {
+	if got := shown(t, "a.html", "<script></script>"); !strings.Contains(got, `href="//127.0.0.1:`) {
+		t.Error(got)
+	}
+}

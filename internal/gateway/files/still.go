@@ -46,7 +46,7 @@ func (c *Courses) serveStillPage(w http.ResponseWriter, r *http.Request, file Fo
 	hasScripts, isClean := sift(head, r.Host)
 	var notice bytes.Buffer
 	if hasScripts || isLong {
-		_ = scriptsNotice.Execute(&notice, api.BaseURL(r)+"/#/course/"+placeOf(r, file)) // a buffer takes all
+		_ = scriptsNotice.Execute(&notice, "//"+r.Host+"/#/course/"+placeOf(r, file)) // a buffer takes all
 	}
 	beginView(w.Header(), contentType, file.Size+int64(notice.Len()))
 	if confine(w.Header(), r); isClean && !isLong {

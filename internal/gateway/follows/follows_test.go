@@ -19,6 +19,7 @@ import (
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/known"
 )
 
 // onALaptop runs a story on a simulated clock.
@@ -124,6 +125,20 @@ func TestANewEditionCostsOnlyWhatChangedAndOutlastsAPowerCut(t *testing.T) {
 		l.reads("algebra/week/notes", "changed", "false", "Range", "bytes=2-")
 		l.isRefused("algebra/lecture", http.StatusPreconditionRequired, "Range", "bytes=2-") // it could continue the first edition's
 		l.after(2*time.Hour, client.FollowWhole, 2)
+	})
+}
+
+func TestAnOfflineFollowerContinuesNoNewerEdition(t *testing.T) {
+	known.Issue(t, "it continues the new file with the old")
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
+		l.publish(l.lecture("one ", "old"))
+		l.follow("algebra")
+		l.after(time.Second, client.FollowWhole, 1)
+		l.publish(l.lecture("two ", "new"))
+		l.goOffline()
+		if l.call("GET", "/files/algebra/lecture", "Range", "bytes=4-").Body.String() == "old" {
+			t.Error("it continues the new file with the old")
+		}
 	})
 }
 

@@ -57,7 +57,7 @@ export class Chooser {
       if (plan.files.length > 0) this.chosen = { label, files: plan.files.map(path => [path, files.get(path)]), ignoreFiles };
       this.#onChoice(label);
     } catch (refusal) {
-      const why = refusal instanceof DOMException ? 'The browser cannot read one of these files. Its name may not be in UTF-8: the command driftwood publish says which.'
+      const why = refusal instanceof DOMException ? 'The browser cannot read one of these files. You may not be allowed to, or its name may not be in UTF-8: the command driftwood publish says which.'
         : plainly(refusal, { 400: `This cannot be published: ${refusal.message}` });
       if (this.#latest === listing) show(this.#preview, html('p', { class: 'problem' }, why));
     }
@@ -106,7 +106,7 @@ function preview(label, plan, hasIgnoreFile) {
     fold(html('strong', {}, `${plural(plan.files.length, 'file')} will be published`, plan.size > 0 && `, ${bytes(plan.size)} in all`), plan.files),
     fold(`${plural(plan.left_out?.length ?? 0, 'item')} left out`, remarks(plan.left_out)),
     !hasIgnoreFile && html('p', { class: 'soft' }, `No ${ignoreFile} was seen. A browser cannot see one that is a link.`),
-    html('p', { class: 'soft' }, 'If you add or change files now, choose the folder again.'),
+    html('p', { class: 'soft' }, 'A browser passes over links, and folders that you may not read. If you add or change files now, choose the folder again.'),
     fold('Check these lines, which have no effect', remarks(plan.unmatched), true),
     fold('Some students cannot save these unless you rename them', remarks(plan.unportable), true),
   ];
