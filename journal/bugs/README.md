@@ -72,6 +72,7 @@
 - [The write-off of a newcomer ended all 404s](a-newcomers-write-off-ended-all-404s.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
 - [A node whose disk had dropped off moved to the bare mount point](a-node-moved-beneath-its-mount.md)
+- [A node that was out of descriptors asked its own user for a token](a-node-out-of-descriptors-asked-for-a-token.md)
 - [A node's note kept its disk from being mounted again](a-note-blocked-a-fuse-mount.md)
 - [A note that could not be erased passed a backup off as a restart](a-note-that-could-not-be-erased.md)
 - [A run note passed a restored folder off as a restart](a-note-vouched-for-other-files.md)
@@ -167,6 +168,7 @@
 - [An ignore file above the published folder was passed over](an-ignore-file-above-was-passed-over.md)
 - [An ignore line matched less than in Git, so solutions were published](an-ignore-line-matched-less-than-in-git.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
+- [An offline follower continues a newer edition's file with its own (open)](an-offline-follower-continues-a-newer-edition.md)
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
 - [An old list of members passed for the original](an-old-list-of-members-passed-for-the-original.md)
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
@@ -276,6 +278,7 @@
 - [Labs were taken for laptops after a mass restart](labs-taken-for-laptops.md)
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
 - [Small labs that stay on deleted and refetched the same copies for ever](labs-that-stay-on-deleted-and-refetched.md)
+- [`health`, `lost` and `ok-to-stop` missed the wrong labs](labs-were-missed-by-three-half-rules.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
 - [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
 - [Last copies starved beside TCP, and on a link that had just become slow](last-copies-starved-beside-tcp.md)
@@ -397,6 +400,7 @@
 - [`ok-to-stop` judged only the last of two campuses](the-last-of-two-campuses.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
+- [The link to allow scripts lost its TLS](the-link-to-consent-lost-its-tls.md)
 - [The page let in a name of another case](the-page-let-in-another-case.md)
 - [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
@@ -404,6 +408,7 @@
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
+- [Two days off demoted a lab that has `--always-on`](two-days-off-demoted-a-lab.md)
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)
 - [Two fetches into one folder left a mix of editions](two-fetches-left-a-mixed-folder.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)

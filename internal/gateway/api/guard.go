@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"driftwood/client"
 	"driftwood/internal/host/caller"
@@ -144,6 +145,8 @@ func (s *Server) AdmitChange(r *http.Request) error {
 	const remedy = "send the file " + TokenFile + " of the node's data folder as a bearer token (--token)"
 	own, err := isFromOwnUser(r)
 	switch {
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		return Errorf(client.ErrRetryLater, "this node has too many open files to tell which user is calling")
 	case err != nil:
 		return Errorf(client.ErrUnauthorized, "this node cannot tell which user is calling (%v): %s", err, remedy)
 	case !own, conn != nil && conn.wasReset(): // in this order, so that the kernel's answer was about this connection
