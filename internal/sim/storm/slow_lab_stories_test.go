@@ -191,3 +191,14 @@ func (h *lectureHall) putSlides(count int) (files []*whole.Blob) {
 	h.Run(10 * time.Second)
 	return files
 }
+
+func TestAHomeThatIsUsedToItsSlowLinkStillDropsAFetchThatNobodyWaitsFor(t *testing.T) {
+	h, next := slowHallOf(t, 1, 1, whole.Spec{})
+	h.labs[0].LimitDownload(slowLink)
+	h.demandRead(next, 3*time.Second, 2, h.labs[0])
+	before := h.crossings()
+	h.read(h.students[0])
+	if crossed := h.crossings() - before; crossed > 1.5 {
+		t.Errorf("the lecture crossed %.2f times", crossed)
+	}
+}

@@ -63,7 +63,7 @@ func (v *Visit) leave(now peer.Time) {
 // which would hold up their readers too, and fill the link that its own user needs.
 func (c *Campus) dropErrand(now peer.Time, key blob.Key, h *hall) {
 	v := c.visits[key]
-	if v == nil || v.release == nil || v.fetch == nil || !v.fetch.IsBehind() {
+	if v == nil || v.release == nil || v.fetch == nil || !v.fetch.IsSlow() {
 		return
 	}
 	if !slices.ContainsFunc(h.reading, func(s *seat) bool { return s.ID != c.Self.ID }) {

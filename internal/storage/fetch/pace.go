@@ -9,7 +9,8 @@ import (
 
 // pace is how a client's transfer has done in its latest step.
 type pace struct {
-	behind     bool  // at this rate it will be late, though this node's link has room for more
+	slow       bool  // at this rate it will be late
+	behind     bool  // and yet this node's link has room for more
 	wasBehind  bool  // in the step before, and it has not doubled its rate since
 	crawling   bool  // it has hardly moved
 	intake     int64 // bytes a second, of all the node's gets together
@@ -32,6 +33,9 @@ func (n *Fetcher) fills(bytes int64, in time.Duration) bool {
 	return float64(bytes+blob.PieceSize) >= min(goodRate, float64(n.reach)*2/3)*in.Seconds()
 }
 
+// IsSlow reports whether the transfer will be late, and the node's gets together bring little.
+func (f *Fetch) IsSlow() bool { return f.transfer != nil && f.slow && f.intake < goodRate }
+
 // IsBehind reports whether the transfer is too slow to be in time, and another source might do better.
 func (f *Fetch) IsBehind() bool { return f.transfer != nil && f.behind }
 
@@ -51,7 +55,7 @@ func (f *Fetch) watch(since peer.Time) {
 		intake := int64(float64(n.intake-before) / step)
 		gains := float64(n.intake-before-2*blob.PieceSize) > 2*float64(f.intake)*step
 		f.pace = pace{
-			behind: isLate && !n.fills(n.intake-before, now-since), wasBehind: f.behind && !gains,
+			slow: isLate, behind: isLate && !n.fills(n.intake-before, now-since), wasBehind: f.behind && !gains,
 			crawling: rate < crawlRate, intake: intake, measuredAt: now,
 		}
 		n.reach = max(n.reach, f.intake)

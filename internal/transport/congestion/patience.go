@@ -32,6 +32,7 @@ type Demand struct {
 	Clients  bool    // some are for a get or a put
 	Copies   bool    // some are for blobs at risk
 	Last     bool    // some of those have one copy left
+	Defers   bool    // a get from afar is due sooner, and meets a queue, in which short round trips would starve it
 	Squeezed bool    // see Usage.Low
 	Swamped  bool    // clients have long wanted more than there is, so that to give way to them gains nothing
 	Ahead    bool    // see traffic.Queue.ClientsFirst

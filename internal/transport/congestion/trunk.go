@@ -201,6 +201,11 @@ func (t *Trunk) Standing(now peer.Time) time.Duration {
 	return t.queue
 }
 
+// Queues reports whether the latest datagrams have met a queue, even one that was there before them.
+func (t *Trunk) Queues(now peer.Time) bool {
+	return now-t.heardAt < forgetTime && t.trough != peer.Never && t.queue+t.trough > allowedQueue
+}
+
 // Level is that of the latest datagrams.
 func (t *Trunk) Level() Level { return t.brim.level }
 
@@ -229,7 +234,7 @@ func (t *Trunk) Arrived(now peer.Time, transfer uint32, count int, rtt, above ti
 		t.beginRound(now)
 		t.queue, t.span = queue, base+allowedQueue
 	}
-	elsewhere := t.queue > 2*allowedQueue && !t.amongOthers() && !t.demand.patient()
+	elsewhere := t.queue > 2*allowedQueue && !t.amongOthers() && !t.demand.patient() && !t.demand.Defers
 	if above < allowedQueue/2 && (elsewhere || first) { // the queue is on other paths, or the offer was just slow
 		t.rate = max(t.rate, t.peak)
 	}
@@ -257,7 +262,7 @@ func (t *Trunk) takeIdle(now peer.Time, count int, base, queue time.Duration) {
 		queue *= 2
 	}
 	draining := now < max(t.drainUntil, t.dip.until+t.span)
-	if queue >= allowedQueue || draining || now-t.filledAt > t.span || t.shallow() {
+	if queue >= allowedQueue || draining || now-t.filledAt > t.span || t.shallow() || t.demand.Defers {
 		return
 	}
 	t.rate += Load(float64(count)*t.idleGrowth(queue)*(1-float64(queue)/float64(allowedQueue)), base)
@@ -318,7 +323,12 @@ func (t *Trunk) endRound(now peer.Time) {
 		t.rate = min(t.rate, carried)
 	}
 	t.giveWay(now, stands && t.Congested())
-	t.rate = max(t.rate, t.fair, t.seniorRate(now), t.overdueRate(now), t.pressingRate())
+	if !t.demand.Defers {
+		t.rate = max(t.rate, t.fair, t.seniorRate(now), t.overdueRate(now), t.pressingRate())
+	} else if t.Queues(now) { // so the queue is on the node's own link
+		t.rate = max(min(t.rate, carried)/2, leastWindow/span)
+		t.fair = min(t.fair, t.rate)
+	}
 	if t.wasShallow && !t.brim.shallow { // so its cuts were for nothing
 		t.rate, t.drainUntil = max(t.rate, t.peak), -rivalTime
 	}

@@ -313,3 +313,16 @@ func TestAReaderKnowsWhetherItOrItsRelayIsTheSlowOne(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallGetFromAfarOvertakesALargeOneFromTheCampusOnALinkThatHasBecomeSlow(t *testing.T) {
+	t.Parallel()
+	for seed := range 4 {
+		n := newNetwork(uint64(seed + 1))
+		site, reader, holder := n.campus(10*lab), n.warm(laptop, ms), n.warm(lab, 40*ms)
+		reader.site, reader.gossips, reader.down.rate = site, true, laptop/10
+		large := reader.get(4*twoMB, site.add(lab))
+		n.runFor(time.Duration(seed+1) * 500 * ms)
+		endsWithin(t, reader.get(twoMB/2, holder), 2*time.Second)
+		endsWithin(t, large, 9*time.Second)
+	}
+}

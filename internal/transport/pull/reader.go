@@ -257,6 +257,9 @@ func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
 		if f.class.AtRisk() {
 			d.CopyLoad += load
 		}
+		if trunk == r.near && !uses && !d.Clients && f.class == traffic.Client && f.active() {
+			d.Defers = r.far.Queues(now)
+		}
 		if uses {
 			d.Wanted += f.missing * pieceChunks
 			d.Clients, d.Copies = d.Clients || f.class == traffic.Client, d.Copies || f.class.AtRisk()
