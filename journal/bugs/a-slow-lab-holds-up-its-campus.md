@@ -84,12 +84,15 @@ The new rule goes by the promise, and remembers no machine as slow, so it cannot
 3. If it stays so, and half of those offers have met no queue, it leaves its lenders or its home, three times at most.
 4. A home whose readers have all left a slow fetch drops it, and fetches for nobody for ten seconds.
 
-Of about 1,660 gets at nodes whose own links were sound, 120 were late or refused before, and one with the first version of the fix (measured, once each).
+Of about 1,660 gets at nodes whose own links were sound, 120 were late or refused before (measured once), and one or two after, in each of three runs as the fix grew.
+
+The slowed nodes' own gets remain. Their links alone make some 125 of 465 late (modelled), and 162 were. Two causes of that excess are mended: a lab that had got used to its rate kept fetching for readers who had left, and a small get from afar starved behind a large one from the campus (6.1 s, now 1.1; simulated).
+The rest is not traced. Puts, repair and lending share those links too.
 
 **Tried, and not kept.** A reader whose second home was slow too went straight to the holders. On starved processors a whole class did so, and a blob crossed up to 6.9 times. Now only the one that a home picks crosses.
 To blame the relays along with the home left guests with no home, and 10.7 crossings (simulated). To leave after one slow step, or on an old measure, had readers leave a relay just as it changed its own source.
 
 **Cost.** Up to four more calls for a get that is behind. A blob that a slow home has fetched crosses again. A reader on a slow link of its own may try other homes in vain, until one such get has shown its link's rate.
 
-**Tests.** `slow_lab_stories_test.go` in `sim/storm`. `TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime` now allows two crossings: the home has fetched the blob before anybody can know of its link, and needs 1.7 s to pass it on, so no fix could meet both a second and 1.15.
+**Tests.** `slow_lab_stories_test.go` in `sim/storm`, and `TestASmallGetFromAfarOvertakesALargeOneFromTheCampusOnALinkThatHasBecomeSlow`. `TestAHomeWhoseLinkHasBecomeSlowCostsLittleTime` now allows two crossings: the home has fetched the blob before anybody can know of its link, and needs 1.7 s to pass it on, so no fix could meet both a second and 1.15.
 `TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries` played the full uplink by slowing the home's own link, which is this bug. It now slows the campus's uplink, with the same limits. `TestASlowHolderOnAnotherCampusCostsLittleTime` stays marked.
