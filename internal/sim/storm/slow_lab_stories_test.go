@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -200,5 +201,14 @@ func TestAHomeThatIsUsedToItsSlowLinkStillDropsAFetchThatNobodyWaitsFor(t *testi
 	h.read(h.students[0])
 	if crossed := h.crossings() - before; crossed > 1.5 {
 		t.Errorf("the lecture crossed %.2f times", crossed)
+	}
+}
+
+func TestALabWhoseLinkHasBecomeSlowServesItsOwnUser(t *testing.T) {
+	known.Issue(t, "taking too long")
+	h := hallReading(t, 8<<20, 1, 0, whole.Spec{})
+	h.labs[0].LimitDownload(slowLink / 2)
+	if err := h.answerOf(h.labs[0].Get, h.blob); err != nil {
+		t.Error(err)
 	}
 }
