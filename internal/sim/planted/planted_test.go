@@ -40,7 +40,7 @@ var stormPlants = map[string]stormPlant{
 	"wait for lab machines with one copy left": {
 		[]bug{{"storage/placement/need.go", "if c.State >= Leaving {", "if c.State >= Down {"}}, whole.NothingLost, ""},
 	"drained with copies left": {
-		[]bug{{"storage/storage.go", "n.Role.Draining && n.Inventory.Len() == 0 && ", "n.Role.Draining && "}}, whole.FreeDrain, "drain"},
+		[]bug{{"storage/storage.go", "n.Role.Draining && n.isEmpty() && n.Health.HasLeft() && ", "n.Role.Draining && "}}, whole.FreeDrain, "drain"},
 	"drained with a vote left": {
 		[]bug{{"storage/storage.go", " && n.Released()", ""}}, whole.FreeDrain, "drain"},
 	"count an heir without a vouch": {
