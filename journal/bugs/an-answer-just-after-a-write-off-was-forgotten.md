@@ -2,7 +2,7 @@
 
 **Found by** `TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain`, when another change shifted its timing (simulated). One node made 23 needless copies after a reboot.
 
-**Cause,** by reading. The time at which a partner was last heard is saved in whole seconds, and was rounded down. An answer in the same second as the order then seemed to come before it.
+**Cause.** The time at which a partner was last heard is saved in whole seconds, and was rounded down. An answer in the same second as the order then seemed to come before it.
 
 **Fix.** It is rounded up. A machine that dies within that second is now waited for, like any silent lab, by a node that restarts.
 
