@@ -4,8 +4,8 @@
 
 **Cause.** Misnamed files were looked for only inside the folder, and only the parents of the resolved path were read.
 
-**Fix.** The parents of the path as typed count too, and last. A file that is above both ways is read once, or its lines would undo those of a file beneath it. The usual slips in the name are looked up in each parent, since a parent may be too large to list.
+**Fix.** The parents of the path as typed count too. At first they simply came last, and a second test had a common parent's `!*.pdf` let an exam in. Now the two sets are judged apart, and what either leaves out stays out. The usual slips in the name are looked up in each parent, since a parent may be too large to list.
 
 **Cost.** None.
 
-**Test.** `TestAMisnamedIgnoreFileAboveIsNamed`, `TestALinkedFolderKeepsTheRulesAboveTheLink`.
+**Test.** `TestAMisnamedIgnoreFileAboveIsNamed`, `TestALinkedFolderKeepsTheRulesAboveTheLink`, `TestALinkLetsNothingInThatIsListedAboveItsTarget`.

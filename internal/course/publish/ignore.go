@@ -34,6 +34,7 @@ type ignoreFile struct {
 	toRoot  string // or, if it lies above the root, the path from there to the root, with a slash at its end
 	anyCase []bool // whether its disk ignores case, as Git then does: both answers, if that is unknown
 	utf16   bool
+	byLink  bool // it lies above the root only by way of a link
 }
 
 // A rule is a line of an ignore file. It has two readings. Git's goes byte by byte. The writer's goes by letters, however their
@@ -54,7 +55,9 @@ func (r *rule) String() string { return fmt.Sprintf("line %d, %#q", r.number, r.
 type rules []*rule
 
 // decide returns the rule that has the last word on a path from the root, or nil. It marks all that match.
+// Where a link gives the root two sets of parents, what either set leaves out stays out.
 func (rs rules) decide(path string, isFolder bool) (decisive *rule) {
+	var byLink *rule
 	var file *ignoreFile
 	var asGit, asMeant []rune
 	for _, r := range rs {
@@ -72,9 +75,18 @@ func (rs rules) decide(path string, isFolder bool) (decisive *rule) {
 			git, meant := r.asGit[i].matches(asGit, isFolder), r.asMeant[i].matches(asMeant, isFolder)
 			some, all = some || git || meant, all && git && meant
 		}
-		if all || some && !r.letsIn {
-			decisive, r.matched = r, true
+		if !all && (!some || r.letsIn) {
+			continue
 		}
+		if r.matched = true; !file.byLink {
+			decisive = r
+		}
+		if file.byLink || file.toRoot == "" {
+			byLink = r
+		}
+	}
+	if byLink != nil && !byLink.letsIn {
+		return byLink
 	}
 	return decisive
 }
@@ -104,7 +116,7 @@ func (rs rules) unmatched() (said []Remark, _ error) {
 	return said, nil
 }
 
-// rulesAround returns the rules above where a path leads, and after them those above any link on the way.
+// rulesAround returns the rules above where a path leads, and those above any link on the way.
 func rulesAround(path string, info fs.FileInfo) (rules, error) {
 	typed, err := filepath.Abs(path)
 	if err != nil {
@@ -121,11 +133,12 @@ func rulesAround(path string, info fs.FileInfo) (rules, error) {
 		return above, err
 	}
 	aboveLink, err := rulesAbove(typed, info.IsDir())
-	isRepeated := func(r *rule) bool {
+	for _, r := range aboveLink {
 		file, _ := filepath.EvalSymlinks(r.file.path)
-		return slices.ContainsFunc(above, func(other *rule) bool { return other.file.path == file && other.file.toRoot == r.file.toRoot })
+		isRepeated := slices.ContainsFunc(above, func(other *rule) bool { return other.file.path == file })
+		r.file.byLink, r.matched = true, r.matched || isRepeated // so that no line is named twice
 	}
-	return append(above, slices.DeleteFunc(aboveLink, isRepeated)...), err
+	return append(above, aboveLink...), err
 }
 
 // rulesAbove reads the ignore files of the folders that hold root, so that one week of a course leaves out what the whole would.

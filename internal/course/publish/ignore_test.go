@@ -151,6 +151,18 @@ func TestALinkedFolderKeepsTheRulesAboveTheLink(t *testing.T) {
 	}
 }
 
+func TestALinkLetsNothingInThatIsListedAboveItsTarget(t *testing.T) {
+	tree := treeOf("2027/algebra/notes.pdf 2027/algebra/exam.pdf")
+	tree[IgnoreFile], tree["2027/"+IgnoreFile] = []byte("*.*\n!*.pdf"), []byte("exam*")
+	t.Chdir(tree.Write(t))
+	if err := os.Symlink("2027/algebra", "current"); err != nil {
+		t.Fatal(err)
+	}
+	if got := slices.Collect(mustPlan(t, "current", VisibleOnly).Paths()); !slices.Equal(got, []string{"current/notes.pdf"}) {
+		t.Errorf("it publishes %q", got)
+	}
+}
+
 func TestWhatAFetchHasSetAsideIsLeftOut(t *testing.T) {
 	t.Chdir(treeOf("sheet sheet.~1~").Write(t))
 	if got := planned(t, VisibleOnly); got != "sheet" {
