@@ -1,11 +1,11 @@
-# `rclone cat` printed nothing behind nginx
+# `rclone cat` printed nothing behind nginx (partly open)
 
 **How it showed.** By WebDAV, `cat`, `md5sum` and `lsl` of one file printed nothing and exited 0. Found by an independent test of the clients, on real processes. 83ccac27 has it too.
 
 **Cause.** The file that rclone has just asked after is added to its next listing, and was remembered by the connection. nginx opens one for each request.
 
-**Fix.** Behind a proxy it is remembered by `X-Forwarded-For`, and each such request earns one listing with all of those files.
+**Fix.** Behind a proxy it is remembered by `X-Forwarded-For`, for ten seconds. At first each such request earned one listing, but a second test showed that a classmate's listing used that up, in 9 tries of 40.
 
-**Cost.** Behind a proxy, to copy one file and then its folder within 15 s can give a second copy of that file, beside the edition's folder. A proxy that sends no such header still has the fault.
+**Cost.** Behind a proxy, to copy one file and then its folder within 10 s gives a second copy of that file, beside the edition's folder. A proxy that sends no such header still has the fault.
 
-**Test.** `TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection`.
+**Test.** `TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection`. `TestASyncBehindAProxyGetsNoFileTwice` is marked.

@@ -4,7 +4,7 @@
 
 **Cause.** The form sent all four fields.
 
-**Fix.** It sends only those that were changed.
+**Fix.** It sends only those that were changed. A second test found that a text with spare spaces counted as changed for ever, so the page now compares it as the node tidies it.
 
 **Cost.** None.
 

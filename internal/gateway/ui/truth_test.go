@@ -121,13 +121,14 @@ func TestThePageDropsNothingOfALecturersWithoutAsking(t *testing.T) {
 	t.Run("a change that was made elsewhere while the page was open", func(t *testing.T) {
 		s.publish(t, "draft", "a.txt", "")
 		p := s.open(t, "teach/draft")
-		p.fill("Lecturer", "Ann")
+		p.fill("Lecturer", "Ann ")
 		publish(t, s.network, folderOf(t, "a.txt", ""), "draft", "--unlisted", "--title", "Draft")
 		p.click("Save")
 		p.awaitText("The description is saved.")
 		if got, err := s.network.Nodes()[0].Client.Course(t.Context(), "draft"); err != nil || !got.Unlisted || got.Title != "Draft" || got.Lecturer != "Ann" {
 			t.Errorf("%+v, %v", got, err)
 		}
+		p.await("$('[name=lecturer]').value == 'Ann'") // or the next Save would send it again
 	})
 	t.Run("a line that is added to the ignore file after the choice", func(t *testing.T) {
 		p, dir := s.open(t, "teach"), folderOf(t, "a.txt", "", "solutions", "", ".driftwoodignore", "#")

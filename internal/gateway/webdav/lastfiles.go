@@ -16,12 +16,12 @@ import (
 // If that had only the edition's folder, it would print nothing and exit with 0. So that one listing has the file too.
 
 // These are ample, since the listing follows at once.
-const maxLastFiles, lastFileLifetime = 1024, 15 * time.Second
+const maxLastFiles, lastFileLifetime = 1024, 10 * time.Second
 
 // lastFiles has the files that each caller has lately asked after in a folder.
 type lastFiles struct {
 	mu    *sync.Mutex
-	table *memo.Table[visit, asked]
+	table *memo.Table[visit, manifest.Folder]
 }
 
 type visit struct{ caller, folder string }
@@ -31,32 +31,25 @@ func visitOf(r *http.Request, folder string) visit {
 	return visit{cmp.Or(r.Header.Get("X-Forwarded-For"), r.RemoteAddr), folder}
 }
 
-type asked struct {
-	files    manifest.Folder
-	listings int // that are still to come
-}
-
 func newLastFiles() lastFiles {
-	return lastFiles{new(sync.Mutex), memo.New[visit, asked](maxLastFiles, lastFileLifetime)}
+	return lastFiles{new(sync.Mutex), memo.New[visit, manifest.Folder](maxLastFiles, lastFileLifetime)}
 }
 
 func (l lastFiles) note(r *http.Request, file manifest.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	here := visitOf(r, path.Dir(r.URL.Path))
-	was, _ := l.table.Get(here)
-	others := slices.DeleteFunc(slices.Clone(was.files), func(e manifest.Entry) bool { return e.Name == file.Name })
-	l.table.Put(here, asked{append(others, file), was.listings + 1}, len(others)+1)
+	files, _ := l.table.Get(here)
+	others := slices.DeleteFunc(slices.Clone(files), func(e manifest.Entry) bool { return e.Name == file.Name })
+	l.table.Put(here, append(others, file), len(others)+1)
 }
 
-// take returns the files, if any, for the folder that r lists.
+// take returns the files, if any, for the folder that r lists. It forgets them, unless another at that address may need them.
 func (l lastFiles) take(r *http.Request) manifest.Folder {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	here := visitOf(r, path.Clean(r.URL.Path))
-	was, _ := l.table.Get(here)
-	if l.table.Forget(here); was.listings > 1 {
-		l.table.Put(here, asked{was.files, was.listings - 1}, len(was.files))
+	files, _ := l.table.Get(here)
+	if here.caller == r.RemoteAddr {
+		l.table.Forget(here)
 	}
-	return was.files
+	return files
 }

@@ -153,6 +153,18 @@ func TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection(t *testing.T) {
 	all.Wait()
 }
 
+func TestASyncBehindAProxyGetsNoFileTwice(t *testing.T) {
+	known.Issue(t, "the listing has the file too")
+	g := filestest.Start(t, webdav.Register)
+	g.Publish("c", g.Store.AddSmallFile("news", ""))
+	header := []string{"User-Agent", "rclone/v1.60.1", "X-Forwarded-For", "127.0.0.1", "Depth", "1"}
+	g.Do("PROPFIND", "/dav/c/news", "", header...)
+	g.Do("PROPFIND", "/dav/c/", "", header...)
+	if strings.Contains(g.Do("PROPFIND", "/dav/c/", "", header...).Text, "/dav/c/news") {
+		t.Error("the listing has the file too")
+	}
+}
+
 func TestRcloneWithItsDefaultsTellsTwoKeysApart(t *testing.T) {
 	known.Issue(t, `rclone has "news: exam at 10"`)
 	g, dest := filestest.Start(t, webdav.Register), t.TempDir()

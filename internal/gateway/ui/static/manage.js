@@ -26,7 +26,8 @@ const submitting = action => event => {
 // keepTyping puts a field that was changed in the place of its successor, unless that shows that the change is saved.
 function keepTyping(field, successor) {
   const [now, atFirst] = field.type === 'checkbox' ? ['checked', 'defaultChecked'] : ['value', 'defaultValue'];
-  if (successor && field[now] !== field[atFirst] && field[now] !== successor[now]) successor.replaceWith(field);
+  const tidy = value => String(value).trim().replace(/\s+/g, ' ').normalize(); // as the node saves it
+  if (successor && field[now] !== field[atFirst] && tidy(field[now]) !== tidy(successor[now])) successor.replaceWith(field);
 }
 
 class Manage {
