@@ -157,7 +157,9 @@ func (p publication) print() error {
 		if e.FullNameOnly {
 			fmt.Fprintf(os.Stderr, "Give readers that full name. %s alone does not open it, since in a gap nobody can say whether the title is taken.\n", e.Name)
 		}
-		if !e.Confirmed {
+		if e.InDoubt {
+			fmt.Fprintln(os.Stderr, "Many machines are out of reach, so readers get this edition marked as unconfirmed until they are back.")
+		} else if !e.Confirmed {
 			fmt.Fprintln(os.Stderr, "The name lies in a gap, so readers get this edition marked as unconfirmed.")
 		}
 		remarkOnCatalogue(*e)

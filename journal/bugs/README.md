@@ -115,7 +115,7 @@
 - [A search dropped or repeated the course that it named](a-search-mishandled-the-course-that-it-named.md)
 - [A second founder denied the real network's blobs](a-second-founder.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
-- [Three silent labs of nine stopped all publishing](a-silent-quorum-stopped-publishing.md)
+- [Three silent labs of nine stopped all publishing (partly open)](a-silent-quorum-stopped-publishing.md)
 - [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
 - [A file on a slow bad sector was read again at every audit](a-slow-bad-sector-was-read-for-ever.md)
 - [A lab machine on a slow link held up its campus's gets](a-slow-lab-holds-up-its-campus.md)
@@ -340,7 +340,7 @@
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
 - [rclone can go back an edition in a gap (open)](rclone-goes-back-in-a-gap.md)
 - [rclone joined two editions of a file](rclone-joins-two-editions.md)
-- [`rclone cat` printed nothing behind nginx](rclone-printed-nothing-behind-a-proxy.md)
+- [`rclone cat` printed nothing behind nginx (partly open)](rclone-printed-nothing-behind-a-proxy.md)
 - [rclone still synced from an edition in doubt](rclone-synced-from-an-edition-in-doubt.md)
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
 - [Reads by name and LFS batches were refused after 12 seconds](reads-by-name-and-lfs-answered-late.md)

@@ -1,4 +1,4 @@
-# Three silent labs of nine stopped all publishing
+# Three silent labs of nine stopped all publishing (partly open)
 
 **Found by** the consortium's case `write-off-denies-later-keepers`, which passed at 83ccac27.
 
@@ -9,6 +9,16 @@
 **Wrong guess.** We argued that no rule could have both, since another machine's edition may be known to the silent labs alone, and we mended a copy of the case. But it can be made impossible that they alone know it.
 
 **Fix** (`names/lead.go`, `quorum/pervade.go`). It is the leader of Paxos, with unequal quorums. A process that did not sign last must wait until its reservation is known to so many keepers that no quorum is left without it, and must then list again. The process that signed last needs only one quorum's word that there is no such reservation. A note is now sent to all its keepers at once, and not to nine.
+
+**What an independent test found in that fix.**
+
+| Find | Mend |
+|---|---|
+| A change that was refused at the leader, and repeated at another machine, reserved nothing. The leader then undid it. | The repeat waits until the record pervades. |
+| Changes got 503 while two campuses were split, and for 20 s as the labs doubled. | A note's write goes on to all that a listing would reach, and a keeper counts in each list that it knows. |
+| Beyond a cut, a true write-off lets another machine publish in a gap, with a high number. It cannot oust the leader, whose later withdrawal then lost to it. | A bare quorum takes only new files. |
+
+**Still open:** in that last story the leader's new files rank below the earlier edition, as at 83ccac27. No answer is confirmed. The leader sees exactly what it sees in the consortium's case, which demands that it publish, and the other machine sees a gap, in which the contract demands the same. Only a clock could order the two. To refuse the leader would end it, and fail that case again.
 
 **Cost.** A process's first change to an existing course takes one more listing, and so does each turn between an owner and an assistant. It gets 503 if the keepers that cannot record it are a quorum. A note costs up to 24 syncs, where it cost nine. After a restart, a lecturer's node still needs a complete listing for its first change. A machine that runs 83ccac27 does not wait, so upgrade all the machines that sign for one course.
 

@@ -33,7 +33,7 @@ func (g *Registry) reserve(ctx context.Context, r record, before *survey) error 
 	g.leads.Put(r.Name, before.lead, 1)
 	err := g.post(ctx, own.numbers(), r.Number, r.note)
 	if err == nil && !leads {
-		err = g.oust(ctx, own, reservation)
+		err = g.oust(ctx, own, own.numbers(), reservation)
 	}
 	if err != nil {
 		return err
@@ -51,6 +51,11 @@ func (g *Registry) commit(ctx context.Context, r record, before survey) error {
 	own := r.series()
 	if err := g.post(ctx, own.editions(), r.Number, r.note); err != nil {
 		return err
+	}
+	if isRepeat := r.Number == before.newest.Number; isRepeat && !before.leads() { // the leader may have been refused it
+		if err := g.oust(ctx, own, own.editions(), r.noteKey()); err != nil {
+			return err
+		}
 	}
 	if err := g.checkAlone(ctx, before, func(_ tally, key blob.Key) bool { return key.Serial() > r.Number }); err != nil {
 		return fmt.Errorf("edition %d is stored, but may not be the last word: %w", r.Number, err)
@@ -94,7 +99,8 @@ func (g *Registry) readEither(ctx context.Context, t tally, key blob.Key) (recor
 
 // checkAlone lists a survey's labels again, and fails unless a quorum shows that they have no rival's note.
 func (g *Registry) checkAlone(ctx context.Context, before survey, isRival func(was tally, key blob.Key) bool) error {
-	now := survey{tallies: make([]tally, len(before.tallies)), lead: before.lead}
+	now := before
+	now.tallies = make([]tally, len(before.tallies))
 	var beside sync.WaitGroup
 	for i, was := range before.tallies {
 		beside.Go(func() { now.tallies[i] = g.tally(ctx, was.of, before.isEnough) })

@@ -10,7 +10,7 @@ import (
 	"driftwood/internal/blob"
 )
 
-// The process that signed last may go on while most of a name's keepers are silent, as a leader does in Paxos.
+// The process that signed last may publish new files while most of a name's keepers are silent, as a leader does in Paxos.
 // Any other must first oust it, with a reservation that every quorum knows, and only then list. So either that
 // listing shows what the leader has posted, or the leader's next listing shows the reservation, and it stops.
 
@@ -30,14 +30,14 @@ func (s survey) leads() bool {
 	return s.lead.number > 0 && !mayCrowdOut && !slices.ContainsFunc(s.tallies, func(t tally) bool { return slices.ContainsFunc(t.keys(), isRival) })
 }
 
-// oust waits until every quorum knows a reservation. It need not if there has never been a leader.
-func (g *Registry) oust(ctx context.Context, own series, reservation blob.Key) error {
+// oust waits until every quorum knows the highest note under one of own's labels. It need not if no leader can have come before.
+func (g *Registry) oust(ctx context.Context, own series, label string, note blob.Key) error {
 	isHighest, err := client.Retry(ctx, quorumPatience, func() (bool, error) {
-		listing := g.listOf(ctx, own, own.numbers())
+		listing := g.listOf(ctx, own, label)
 		switch keys := listing.By(own.signer()); {
 		case !listing.Final():
 			return false, listing.Err()
-		case len(keys) == 0 || keys[0] != reservation:
+		case len(keys) == 0 || keys[0] != note:
 			return false, nil
 		case listing.FirstPervades || own.second == 0 && len(keys) == 1:
 			return true, nil

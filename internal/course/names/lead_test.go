@@ -9,6 +9,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
 )
 
@@ -71,7 +72,7 @@ func TestALeaderIsOustedWhileItSigns(t *testing.T) {
 					<-turn
 				}}
 				bareQuorum(desktop, func(key blob.Key) bool { return name.Labels()[key.Label()] == Signed })
-				if own, err := desktop.Revise(w.Context(), name, Revision{Title: new("Algebra")}); err == nil && own.Number >= others.Number {
+				if own, err := desktop.Publish(w.Context(), name, blob.Key{3}); err == nil && own.Number >= others.Number {
 					w.Errorf("after %d listings, edition %d undoes edition %d", at, own.Number, others.Number)
 				}
 				w.expect(algebra, 2)
@@ -90,5 +91,47 @@ func TestNoOtherProcessSignsUntilEveryQuorumKnowsOfIt(t *testing.T) {
 		w.publish(desktop, algebra, 1)
 		w.publish(desktop, algebra, 2)
 		w.refused(client.ErrRetryLater)(laptop.Publish(w.Context(), algebra, blob.Key{3}))
+	})
+}
+
+func TestARepeatElsewhereWaitsUntilTheLeaderIsBoundToSeeIt(t *testing.T) {
+	inWorld(t, func(w world) {
+		laptop := w.member(true)
+		w.publish(laptop, algebra, 1)
+		unlist := Revision{Unlisted: new(true)}
+		w.halfPosted(laptop, func() (Resolved, error) { return laptop.Revise(w.Context(), algebra, unlist) })
+		desktop := w.machine(laptop.Self)
+		desktop.Store = edited{desktop.Store, func(l *course.Listing) { l.FirstPervades = false }}
+		w.refused(client.ErrRetryLater)(desktop.Revise(w.Context(), algebra, unlist))
+		if got := w.ok(w.machine(laptop.Self).Revise(w.Context(), algebra, unlist)); got.Number != 2 {
+			w.Errorf("the repeat is edition %d", got.Number)
+		}
+	})
+}
+
+func TestABareQuorumTakesOnlyNewFiles(t *testing.T) {
+	inWorld(t, func(w world) {
+		laptop := w.member(true)
+		w.publish(laptop, algebra, 1)
+		bareQuorum(laptop, func(blob.Key) bool { return false })
+		w.refused(client.ErrRetryLater)(laptop.Withdraw(w.Context(), algebra, nil))
+		w.refused(client.ErrRetryLater)(laptop.Revise(w.Context(), algebra, Revision{Unlisted: new(true)}))
+		if got := w.ok(laptop.Publish(w.Context(), algebra, blob.Key{2})); !got.InDoubt {
+			w.Errorf("%+v", got)
+		}
+	})
+}
+
+func TestALeadersEditionOutranksAnEarlierOneFromBeyondAWriteOff(t *testing.T) {
+	known.Issue(t, "the later edition has the lower number")
+	inWorld(t, func(w world) {
+		laptop := w.member(true)
+		w.publish(laptop, algebra, 1)
+		w.LeaveGap()
+		earlier := w.ok(w.machine(laptop.Self).Publish(w.Context(), algebra, blob.Key{2}))
+		bareQuorum(laptop, func(key blob.Key) bool { return key.Serial() == earlier.Number })
+		if later, err := laptop.Publish(w.Context(), algebra, blob.Key{3}); err == nil && later.Number < earlier.Number {
+			w.Error("the later edition has the lower number")
+		}
 	})
 }

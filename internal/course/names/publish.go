@@ -124,6 +124,8 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 		return Resolved{}, err
 	}
 	next, err := s.draft(c)
+	s.changesTerms = next.Terms != s.newest.Terms || next.key == NoFiles
+	err = cmp.Or(err, s.doubt())
 	claims := !asked.Qualified && s.own.second == 0
 	fullNameOnly := false
 	if err == nil && claims {
@@ -159,6 +161,7 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	_, err = g.serve(finishing, asked, r)
 	edition := r.resolved(s.isComplete())
 	edition.FullNameOnly = fullNameOnly
+	edition.InDoubt = slices.ContainsFunc(s.listings(), func(l course.Listing) bool { return !l.Final() })
 	return edition, err
 }
 

@@ -22,6 +22,8 @@ type survey struct {
 	tallies []tally // the owner's, and any second publisher's
 	newest  record
 	lead    lead
+	// changesTerms denies a leader its shortcut. An edition from beyond a write-off could outrank its own, and must undo no withdrawal.
+	changesTerms bool
 }
 
 // A tally is the first page of each of a series' labels.
@@ -129,7 +131,9 @@ func (s survey) listings() (all []course.Listing) {
 }
 
 // isEnough reports whether a listing can hide no record that another machine has had acknowledged, but in a gap.
-func (s survey) isEnough(l course.Listing) bool { return l.Final() || l.Quorate && s.leads() }
+func (s survey) isEnough(l course.Listing) bool {
+	return l.Final() || l.Quorate && s.leads() && !s.changesTerms
+}
 
 // doubt says which listing no quorum has answered, or which record is out of reach, or is nil.
 func (s survey) doubt() error {

@@ -417,10 +417,13 @@ func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs()), Proof: p.proof}
 	poll := p.newPoll(key, rpc.Write, write{record: record})
 	// A holder that missed the record would take its copy for the only one, and make more.
-	poll.calls.MustReach = func(id ring.ID) bool { return p.note || placement.Includes(p.holders, id) }
+	poll.calls.MustReach = func(id ring.ID) bool { return placement.Includes(p.holders, id) }
 	poll.progress = func(now peer.Time) {
 		switch {
 		case poll.tally.Recorded(), len(poll.reserve) == 0 && poll.tally.Seconded().Recorded():
+			if p.note {
+				p.own, poll.progress = nil, poll.pervade
+			}
 			p.closePolls()
 			p.confirm(now, func(now peer.Time) { p.finish(now, nil) })
 		case poll.exhausted():
@@ -429,6 +432,13 @@ func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 		}
 	}
 	return poll
+}
+
+// pervade lets the write of a note go on until it has reached all that a listing would.
+func (p *poll) pervade(peer.Time) {
+	if p.exhausted() || p.conclusive() {
+		p.calls.Close()
+	}
 }
 
 func (p *put) holderIDs() (ids []ring.ID) {
