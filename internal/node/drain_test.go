@@ -203,3 +203,32 @@ func TestVanishedCopiesShowWithoutADrainUntilTheyAreAccountedFor(t *testing.T) {
 	}
 	f.eventually(func() error { return demand(!troubled(n, "vanished"), "it still says so") })
 }
+
+func TestANewLabIsNotHeldBackByBlobsThatWereLostBeforeItCame(t *testing.T) {
+	f := newFleet(t).grow(3)
+	for range 3 {
+		data := randomBlob(100)
+		f.put(f.nodes[0], data)
+		for _, n := range f.nodes {
+			n.config.Disk.Remove("store/" + disk.CopyName(blob.KeyOf(data), 100))
+		}
+		f.copies(data) // so that each misses its own
+	}
+	config := f.config()
+	config.MountsFile = t.TempDir() + "/mounts"
+	for _, want := range []outage.Obstacle{outage.NoObstacle, outage.Vanished} { // the second time it has come back empty
+		config.Disk = vfs.NewMem(1 << 40)
+		leaver := f.start(config)
+		var obstacle outage.Obstacle
+		f.grow(4).eventually(func() error {
+			obstacle = obstacleToWiping(leaver)
+			return demand(obstacle != outage.Unsettled && obstacle != outage.Reading, "it does not learn what it held")
+		})
+		if obstacle != want {
+			t.Fatalf("the obstacle is %d, not %d", obstacle, want)
+		}
+		config.Listen = leaver.sockets.main.Addr()
+		f.must(leaver.Close())
+		f.nodes = f.nodes[:3]
+	}
+}

@@ -40,6 +40,7 @@ type folder struct {
 	cache *cache.Cache
 
 	diskless bool                  // it is only the mount point of the node's disk, so that nothing is known of the copies
+	isFirst  bool                  // the machine knows of no earlier run of this node
 	failure  atomic.Pointer[error] // of the latest check
 
 	mu     sync.Mutex
@@ -63,25 +64,28 @@ func openFolder(config Config) (*folder, error) {
 	return f, nil
 }
 
-// mountsFile is the folder's own copy of Config.MountsFile. What lies beneath the disk never has the same, and a folder that was moved off the disk does.
-const mountsFile = "mounts"
-
 // recallMounts finds out whether the folder lacks its disk, or else notes the disks that it has for the next start.
 func (f *folder) recallMounts(file string) error {
 	outside, err := vfs.OS(filepath.Dir(file))
 	if err != nil {
 		return err
 	}
-	last, own := disk.ReadMounts(outside, filepath.Base(file)), disk.ReadMounts(f.fs, mountsFile)
-	if own != last {
-		f.mount = f.mount.Expecting(last)
-	}
+	name := filepath.Base(file)
+	_, unnoted := vfs.Identify(outside, name)
+	last, own := disk.ReadMounts(outside, name), disk.ReadMounts(f.fs, vfs.MountMark)
+	f.mount = f.mount.Expecting(last)
 	f.diskless = f.mount.Check() != nil
 	now := f.mount.Record()
-	if f.check() != nil || now == last && now == own {
+	if f.check() != nil || now == last && now == own && unnoted == nil {
 		return nil
 	}
-	return errors.Join(vfs.WriteFile(outside, filepath.Base(file), []byte(now)), vfs.WriteFile(f.fs, mountsFile, []byte(now)))
+	err = vfs.WriteFile(outside, name, []byte(now))
+	if f.isFirst = err == nil && errors.Is(unnoted, fs.ErrNotExist); now != own {
+		err = errors.Join(err, vfs.WriteFile(f.fs, vfs.MountMark, []byte(now)))
+	} else if now == last { // no disk will be forgotten
+		return nil
+	}
+	return err
 }
 
 // isAnothers reports whether another process runs on a data folder.

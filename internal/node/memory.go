@@ -28,6 +28,8 @@ type memory struct {
 	Spent   upkeep.Statement `json:"upkeep,omitzero"`
 	// BeganEmpty says that the journal may not tell of all the copies that the machine has had.
 	BeganEmpty bool `json:"began_empty,omitempty"`
+	// BeganNew says that the machine knew of no earlier run then.
+	BeganNew bool `json:"began_new,omitempty"`
 }
 
 type acquaintance struct {

@@ -44,7 +44,7 @@ type Config struct {
 	Version string
 	// DataDir is made if need be.
 	DataDir string
-	// MountsFile, if set, is a file on another disk, in which the node remembers that DataDir has a disk of its own.
+	// MountsFile, if set, is a file on another disk, in which the node remembers that it has run, and whether DataDir has a disk of its own.
 	MountsFile string
 	// RunDir is a folder that a reboot empties, and is made if need be. Without one, every start counts as a reboot.
 	RunDir string
@@ -225,6 +225,7 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.core = core.New(now, n.coreConfig(*remembered, addresses))
 	n.core.Storage.Health.Machine, n.core.Storage.Outage.JudgeFiles = n.describeMachine, n.judgeFiles
+	n.core.Storage.Health.MayHoldMore = n.mayHoldMore
 	n.core.Storage.Health.RecallLabs(remembered.Labs)
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
@@ -251,8 +252,10 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 	if founder {
 		part = partIn(n.folder.fs, *founding)
 	}
-	remembered.BeganEmpty = remembered.BeganEmpty || (blank || damaged) && !founder
-	n.accounting.unaware = remembered.BeganEmpty && credential.MayStore
+	if (blank || damaged) && !founder {
+		remembered.BeganEmpty, remembered.BeganNew = true, n.folder.isFirst && !damaged
+	}
+	n.accounting.unaware, n.accounting.isNew = remembered.BeganEmpty && credential.MayStore, remembered.BeganNew
 	n.tellHours(&remembered.Uptime, time.Now())
 	n.core.Start(now, storage.Boot{Founding: part, Damaged: damaged, Unmarked: n.journal.inDoubt, Note: n.run.left, Former: left.standing})
 	for _, key := range n.folder.store.Vanished() { // those that are stranded in a former folder are news to this one's log

@@ -35,7 +35,7 @@ func (n *Node) Status() (status client.Status) {
 		ring, storage := n.core.Overlay.Status(), n.core.Storage.Stats()
 		status = client.Status{
 			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.core.Storage.Voting(), Resting: n.resting, Draining: n.drains,
-			Drained: n.drains && n.core.Storage.Drained() && !n.accounting.unaware && n.folder.store.Empty(),
+			Drained: n.drains && n.core.Storage.Drained(),
 			Round:   ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:      n.describeAll(ring.Successors),
 			Predecessors:    n.describeAll(ring.Predecessors),

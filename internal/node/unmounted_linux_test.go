@@ -226,3 +226,65 @@ func TestOnlyANodesOwnCopiesAreFetchedFromBeneathAMount(t *testing.T) {
 		})
 	}
 }
+
+func TestADiskThatWasMountedOverAnotherDoesWithoutIt(t *testing.T) {
+	for _, dir := range []string{".", "store"} {
+		t.Run(dir, func(t *testing.T) {
+			f := newFleet(t)
+			config, old, fresh := f.config(), t.TempDir(), t.TempDir()
+			config.Disk, config.DataDir, config.MountsFile = nil, t.TempDir(), filepath.Join(t.TempDir(), "mounts")
+			point := filepath.Join(config.DataDir, dir)
+			f.must(tryFolder(config), os.MkdirAll(point, 0o700))
+			mountOnly := func(disks ...string) {
+				for unix.Unmount(point, unix.MNT_DETACH) == nil {
+				}
+				for _, disk := range disks {
+					if err := unix.Mount(disk, point, "", unix.MS_BIND, ""); err != nil {
+						t.Skip("needs the right to mount: ", err)
+					}
+					f.must(unix.Mount("", point, "", unix.MS_PRIVATE, ""))
+				}
+			}
+			defer mountOnly()
+			isMissedWith := func(disks ...string) bool {
+				mountOnly(disks...)
+				n := f.start(config)
+				defer n.Close()
+				return n.folder.diskless || n.folder.store.IsUnmounted()
+			}
+			if isMissedWith(old) || isMissedWith(old, fresh) || !isMissedWith(old) {
+				t.Fatal("it does not tell the old disk from the new")
+			}
+			mountOnly()
+			early := f.start(config)
+			if mountOnly(fresh); early.folder.check() == vfs.ErrUnmounted {
+				t.Error("it misses the new disk, which was mounted late")
+			}
+			_ = early.Close()
+			if isMissedWith(fresh) || !isMissedWith() {
+				t.Error("it does not tell the new disk from none")
+			}
+			if isMissedWith(fresh, t.TempDir()) || !isMissedWith(fresh) {
+				t.Error("it does not miss a third disk")
+			}
+		})
+	}
+}
+
+func TestALabWhoseDiskIsAwayDoesNotSayThatItIsEmpty(t *testing.T) {
+	for _, dir := range []string{".", "store"} {
+		t.Run(dir, func(t *testing.T) {
+			f := newFleet(t)
+			n := f.thirdWhoseDiskGoes(dir)
+			_ = n.Close()
+			f.nodes = f.nodes[:2]
+			n = f.restart(n.config)
+			f.must(n.Drain())
+			n.loop.enter(func(peer.Time) {
+				if n.accounting.unaware = false; n.core.Storage.Health.IsEmpty() {
+					t.Error("it would take its leave")
+				}
+			})
+		})
+	}
+}

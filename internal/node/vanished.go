@@ -22,6 +22,7 @@ type accounting struct {
 
 	// unaware says that the folder began empty, and that the keepers have yet to tell what the node held before.
 	unaware bool
+	isNew   bool // it seems to have had no folder before, so it takes a record that names it to show otherwise
 	reading bool // they have told it, and those blobs are being looked for
 	// wantedUntil is how long somebody may be waiting to wipe the machine.
 	wantedUntil peer.Time
@@ -35,6 +36,11 @@ const (
 	// wipePatience is how long a question of `ok-to-stop` waits for the accounting, which it looks at in every wipePoll.
 	wipePatience, wipePoll = 3 * time.Second, 100 * time.Millisecond
 )
+
+// mayHoldMore is health.Service.MayHoldMore.
+func (n *Node) mayHoldMore() bool {
+	return n.folder.lost() != nil || !n.folder.store.Empty() || n.accounting.unaware && n.core.Storage.Role.Draining
+}
 
 func (n *Node) accountForVanished(now peer.Time) {
 	a := &n.accounting
@@ -58,7 +64,7 @@ func (n *Node) askWhatItHeld(now peer.Time) {
 	a := &n.accounting
 	a.asking++
 	var keys []blob.Key
-	n.core.Storage.Health.Owed(now, func(key blob.Key) { keys = append(keys, key) }, func(now peer.Time, complete bool) {
+	n.core.Storage.Health.Owed(now, a.isNew, func(key blob.Key) { keys = append(keys, key) }, func(now peer.Time, complete bool) {
 		if !complete {
 			keys = nil
 		}

@@ -343,7 +343,7 @@ func (n *Node) Drained() bool {
 	return n.Role.Draining && n.isEmpty() && n.Health.HasLeft() && n.Released()
 }
 
-func (n *Node) isEmpty() bool { return n.Inventory.Len() == 0 && n.intake.Idle() }
+func (n *Node) isEmpty() bool { return n.Health.IsEmpty() && n.intake.Idle() }
 
 // Released reports whether no configuration needs this node, or is about to.
 func (n *Node) Released() bool { return !n.Role.KeptLately() && n.reconfig.Released() }

@@ -197,12 +197,13 @@ func (s *Store) SetVanished(key blob.Key, vanished bool) {
 	}
 }
 
-// IsAway reports whether a copy is only out of reach: its file cannot be read, its volume is not mounted, or Rescue has yet to bring it. It does not touch the disk.
+// IsAway reports whether a copy is only out of reach: its file cannot be read, its volume is not mounted or is covered, or Rescue has yet to bring it. It does not touch the disk.
 func (s *Store) IsAway(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, unreadable := s.aside[key]
-	return unreadable || s.vanished[key] && s.away.Load() || s.stranded[key].fs != nil
+	hidden := s.away.Load() || s.stacked.Load() && !s.seesBeneath.Load()
+	return unreadable || s.vanished[key] && hidden || s.stranded[key].fs != nil
 }
 
 // Writable reports whether the disk takes copies, without touching it. Once it has refused one, only Probe says yes again.

@@ -23,15 +23,25 @@ func (s *Store) noteMounts() {
 	saved := disk.ReadMounts(s.fs, MountsFile)
 	due := s.seen.Expecting(saved).Expecting(s.mount.Load().Record())
 	s.mount.Store(&due)
-	if due.Record() != saved && s.fs.CheckPath() == nil {
-		_ = vfs.WriteFile(s.fs, MountsFile, []byte(due.Record())) // or else only this process knows
+	if due.Record() == saved || s.fs.CheckPath() != nil {
+		return
+	}
+	_ = vfs.WriteFile(s.fs, MountsFile, []byte(due.Record())) // or else only this process knows
+	if mark := dir + "/" + vfs.MountMark; s.seen.IsStacked() {
+		_ = vfs.WriteFile(s.fs, mark, []byte(s.seen.Record())) // or else the disk beneath is missed when it goes
+	} else {
+		_ = vfs.RemoveIfThere(s.fs, mark)
 	}
 }
 
 // LookBeneath has the store find the copies that were buried before it was opened, in the data folders that isOwn accepts.
 // That takes the right to mount. It comes before Rescue.
 func (s *Store) LookBeneath(isOwn func(folder vfs.FS) bool) {
-	s.beneath = func() []vfs.FS { return vfs.Watch(s.fs).Beneath(dir, isOwn) }
+	s.beneath = func() []vfs.FS {
+		covered := vfs.Watch(s.fs).Beneath(dir, isOwn)
+		s.seesBeneath.Store(len(covered) > 0)
+		return covered
+	}
 	s.noteBuried(s.beneath())
 }
 
@@ -131,9 +141,13 @@ func (s *Store) IsUnmounted() bool { return s.away.Load() }
 
 // checkMount is vfs.Mount.Check. Only an Audit, which finds the files again, ends what it notes.
 func (s *Store) checkMount() error {
-	err := s.mount.Load().Check()
+	mount := *s.mount.Load()
+	err := mount.Check()
 	if err == vfs.ErrUnmounted {
 		s.away.Store(true)
+	} else if mount.Record() != "" && mount.Changed() {
+		mount = vfs.MountOf(s.fs, dir)
 	}
+	s.stacked.Store(mount.IsStacked())
 	return err
 }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,10 @@ import (
 
 // ErrUnmounted means that a path leads to the bare mount point of a disk. What was written there would be hidden when the disk comes back.
 var ErrUnmounted = errors.New("its disk is not mounted")
+
+// MountMark is a directory's own copy of its Record. What lies beneath its disk never has the same. So a directory that shows it
+// is the right one on fewer disks too, as when it was moved off its disk, or the disk that it was mounted over has been taken out.
+const MountMark = "mounts"
 
 // A Mount is how many disks belong on the way to a directory. With fewer, its path names what lay beneath one of them.
 // The zero value is for a directory of which that is not known.
@@ -49,11 +54,19 @@ func (m Mount) Record() string {
 // Expecting returns a Mount that also needs the disks of an earlier Record of the same path.
 func (m Mount) Expecting(record string) Mount {
 	number, path, _ := strings.Cut(record, " ")
-	if disks, err := strconv.Atoi(number); err == nil && path == m.path+"\n" && disks > m.disks {
+	if disks, err := strconv.Atoi(number); err == nil && path == m.path+"\n" && disks > m.disks && !m.shows(record) {
 		m.disks, m.named = disks, ""
 	}
 	return m
 }
+
+func (m Mount) shows(record string) bool {
+	mark, err := os.ReadFile(filepath.Join(m.path, MountMark))
+	return err == nil && string(mark) == record
+}
+
+// IsStacked reports whether one disk covers what another has at the path.
+func (m Mount) IsStacked() bool { return m.disks > 1 }
 
 // Changed reports whether the path may have come to name another directory.
 func (m Mount) Changed() bool { return m.path != "" && (m.named == "" || inodeAt(m.path) != m.named) }
@@ -63,7 +76,7 @@ func (m Mount) Check() error {
 	if m.disks <= 0 || !m.Changed() {
 		return nil
 	}
-	if disks, err := m.count(); err != nil || disks >= m.disks {
+	if disks, err := m.count(); err != nil || disks >= m.disks || m.shows(m.Record()) {
 		return err
 	}
 	return ErrUnmounted

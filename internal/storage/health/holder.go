@@ -71,7 +71,7 @@ type statement struct {
 	holds             bool // any copy on the arc
 	unreadable        bool // its copies do not count, so it refuses to list them
 	isLab, handedOver bool
-	hasResigned       bool // it is neither a lab machine nor a keeper, but has copies
+	hasResigned       bool // it is neither a lab machine nor a keeper, but may have copies
 	tallies           []tally
 	tags              []uint64
 	fellows           []peer.Contact
@@ -99,7 +99,7 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 	}
 	role := s.Role.Current()
 	m := statement{isLab: role.Stable, handedOver: s.Role.HandedOver(), unreadable: !s.Role.CopiesCount()}
-	m.hasResigned = !role.Stable && !role.Keeper && s.Inventory.Len() > 0
+	m.hasResigned = !role.Stable && !role.Keeper && !s.IsEmpty()
 	if m.isLab && !role.Keeper {
 		m.troubles = s.troubles(s.Machine(now).Troubles)
 	}

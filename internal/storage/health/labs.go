@@ -105,8 +105,16 @@ func (s *Service) missedOn(now peer.Time, arc ring.Arc) (missed []partners.Misse
 
 // leave is this node's own word that it is empty.
 type leave struct {
+	// MayHoldMore, if the host sets it, reports whether the machine may have copies that the inventory lacks, as on a disk that is away.
+	MayHoldMore func() bool
+
 	wasLab, taken bool
 	retryAt       peer.Time
+}
+
+// IsEmpty reports whether this machine is known to have no copy.
+func (s *Service) IsEmpty() bool {
+	return s.Inventory.Len() == 0 && (s.MayHoldMore == nil || !s.MayHoldMore())
 }
 
 // HasLeft reports whether other keepers know that this node is empty.

@@ -15,8 +15,8 @@ import (
 )
 
 // Owed visits the blobs that this node lacks, though by their records it may have held them. Its own log may have gone with them,
-// so it asks the leaders before it on the ring. It calls done once.
-func (s *Service) Owed(now peer.Time, visit func(blob.Key), done func(now peer.Time, complete bool)) {
+// so it asks the leaders before it on the ring. With onlyNamed, it leaves out those for which it is only next in line. It calls done once.
+func (s *Service) Owed(now peer.Time, onlyNamed bool, visit func(blob.Key), done func(now peer.Time, complete bool)) {
 	view := s.Overlay.Keepers()
 	rest := ring.Arc{First: view.Arc.First, Last: s.Self.ID}
 	if view.Arc.IsWhole() {
@@ -30,7 +30,7 @@ func (s *Service) Owed(now peer.Time, visit func(blob.Key), done func(now peer.T
 		}
 		s.askLeader(now, q, func(now peer.Time, page Losses) {
 			for _, named := range page.Losses {
-				if !s.Inventory.Has(named.Key) {
+				if !s.Inventory.Has(named.Key) && (named.Awaited || !onlyNamed) {
 					visit(named.Key)
 				}
 			}
@@ -44,7 +44,7 @@ func (s *Service) Owed(now peer.Time, visit func(blob.Key), done func(now peer.T
 	ask(now)
 }
 
-// serveOwn lists the first records on an arc whose blobs a machine may hold. The arc has one preference list.
+// serveOwn lists the first records on an arc whose blobs a machine may hold, as Awaited if they name it. The arc has one preference list.
 func (s *Service) serveOwn(now peer.Time, from peer.Identity, keepers []peer.Info, arc ring.Arc, respond rpc.Respond) {
 	if !placement.Includes(keepers, from.ID) { // it has begun to drain
 		keepers = append(keepers, peer.Info{Contact: from.Contact, Campus: from.Campus, Role: keepers[0].Role})
@@ -55,7 +55,7 @@ func (s *Service) serveOwn(now peer.Time, from peer.Identity, keepers []peer.Inf
 	}
 	visit := func(key blob.Key, at keyindex.Location) {
 		if scanned++; key.Position() <= page.Last && len(page.Losses) < maxLosses && mayHold(from.ID, key, at.Holders(), keepers) {
-			if page.Losses = append(page.Losses, Loss{Key: key}); len(page.Losses) == maxLosses/2 {
+			if page.Losses = append(page.Losses, Loss{key, slices.Contains(at.Holders(), from.ID)}); len(page.Losses) == maxLosses/2 {
 				page.Last = key.Position()
 			}
 		}
