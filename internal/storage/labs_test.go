@@ -9,6 +9,8 @@ import (
 	"driftwood/client"
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/outage"
 )
@@ -94,4 +96,29 @@ func TestACampusIsNotWipedWithoutAskingALabThatDrains(t *testing.T) {
 	if ruling.Machines != 1 {
 		t.Errorf("%+v", ruling)
 	}
+}
+
+func TestNoReaderIsToldOfALossWhileALabIsOffInItsDrain(t *testing.T) {
+	b := benchOf(8, 4)
+	key := b.restartWith(1, 1)[0]
+	get := func() error {
+		return answerTo(b, func(now peer.Time, done func(peer.Time, error)) {
+			b.hosts[6].Blobs.Get(now, key, func(now peer.Time, got blobs.Got) { done(now, got.Err) })
+		})
+	}
+	expect := func(when string, lost bool) {
+		_, err := b.where(key)
+		if got := get(); (err == env.ErrLost) != lost || (got == env.ErrLost) != lost {
+			t.Errorf("%s: %v, and a get: %v", when, err, got)
+		}
+	}
+	leaver := b.hosts[0] // which the record does not name
+	b.drainInVain(leaver)
+	expect("while it runs", true)
+	b.switchOff(1)
+	b.restartInTurn(t)
+	expect("while it is off", false)
+	b.writeOff(leaver)
+	b.run(time.Minute)
+	expect("once it is written off", true)
 }

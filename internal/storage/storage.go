@@ -123,6 +123,7 @@ func New(c Config) *Node {
 		Campus: n.Campus, Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
 	})
 	n.Health = health.New(health.Parts{Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig, Role: n.Role})
+	n.Blobs.IsFinal = n.Health.IsFinal
 	n.Outage = outage.New(outage.Parts{
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Role: n.Role, Health: n.Health, Reconfig: n.reconfig,
 		Blobs: n.Blobs, Repair: n.repair,
@@ -191,7 +192,7 @@ func (n *Node) beat(now peer.Time) {
 		return
 	}
 	n.relay.Flush(now)
-	n.Health.TakeLeave(now, n.isEmpty())
+	n.Health.GiveWord(now, n.isEmpty())
 	if n.Role.CopiesCount() {
 		n.partners.Beat(now)
 		n.repair.Beat(now)

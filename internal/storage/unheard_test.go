@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -38,7 +37,6 @@ func TestNoMachineMayStopOnACopyWhoseHolderHasJustBeenRevoked(t *testing.T) {
 }
 
 func TestABlobIsNotLostWhileALaptopThatItsRecordOmitsIsOff(t *testing.T) {
-	known.Issue(t, "no machine is awaited")
 	b := benchOf(16, 4)
 	key := blob.KeyOf([]byte("0"))
 	b.restartWith(1, 0)
@@ -58,6 +56,19 @@ func TestABlobIsNotLostWhileALaptopThatItsRecordOmitsIsOff(t *testing.T) {
 	b.run(time.Minute)
 	if h := b.health(); h.Blobs.Lost > h.Blobs.Awaited {
 		t.Errorf("no machine is awaited: %+v", h.Blobs)
+	} else if down, _ := absentIn(h); down > 0 {
+		t.Error("the laptop counts as a lab that is down")
+	}
+	if _, err := b.where(key); err == env.ErrLost {
+		t.Error("a reader is told that it is lost")
+	}
+	b.hosts = append(b.hosts, laptop)
+	delete(laptop.store, key)
+	laptop.Inventory.Lost(key)
+	b.run(time.Minute)
+	b.hosts = labs
+	if b.run(time.Minute); b.health().Blobs.Awaited > 0 {
+		t.Error("a laptop is awaited that went off with no copy")
 	}
 }
 

@@ -38,6 +38,9 @@ type search struct {
 
 	poll     *poll      // under way, or the last
 	recorded bool       // somebody has the record
+	holders  []ring.ID  // those that it names
+	exists   bool       // somebody has a copy, if only out of reach
+	isLost   bool       // nobody has, and no machine is awaited
 	gap      quorum.Gap // the worst of the partitions that it has read
 	verdict  error      // nil until it is done: env.ErrNotFound, or why that cannot be said
 }
@@ -60,6 +63,10 @@ func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent 
 	p := s.newPoll(name, rpc.Read, read{s.question, name != s.question.Key, s.counts})
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		s.recorded = s.recorded || len(b.records) > 0
+		s.exists = s.exists || b.answer.Has || b.answer.Withheld
+		for _, record := range b.records {
+			s.holders = append(s.holders, record.Holders()...)
+		}
 		s.heard(now, b, reply)
 	}
 	p.progress = func(now peer.Time) {
@@ -69,7 +76,7 @@ func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent 
 			s.gap = max(s.gap, p.tally.Gap())
 			absent(now)
 		case p.exhausted():
-			s.finish(now, s.soFar())
+			s.giveUp(now)
 		}
 	}
 	if s.poll != nil { // they were asked about both names
@@ -93,12 +100,19 @@ func (s *search) soFar() error {
 	return fmt.Errorf("cannot tell whether the blob exists: %s", s.poll.doubt())
 }
 
-// missesALab reports whether a keeper that has not been written off is silent. It may have a copy that the record does not name.
-func (s *search) missesALab() bool {
-	isMissed := func(k peer.Contact) bool {
-		return !s.poll.tally.Has(k.ID) && !s.Index.IsGivenUp(k.ID)
+// giveUp ends a search that has nobody left to ask. If all who should have the blob are without it, others may still have a copy that the record does not name.
+func (s *search) giveUp(now peer.Time) {
+	isSilent := func(id ring.ID) bool { return !s.poll.tally.Has(id) && !s.Index.IsGivenUp(id) }
+	if !s.recorded || s.exists || slices.ContainsFunc(s.holders, isSilent) || slices.ContainsFunc(s.poll.named, func(k peer.Contact) bool { return isSilent(k.ID) }) {
+		s.finish(now, s.soFar())
+		return
 	}
-	return slices.ContainsFunc(s.poll.lost, isMissed) || slices.ContainsFunc(s.poll.named, isMissed)
+	s.close()
+	s.IsFinal(now, s.question.Key, func(now peer.Time, isFinal bool) {
+		if s.isLost = isFinal; s.verdict == nil {
+			s.finish(now, errNoHolder)
+		}
+	})
 }
 
 func (s *search) finish(now peer.Time, verdict error) {
@@ -146,7 +160,7 @@ func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Hold
 			done(now, nil, env.ErrGone)
 		case len(holders) > 0:
 			done(now, holders, nil)
-		case len(named) > 0 && !look.missesALab() && !slices.ContainsFunc(named, func(id ring.ID) bool { return !slices.Contains(lacking, id) }):
+		case len(named) > 0 && look.isLost && !slices.ContainsFunc(named, func(id ring.ID) bool { return !slices.Contains(lacking, id) }):
 			done(now, nil, env.ErrLost)
 		default:
 			done(now, nil, verdict)

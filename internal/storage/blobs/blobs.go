@@ -57,6 +57,8 @@ type Service struct {
 
 	verifications int // under way
 
+	// IsFinal is health.Service.IsFinal, without whose yes no blob is called lost.
+	IsFinal func(peer.Time, blob.Key, func(peer.Time, bool))
 	// WriteOffs is how many this node knows to have been given. Its host keeps that up to date.
 	WriteOffs int
 	// StartedAt is when this process began to serve.

@@ -136,7 +136,7 @@ func (g *get) finish(now peer.Time, err error) {
 	if errors.Is(err, env.ErrNotFound) {
 		env.Assert(g.proof != nil && g.proof.verdict == err, "only a quorum read leads to a 404")
 	}
-	if err == errNoHolder && g.fetch.Disowned() && (g.proof == nil || !g.proof.missesALab()) {
+	if err == errNoHolder && g.fetch.Disowned() && g.proof != nil && g.proof.isLost {
 		err = env.ErrLost
 	}
 	g.searching = finished

@@ -213,7 +213,7 @@ func (g *get) tryQuorumRead(now peer.Time, why need) {
 
 func (g *get) readOrGiveUp(now peer.Time) {
 	switch {
-	case g.holdersAreSilent() && (!g.fetch.Missing() || g.visit.Missed()):
+	case g.holdersAreSilent() && !g.fetch.Disowned() && (!g.fetch.Missing() || g.visit.Missed()):
 		g.fetch.Finish(now, errNoHolder)
 	case g.searching != undecided && g.lookups > 0: // they may yet bring keepers
 	case g.reads < maxReads && !g.Peers.Congested(now) && g.Peers.Afford(now, readCalls):

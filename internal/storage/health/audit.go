@@ -131,7 +131,7 @@ func (a *audit) run(now peer.Time, arcs []ring.Arc, done func(peer.Time, *audit)
 	}
 	var labs []peer.Contact
 	for _, m := range a.missed {
-		if !a.answers(m.ID) {
+		if !a.answers(m.ID) && !(m.Laptop && a.words[m.ID].Empty) {
 			labs = append(labs, m.Contact)
 		}
 	}

@@ -49,6 +49,7 @@ type Service struct {
 
 	sums    map[question]*kept
 	holders []peer.Contact // of this node's partitions, at the last audit
+	muster  muster
 	ledger
 	leave
 }
@@ -125,6 +126,8 @@ func (s *Service) describe(now peer.Time, a *audit) Sum {
 		switch _, keeps := s.Directory.InView(m.ID); {
 		case said.hasResigned && !said.unreadable:
 			sum.add(Sum{Resigned: []peer.Info{{Contact: m.Contact, Campus: m.Campus}}})
+			continue
+		case m.Laptop:
 			continue
 		case said.isLab && !keeps:
 			m.Closed = said.handedOver

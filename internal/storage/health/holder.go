@@ -40,7 +40,8 @@ type inquiry struct {
 	arc    ring.Arc
 	seats  ring.Arc  // on which it is to name the machines that it misses
 	silent []ring.ID // their copies do not count
-	leaves bool      // the caller asks nothing, but says that it is empty
+	// With either of these the caller asks nothing. It says whether it is empty, and whether it is no lab machine.
+	leaves, isLaptop bool
 }
 
 func (q inquiry) parts() []ring.Arc {
@@ -90,9 +91,10 @@ func tagOf(key blob.Key) (tag uint64) {
 }
 
 func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
-	if q.leaves {
-		if from.MayStore {
-			s.note(Lab{Contact: from.Contact, Word: Word{s.Wall(now).Unix(), true}})
+	if q.leaves || q.isLaptop {
+		staysLab := func(lab Lab) bool { return lab.ID == from.ID && !lab.Laptop && !lab.Empty && !q.leaves }
+		if from.MayStore && !slices.ContainsFunc(s.labs, staysLab) {
+			s.note(Lab{Contact: from.Contact, Campus: from.Campus, Laptop: q.isLaptop, Word: Word{s.Wall(now).Unix(), q.leaves}})
 		}
 		respond(now, statement{})
 		return
@@ -172,8 +174,8 @@ func (q inquiry) Write(w *wire.Writer) {
 	keyset.Arc(q.arc).Write(w)
 	keyset.Arc(q.seats).Write(w)
 	writeTags(w, q.silent)
-	if q.leaves {
-		w.U8(1)
+	if q.leaves || q.isLaptop {
+		w.Flags(q.leaves, q.isLaptop)
 	}
 }
 
@@ -182,7 +184,9 @@ func (q *inquiry) Read(r *wire.Reader) {
 	(*keyset.Arc)(&q.arc).Read(r)
 	q.seats = ring.Arc{First: ring.ID(r.U64()), Last: ring.ID(r.U64())}
 	q.silent = readTags[ring.ID](r, maxHolders)
-	q.leaves = r.More() && r.U8() == 1
+	if r.More() {
+		r.Flags(&q.leaves, &q.isLaptop)
+	}
 }
 
 func (m statement) Write(w *wire.Writer) {
@@ -201,7 +205,7 @@ func (m statement) Write(w *wire.Writer) {
 	}
 	w.Uvarint(uint64(len(m.missed)))
 	for _, lab := range m.missed {
-		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Closed, Stable: !lab.Guess}}.Write(w)
+		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Closed, Stable: !lab.Guess, Keeper: lab.Laptop}}.Write(w)
 	}
 	if len(m.away)+len(m.troubles)+len(m.words) > 0 {
 		writeTags(w, m.away)
@@ -229,7 +233,7 @@ func (m *statement) Read(r *wire.Reader) {
 	}
 	for range r.Count(maxMissed) {
 		lab := peer.ReadInfo(r)
-		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly, Guess: !lab.Stable})
+		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly, Guess: !lab.Stable, Laptop: lab.Keeper})
 	}
 	if r.More() {
 		m.away, m.troubles = readTags[uint64](r, maxTags), readGroups(r)

@@ -2,29 +2,35 @@ package health
 
 import (
 	"slices"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/placement"
 )
 
 // A lab machine that has been in a keeper's view is missed whenever it is not, for it may have copies. That ends only with
 // an order, or with its own word that it has none left. To resign is not enough, since a drain may be cut short.
+// A laptop is missed only if it has said that it has copies, and no longer than a long weekend, since most never come back.
 
 const (
 	// maxMissed is a few views' worth.
 	maxMissed, maxLabs = 128, 256
 	// heirs are the keepers after a lab that it tells when it is empty. One that answers an audit is enough.
 	heirs = 8
+	// A laptop with copies says so anew in every wordPeriod, since its heirs change.
+	wordPeriod = time.Hour
 )
 
-// A Lab is what a keeper knows of a lab machine around it.
+// A Lab is what a keeper knows of a lab machine around it, or of a laptop that has had copies.
 type Lab struct {
 	peer.Contact
 	Campus  peer.Campus
 	Nightly bool `json:",omitempty"`
+	Laptop  bool `json:",omitempty"`
 	Word
 
 	inView bool
@@ -54,7 +60,10 @@ func (l *ledger) RecallLabs(labs []Lab) { l.labs = slices.Clone(labs[:min(len(la
 func (l *ledger) note(lab Lab) {
 	l.labs = slices.DeleteFunc(l.labs, func(other Lab) bool { return other.ID == lab.ID })
 	if len(l.labs) == maxLabs {
-		oldest := max(0, slices.IndexFunc(l.labs, func(other Lab) bool { return !other.inView }))
+		oldest := slices.IndexFunc(l.labs, func(other Lab) bool { return other.Laptop })
+		if oldest < 0 {
+			oldest = max(0, slices.IndexFunc(l.labs, func(other Lab) bool { return !other.inView }))
+		}
 		l.labs = slices.Delete(l.labs, oldest, oldest+1)
 	}
 	l.labs, l.LabsChanged = append(l.labs, lab), true
@@ -73,13 +82,13 @@ func (s *Service) Follow(now peer.Time) {
 	for _, k := range view.List {
 		isKnown := func(lab Lab) bool { return lab.ID == k.ID && lab.inView }
 		if k.Stable && k.ID != s.Self.ID && !slices.ContainsFunc(s.labs, isKnown) {
-			s.note(Lab{k.Contact, k.Campus, k.Nightly, Word{At: s.Wall(now).Unix()}, true})
+			s.note(Lab{k.Contact, k.Campus, k.Nightly, false, Word{At: s.Wall(now).Unix()}, true})
 		}
 	}
 	isWhole := !view.Copied && len(view.List) > 2*peer.WindowSize
 	s.labs = slices.DeleteFunc(s.labs, func(lab Lab) bool {
 		k, keeps := s.Directory.InView(lab.ID)
-		return keeps && !k.Stable || isWhole && !view.Arc.Contains(lab.ID)
+		return keeps && !k.Stable && !lab.Laptop || isWhole && !view.Arc.Contains(lab.ID)
 	})
 }
 
@@ -95,22 +104,34 @@ func (s *Service) missedOn(now peer.Time, arc ring.Arc) (missed []partners.Misse
 		if isElsewhere(lab.ID) || !view.Arc.Contains(lab.ID) || s.Index.IsGivenUp(lab.ID) {
 			continue
 		}
+		if lab.Laptop && (!arc.IsWhole() || s.Wall(now).Sub(time.Unix(lab.At, 0)) > placement.LongestWeekend) { // it matters only where a copy is missing
+			continue
+		}
 		isOpen := func(k peer.Info) bool { return k.Nightly && k.Campus == lab.Campus }
 		if words = append(words, lab); !lab.Empty {
-			missed = append(missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly && !slices.ContainsFunc(view.List, isOpen), Guess: true})
+			missed = append(missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly && !slices.ContainsFunc(view.List, isOpen), Guess: true, Laptop: lab.Laptop})
 		}
 	}
 	return missed[:min(len(missed), maxMissed)], words
 }
 
-// leave is this node's own word that it is empty.
+// leave is this node's own word on whether it has copies.
 type leave struct {
 	// MayHoldMore, if the host sets it, reports whether the machine may have copies that the inventory lacks, as on a disk that is away.
 	MayHoldMore func() bool
 
-	wasLab, taken bool
-	retryAt       peer.Time
+	wasLab, hadCopies bool
+	told              news
+	retryAt           peer.Time
 }
+
+type news uint8
+
+const (
+	nothing news = iota
+	hasCopies
+	hasNone
+)
 
 // IsEmpty reports whether this machine is known to have no copy.
 func (s *Service) IsEmpty() bool {
@@ -118,22 +139,33 @@ func (s *Service) IsEmpty() bool {
 }
 
 // HasLeft reports whether other keepers know that this node is empty.
-func (l *leave) HasLeft() bool { return l.taken }
+func (l *leave) HasLeft() bool { return l.told == hasNone }
 
-// TakeLeave tells them, if this node has been a lab machine, is none now, and has no copies.
-func (s *Service) TakeLeave(now peer.Time, isEmpty bool) {
-	role := s.Role.Current()
+// GiveWord tells them so once it is neither a lab machine nor a keeper. A laptop also tells them while it has copies.
+func (s *Service) GiveWord(now peer.Time, isEmpty bool) {
+	role, due := s.Role.Current(), nothing
 	s.wasLab = s.wasLab || role.Stable || s.Role.Draining || s.Role.Stable && !isEmpty
-	if role.Stable || role.Keeper || !isEmpty {
-		s.taken = false
-		return
+	switch {
+	case !s.wasLab && s.Inventory.Len() > 0:
+		due, s.hadCopies = hasCopies, true
+	case (s.wasLab || s.hadCopies) && isEmpty && !role.Stable && !role.Keeper:
+		due = hasNone
 	}
-	if !s.wasLab || s.taken || now < s.retryAt {
+	if s.told != due || due == hasCopies && now >= s.retryAt+wordPeriod {
+		s.told = nothing
+	}
+	if s.told == due || now < s.retryAt {
 		return
 	}
 	keepers := s.Overlay.Keepers().From(s.Self.ID, heirs)
-	s.taken, s.retryAt = len(keepers) == 0, now+budget.Settle
+	if s.retryAt = now + budget.Settle; len(keepers) == 0 && due == hasNone {
+		s.told = due
+	}
 	for _, k := range keepers {
-		rpc.Call(s.Calls, now, k.Contact, rpc.Tally, inquiry{leaves: true}, func(_ peer.Time, _ statement, reply rpc.Reply) { s.taken = s.taken || reply.OK })
+		rpc.Call(s.Calls, now, k.Contact, rpc.Tally, inquiry{leaves: due == hasNone, isLaptop: !s.wasLab}, func(_ peer.Time, _ statement, reply rpc.Reply) {
+			if reply.OK {
+				s.told = due
+			}
+		})
 	}
 }

@@ -36,11 +36,45 @@ type lossQuery struct {
 	arc     ring.Arc
 	warrant []byte
 	own     bool // it asks for the blobs that the caller may hold instead, which needs no warrant
+	final   bool // it asks only for an OK if no machine is awaited, which needs none either
 }
 
 // Lost has the leader of an arc's first partition name the losses that it can find in one call. It calls done once.
 func (s *Service) Lost(now peer.Time, arc ring.Arc, warrant []byte, done func(peer.Time, Losses)) {
 	s.askLeader(now, lossQuery{arc: arc, warrant: warrant}, done)
+}
+
+// IsFinal has the leader of a key tell whether no machine is awaited that could bring a copy which the record does not name. It calls done once.
+func (s *Service) IsFinal(now peer.Time, key blob.Key, done func(peer.Time, bool)) {
+	q := lossQuery{arc: ring.Arc{First: key.Position(), Last: key.Position()}, final: true}
+	s.askLeader(now, q, func(now peer.Time, m Losses) { done(now, m.OK) })
+}
+
+// A muster is the part of an audit that accounts for the machines. Anybody may ask for one, so those who do together share it.
+type muster struct {
+	complete bool // no machine is awaited
+	until    peer.Time
+	waiting  []func(peer.Time)
+}
+
+func (s *Service) callMuster(now peer.Time, done func(peer.Time)) {
+	if now < s.muster.until {
+		done(now)
+		return
+	}
+	if s.muster.waiting = append(s.muster.waiting, done); len(s.muster.waiting) > 1 {
+		return
+	}
+	a := s.newAudit(now, ring.Whole)
+	a.ask(now, a.asked, inquiry{}, func(statement) {}, func(now peer.Time) {
+		a.run(now, nil, func(now peer.Time, a *audit) {
+			waiting := s.muster.waiting
+			s.muster = muster{complete: !a.refused && !a.mayReturn(nil), until: now + budget.Answer}
+			for _, done := range waiting {
+				done(now)
+			}
+		})
+	})
 }
 
 func (s *Service) askLeader(now peer.Time, q lossQuery, done func(peer.Time, Losses)) {
@@ -57,6 +91,10 @@ func (s *Service) askLeader(now peer.Time, q lossQuery, done func(peer.Time, Los
 }
 
 func (s *Service) serveLosses(now peer.Time, from peer.Identity, q lossQuery, respond rpc.Respond) {
+	if q.final && s.Role.Current().Keeper && s.Budget.Grant(now, from.ID, budget.Scans, budget.ScansPerCall) {
+		s.callMuster(now, func(now peer.Time) { respond(now, Losses{OK: s.muster.complete, Last: q.arc.Last}) })
+		return
+	}
 	first := partition.At(q.arc.First)
 	keepers, _ := placement.PreferenceList(s.Overlay.Keepers(), first)
 	leads := len(keepers) > 0 && keepers[0].ID == s.Self.ID
@@ -87,15 +125,15 @@ func (s *Service) hasRecordsOf(span partition.Span) bool {
 func (q lossQuery) Write(w *wire.Writer) {
 	keyset.Arc(q.arc).Write(w)
 	w.Bytes(q.warrant)
-	if q.own {
-		w.Flags(q.own)
+	if q.own || q.final {
+		w.Flags(q.own, q.final)
 	}
 }
 
 func (q *lossQuery) Read(r *wire.Reader) {
 	(*keyset.Arc)(&q.arc).Read(r)
 	if q.warrant = r.Bytes(); r.More() {
-		r.Flags(&q.own)
+		r.Flags(&q.own, &q.final)
 	}
 }
 

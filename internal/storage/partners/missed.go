@@ -11,6 +11,7 @@ type Missed struct {
 	Campus peer.Campus
 	Closed bool // see placement.Habit.IsClosed
 	Guess  bool // it is no partner of the node that misses it, which therefore does not know its hours
+	Laptop bool // it is no lab machine after all, but has said that it has copies
 }
 
 // Missed lists such partners.
