@@ -39,8 +39,8 @@ func TestThePackagedProgramPutsAndGets(t *testing.T) {
 		"usr/share/doc/driftwood/docs/guide/recovery.md": "vouch",
 	} {
 		text, err := os.ReadFile(path)
-		if !strings.Contains(string(text), want) {
-			t.Errorf("%s lacks %q: %v", path, want, err)
+		if !strings.Contains(string(text), want) || strings.Contains(string(text), "{{") {
+			t.Errorf("%s lacks %q, or is still a template: %v", path, want, err)
 		}
 	}
 

@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/outage"
@@ -286,5 +287,22 @@ func TestALabWhoseDiskIsAwayDoesNotSayThatItIsEmpty(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestANodeWhoseCredentialsFolderIsReadOnlyRemembersItsDisk(t *testing.T) {
+	settings := t.TempDir()
+	if err := unix.Mount("none", settings, "tmpfs", unix.MS_RDONLY, ""); err != nil {
+		t.Skip("needs the right to mount: ", err)
+	}
+	defer unix.Unmount(settings, unix.MNT_DETACH)
+	known.Issue(t, "it has forgotten its disk")
+	f := newFleet(t)
+	config := f.config()
+	config.Disk, config.DataDir, config.MountsFile = nil, t.TempDir(), filepath.Join(settings, "mounts")
+	f.must(unix.Mount(t.TempDir(), config.DataDir, "", unix.MS_BIND, ""))
+	f.must(f.start(config).Close(), unix.Unmount(config.DataDir, unix.MNT_DETACH))
+	if !troubled(f.start(config), "disk") {
+		t.Error("it has forgotten its disk")
 	}
 }

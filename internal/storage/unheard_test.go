@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -126,5 +127,25 @@ func TestAnOldWriteOffGivesUpNoMachineThatHasRunSinceThoughTheKeepersRestart(t *
 	issued = fake.Wall(b.now)
 	if giveOrder(); get() != env.ErrLost {
 		t.Errorf("after a new write-off: %v", get())
+	}
+}
+
+func TestAnOldWriteOffGivesUpNoMachineThatHasRunSinceThoughTheKeepersAreReplaced(t *testing.T) {
+	known.Issue(t, "whose holders are only off")
+	key := blob.KeyOf(nil)
+	b, reader, holders := grownBench(key)
+	issued := fake.Wall(b.now)
+	giveOrder := func(h *host) { each(holders, func(holder *host) { h.WriteOff(b.now, holder.self.ID, issued) }) }
+	each(b.hosts, giveOrder)
+	b.run(time.Minute)
+	b.hosts = slices.DeleteFunc(slices.Clone(b.hosts), func(h *host) bool { return slices.Contains(holders, h) })
+	for _, h := range b.hosts {
+		h.wipe()
+		giveOrder(h)
+		b.run(time.Minute)
+	}
+	got := answerTo(b, func(now peer.Time, done func(peer.Time, blobs.Got)) { reader.Blobs.Get(now, key, done) })
+	if got.Err == env.ErrLost {
+		t.Error("a blob is lost whose holders are only off")
 	}
 }

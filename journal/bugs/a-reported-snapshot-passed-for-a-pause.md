@@ -1,4 +1,4 @@
-# A snapshot that the kernel reported passed for a pause
+# A snapshot that the kernel reported passed for a pause (open for plain accounts)
 
 **Found** by comparing the code with its design. A virtual machine that is resumed from a snapshot has forgotten its later votes, and went on voting.
 
@@ -8,6 +8,6 @@
 
 **Cost.** The node wakes for each line of the kernel's. A resumed snapshot that lost nothing is a reboot too.
 
-**Limits.** The node may answer in the instant before it has read the line. The service's account may not read that log, and so gets no sign. No real snapshot was resumed: the test writes the line to a pipe.
+**Limits.** The node may answer in the instant before it has read the line. The system's service has `CAP_SYSLOG` and the device for it, and so can read all of the kernel's log, but not clear it. That unit was checked by `systemd-analyze verify`, and never booted. Other accounts get no sign where `dmesg_restrict` is set: `TestAPlainAccountHearsOfSnapshots` is marked. No real snapshot was resumed: the test writes the line to a pipe.
 
 **Tests.** `TestASnapshotThatTheKernelReportsIsAReboot` and `TestTheRealLogIsReadToItsEndAndAWaitEndsWithTheWatch`.

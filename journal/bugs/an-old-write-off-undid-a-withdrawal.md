@@ -1,4 +1,4 @@
-# An old write-off undid a withdrawal
+# An old write-off undid a withdrawal (open once all keepers are replaced)
 
 **How it showed.** In an independent test of the operator's tools, four labs were restored, written off, and went on as keepers. Later they were off while the others restarted. Their blobs were then called lost, and a publish from a new laptop undid a withdrawal for good.
 
@@ -12,3 +12,5 @@ To be in the view is not enough, since the dead stay there for a while.
 **Limits.** One of a key's keepers must have heard the machine, so this does not outlast the replacement of all of them while it is off.
 
 **Test.** `TestAnOldWriteOffGivesUpNoMachineThatHasRunSinceThoughTheKeepersRestart`.
+
+**Open.** Keepers do not pass on who has run since a write-off, nor which labs they miss. `TestAnOldWriteOffGivesUpNoMachineThatHasRunSinceThoughTheKeepersAreReplaced` is marked. A fix would send both along with a partition's records, and was not tried.

@@ -1,10 +1,15 @@
-# A blob passes for lost while a laptop that is off has it (open)
+# A blob passed for lost while a laptop that was off had it
 
 **Found** by reading the audit, and then shown on simulated keepers. It was not run on real processes.
 
-**Cause.** The audit waits for the holders that a key's record names, and for lab machines that are down. A laptop with a further copy is neither. Only the other holders knew of it, and that went with their disks.
+**Cause.** The audit waited for the holders that a key's record names, and for lab machines that are down. A laptop with a further copy is neither. Only the other holders knew of it, and that went with their disks.
 
-**Two fixes were worked out, and neither was built.** Naming laptops first in a record would pass the test, but holders soon forget a laptop that is off, and would then take it out again. Where all keepers are laptops it would also cost a second record for each put.
-Waiting for every laptop that has left the keepers would mean that nothing is ever lost, since most have only resigned, and an audit cannot call them all. A fix needs a lasting list of holders that went off with a copy.
+**Fix.** A laptop tells its eight successors among the keepers that it has copies, every hour, and later that it has none. They keep that word with those of the labs. While it is off, nothing near it is called lost, until it is written off or 66 hours have passed. It never counts as a lab that is down.
 
-**Test.** `TestABlobIsNotLostWhileALaptopThatItsRecordOmitsIsOff`, marked.
+We rejected naming laptops first in a record, since holders soon forget one that is off, and waiting for every laptop that has left the keepers, since most have only resigned.
+
+**Cost.** Eight small calls an hour for a laptop with copies, counted as a client's. Where laptops store and keep leaving for good, blobs stay "out of reach" and are seldom "lost".
+
+**Limits.** A laptop that is off for longer is given up, and so is the earliest once a keeper has words on 256 machines.
+
+**Test.** `TestABlobIsNotLostWhileALaptopThatItsRecordOmitsIsOff`.

@@ -202,8 +202,7 @@ func (s *Store) IsAway(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, unreadable := s.aside[key]
-	hidden := s.away.Load() || s.stacked.Load() && !s.seesBeneath.Load()
-	return unreadable || s.vanished[key] && hidden || s.stranded[key].fs != nil
+	return unreadable || s.vanished[key] && (s.away.Load() || s.hides.Load()) || s.stranded[key].fs != nil
 }
 
 // Writable reports whether the disk takes copies, without touching it. Once it has refused one, only Probe says yes again.

@@ -37,11 +37,7 @@ func (s *Store) noteMounts() {
 // LookBeneath has the store find the copies that were buried before it was opened, in the data folders that isOwn accepts.
 // That takes the right to mount. It comes before Rescue.
 func (s *Store) LookBeneath(isOwn func(folder vfs.FS) bool) {
-	s.beneath = func() []vfs.FS {
-		covered := vfs.Watch(s.fs).Beneath(dir, isOwn)
-		s.seesBeneath.Store(len(covered) > 0)
-		return covered
-	}
+	s.beneath = func() []vfs.FS { return vfs.Watch(s.fs).Beneath(dir, isOwn) }
 	s.noteBuried(s.beneath())
 }
 
@@ -148,6 +144,6 @@ func (s *Store) checkMount() error {
 	} else if mount.Record() != "" && mount.Changed() {
 		mount = vfs.MountOf(s.fs, dir)
 	}
-	s.stacked.Store(mount.IsStacked())
+	s.hides.Store(mount.IsStacked() && !vfs.SeesBeneath())
 	return err
 }

@@ -12,8 +12,9 @@ import (
 	"driftwood/internal/disk/vfs"
 )
 
-// Without LookBeneath, a store is as one that has no right to mount.
-func TestACopyThatASecondVolumeCoversIsOnlyAway(t *testing.T) {
+func TestACopyThatASecondVolumeCoversIsFetchedWithoutTheRightToMount(t *testing.T) {
+	defer func(sees func() bool) { vfs.SeesBeneath = sees }(vfs.SeesBeneath)
+	vfs.SeesBeneath = func() bool { return false }
 	data, key := t.TempDir(), blob.KeyOf(nil)
 	point := filepath.Join(data, dir)
 	mount := func() {
@@ -32,5 +33,9 @@ func TestACopyThatASecondVolumeCoversIsOnlyAway(t *testing.T) {
 	}
 	if mount(); s.Check(key) == nil || !s.IsAway(key) {
 		t.Error("the copy is not away")
+	}
+	s.Rescue(func(blob.Key) {})
+	if _, err := os.Stat(filepath.Join(data, fileName(key, 0))); err != nil {
+		t.Error(err)
 	}
 }

@@ -77,9 +77,7 @@ type Store struct {
 	missed   atomic.Bool // a file was found gone, since the last Audit
 	away     atomic.Bool // its volume was found unmounted, and no Audit has had it back since
 	refusing atomic.Bool // the disk has refused a copy, and no trial since
-
-	stacked     atomic.Bool // its volume covers another
-	seesBeneath atomic.Bool // the process can read what is covered
+	hides    atomic.Bool // its volume covers another, which this process may be unable to read
 }
 
 // Open finds the copies by their names alone, and clears away unfinished ones.

@@ -70,6 +70,12 @@ func (w *Watchdog) Beneath(dir string, accept func(folder FS) bool) (covered []F
 	return covered
 }
 
+// SeesBeneath reports whether the process has that right.
+var SeesBeneath = sync.OnceValue(func() (may bool) {
+	withOwnMounts(func() { may = true })
+	return may
+})
+
 // withOwnMounts does work on a thread that has a private copy of the mounts, if it may have one. The thread ends with it.
 func withOwnMounts(work func()) {
 	var thread sync.WaitGroup

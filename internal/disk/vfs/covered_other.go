@@ -14,3 +14,6 @@ func readMounts() (mountTable, error) { return parseMounts(""), nil }
 
 // Beneath finds nothing on this system.
 func (w *Watchdog) Beneath(string, func(FS) bool) []FS { return nil }
+
+// SeesBeneath reports whether Beneath can find anything.
+func SeesBeneath() bool { return false }

@@ -92,12 +92,12 @@ func IsCovered(fsys FS) bool {
 	return isReal && o.CheckPath() == ErrMoved && o.place != "" && whereIs(o.self) == o.place
 }
 
-// Hold opens a directory so that it stays in reach if a volume is mounted over it. It returns nil if it cannot,
-// and for a directory that is a volume already, since that could not be unmounted while it is held.
+// Hold opens a directory so that it stays in reach if a volume is mounted over it. It returns nil if it cannot.
+// A directory that is a volume already is busy while it is held, so that is left to Beneath if possible.
 func (w *Watchdog) Hold(dir string) FS {
 	defer w.lookups.end(w.lookups.begin())
 	o, isReal := w.FS.(osFS)
-	if !isReal || mayBeVolume(o.self, dir) {
+	if !isReal || o.place == "" || mayBeVolume(o.self, dir) && SeesBeneath() {
 		return nil
 	}
 	return o.part(dir)

@@ -11,6 +11,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/host/folders"
+	"driftwood/internal/host/snapshot"
 )
 
 func planFor(t *testing.T, system, uid, program string) Plan {
@@ -93,6 +94,15 @@ func TestTheMachinesServiceNeedsAProgramThatItsAccountCanRun(t *testing.T) {
 	}{{"0", private, false}, {"1000", private, true}, {"0", "/bin/sh", true}} {
 		if err := planFor(t, "linux", c.uid, c.program).CheckProgram(); (err == nil) != c.runs {
 			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestTheSystemsServiceMayReadTheKernelsLog(t *testing.T) {
+	unit := planFor(t, "linux", "0", "/bin/driftwood").Files[0].Content
+	for _, line := range []string{"CapabilityBoundingSet=CAP_SYSLOG", "AmbientCapabilities=CAP_SYSLOG", "DeviceAllow=" + snapshot.KernelLog + " r", "BindReadOnlyPaths=-" + snapshot.KernelLog} {
+		if !strings.Contains(unit, "\n"+line+"\n") {
+			t.Errorf("the unit lacks %s", line)
 		}
 	}
 }

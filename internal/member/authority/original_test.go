@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
 )
@@ -79,5 +80,22 @@ func TestAFolderWhoseTokensMayBeRedeemedAtACopyIsNoOriginal(t *testing.T) {
 	}
 	if _, err := a.Redeem(secret, member.PublicKey{1}, time.Now()); err != nil || !a.IsOriginal() {
 		t.Errorf("it admits them, and passes for a copy (%v)", err)
+	}
+}
+
+func TestAFolderThatServedBeforeItWasCopiedIsNoOriginal(t *testing.T) {
+	known.Issue(t, "it passes for the folder")
+	a := found(t)
+	terms := Invitation{Campus: "north", MayStore: true, Uses: 20, RedeemBy: time.Now().Add(time.Hour), Lease: time.Hour}
+	secret, err := a.Invite(terms)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, refusal := a.Redeem(secret, member.PublicKey{1}, time.Now())
+	if _, err := a.Invite(terms); err != nil || refusal != nil { // this one is for the copy
+		t.Fatal(err, refusal)
+	}
+	if a.IsOriginal() {
+		t.Error("it passes for the folder that admits the members")
 	}
 }
