@@ -38,6 +38,7 @@ func (c drainCommand) Run(ctx context.Context) error {
 		switch files := max(slices.Index(status.Troubles, "unreadable"), slices.Index(status.Troubles, "vanished")); {
 		case err != nil:
 			return err
+		case status.ID == "": // it is reopening its folder, and will drain on
 		case !status.Draining:
 			return errors.New("the node has restarted, and takes copies again: drain it anew")
 		case status.Drained && c.JSON:

@@ -94,10 +94,8 @@ type legacy struct {
 
 // Reopen closes the node, and starts another at its address, on the folder that the path names now.
 func (n *Node) Reopen(config Config) (*Node, error) {
-	left := legacy{folder: n.folder}
-	n.loop.enter(func(peer.Time) {
-		left.standing, left.members, left.draining = n.core.Storage.Standing(), n.core.Overlay.Remember(), n.drains
-	})
+	n.loop.halt() // so that nobody else touches the layers
+	left := legacy{folder: n.folder, standing: n.core.Storage.Standing(), members: n.core.Overlay.Remember(), draining: n.drains}
 	config.Listen = n.sockets.main.Addr()
 	_ = n.Close() // the old disk may fail at anything
 	left.sign, _ = n.endedBy.Load().(snapshot.Sign)

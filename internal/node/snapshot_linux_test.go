@@ -39,6 +39,7 @@ func TestASnapshotThatTheKernelReportsIsAReboot(t *testing.T) {
 	}
 	startAfter(user, 700, "restart")
 
+	f.must(n.Drain())
 	report(kernel, 701)
 	select {
 	case <-n.Moved():
@@ -49,6 +50,8 @@ func TestASnapshotThatTheKernelReportsIsAReboot(t *testing.T) {
 	f.must(err)
 	if f.adopt(n); n.Status().Start != "reboot" {
 		t.Error("it has kept its votes")
+	} else if !n.Status().Draining {
+		t.Error("it has given up its drain")
 	}
 	startAfter(kernel, 701, "restart")
 	startAfter(kernel, 702, "reboot")

@@ -5,6 +5,7 @@
 **Cause.** Nothing listened to the kernel. Linux logs a line when the hypervisor changes the machine's generation id.
 
 **Fix.** A node that may store reads `/dev/kmsg`. At that line it falls silent, and starts anew as after a reboot. The run folder has the number of the last such line, so a node that was down at the time reboots too, and only once.
+At first that also ended a drain, as an independent test saw: the node asked its halted loop for what to take along, and got nothing.
 
 **Cost.** The node wakes for each line of the kernel's. A resumed snapshot that lost nothing is a reboot too.
 
