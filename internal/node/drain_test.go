@@ -32,7 +32,9 @@ func TestADrainWaitsForFilesThatCannotBeReadJustNow(t *testing.T) {
 	}
 	leaver.Drain()
 	f.eventually(func() (err error) {
-		leaver.loop.enter(func(peer.Time) { err = demand(leaver.core.Storage.Drained(), "it has not handed its keys over") })
+		leaver.loop.enter(func(peer.Time) {
+			err = demand(leaver.core.Storage.Inventory.Len() == 0 && leaver.core.Storage.Released(), "it has not handed its keys over")
+		})
 		return err
 	})
 	if status := leaver.Status(); status.Drained || !troubled(leaver, "unreadable") {
@@ -75,7 +77,9 @@ func TestADrainWaitsForFilesWhoseVolumeIsAway(t *testing.T) {
 			}
 			leaver.Drain()
 			f.eventually(func() (err error) {
-				leaver.loop.enter(func(peer.Time) { err = demand(leaver.core.Storage.Drained(), "it has not handed its keys over") })
+				leaver.loop.enter(func(peer.Time) {
+					err = demand(leaver.core.Storage.Inventory.Len() == 0 && leaver.core.Storage.Released(), "it has not handed its keys over")
+				})
 				return err
 			})
 			if status := leaver.Status(); status.Drained || !troubled(leaver, "vanished") {

@@ -48,6 +48,7 @@
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A journal that was cut short passed for sound if its mark was damaged too](a-journal-without-its-mark.md)
+- [A lab without its disk said that it was empty](a-lab-without-its-disk-said-it-was-empty.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
@@ -67,6 +68,7 @@
 - [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
+- [A lab that never held a blob could not be drained](a-new-lab-never-drained.md)
 - [A new laptop's `course list` omits unlisted courses (open)](a-new-laptop-omits-unlisted-courses.md)
 - [A publish from a new laptop undid a withdrawal](a-new-laptop-undid-a-withdrawal.md)
 - [The write-off of a newcomer ended all 404s](a-newcomers-write-off-ended-all-404s.md)
@@ -99,9 +101,10 @@
 - [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
-- [A snapshot that the kernel reported passed for a pause](a-reported-snapshot-passed-for-a-pause.md)
+- [A disk that was mounted over another was mishandled](a-replaced-disk-was-called-unmounted.md)
+- [A snapshot that the kernel reported passed for a pause (open for plain accounts)](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
-- [A restart forgot that a volume was missing](a-restart-forgets-a-missing-volume.md)
+- [A restart forgot that a volume was missing (open with a read-only credential)](a-restart-forgets-a-missing-volume.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
 - [A restore of every disk undid orders](a-restore-of-every-disk-undid-orders.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
@@ -170,15 +173,15 @@
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
 - [An offline follower continues a newer edition's file with its own (open)](an-offline-follower-continues-a-newer-edition.md)
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
-- [An old list of members passed for the original](an-old-list-of-members-passed-for-the-original.md)
+- [An old list of members passed for the original (open for a folder that has served)](an-old-list-of-members-passed-for-the-original.md)
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
-- [An old write-off undid a withdrawal](an-old-write-off-undid-a-withdrawal.md)
+- [An old write-off undid a withdrawal (open once all keepers are replaced)](an-old-write-off-undid-a-withdrawal.md)
 - [An older fetch undid a newer one](an-older-fetch-undid-a-newer-one.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
 - [An S3 listing changed a name](an-s3-listing-changed-a-name.md)
 - [One unreadable file blocked a course's name for good](an-unreadable-file-blocked-a-name.md)
-- [A blob passes for lost while a laptop that is off has it (open)](an-unrecorded-copy-on-a-laptop-passed-for-lost.md)
+- [A blob passed for lost while a laptop that was off had it](an-unrecorded-copy-on-a-laptop-passed-for-lost.md)
 - [On Linux an upgrade counted as a reboot](an-upgrade-counted-as-a-reboot.md)
 - [Another login's unread listings stopped the owner's Git LFS](another-login-held-all-listings.md)
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
@@ -401,6 +404,7 @@
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
 - [The link to allow scripts lost its TLS](the-link-to-consent-lost-its-tls.md)
+- [The package's unit had three lines of a template](the-packages-unit-was-still-a-template.md)
 - [The page let in a name of another case](the-page-let-in-another-case.md)
 - [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)
 - [The ring behind busy uplinks](the-ring-behind-busy-uplinks.md)
