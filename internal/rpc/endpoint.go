@@ -233,6 +233,8 @@ func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
 
 func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.Duration) {
 	switch {
+	case rules[c.kind].patient:
+		return 9 * time.Second / patience
 	case c.near > 0 && c.unanswered == 1 && c.heard: // it waits for another campus
 		return min(max(c.near/2, 2*(now-c.began)), 2*firstWait)
 	case c.near > 0 && c.unanswered == 2:

@@ -87,6 +87,8 @@ type rule struct {
 	progresses bool
 	// A prompt call is a hop of a lookup. It waits for one round trip to the callee's campus, and no longer.
 	prompt bool
+	// A patient call bears round trips of four seconds, for a handshake and then for itself.
+	patient bool
 	// A hasty call is one that a get waits for, and that is nearly always answered at once: see hasten.
 	hasty bool
 	// The callee of one that reassures says unasked that it is at work, which spares the caller its first repeat.
@@ -171,8 +173,8 @@ var rules = [kinds]rule{
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Statement: {mayAsk: anybody, mayAnswer: keeper, work: brief},
-	Attend:    {mayAsk: keeper, mayAnswer: anybody},
+	Statement: {mayAsk: anybody, mayAnswer: keeper, work: sweeping, patient: true},
+	Attend:    {mayAsk: keeper, mayAnswer: anybody, patient: true},
 	CallUp:    {mayAsk: keeper, mayAnswer: anybody, class: Maintenance, work: sweeping},
 	Bring:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: long},
 	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief},

@@ -1,9 +1,11 @@
-# Slow laptops never answer the roll call (open)
+# Slow laptops never answer the roll call
 
 **How it showed** (measured, on real processes, by an independent test of [the roll call](../decisions/the-gap-comes-first.md)). After a lost quorum, two laptops with round trips of 4 s kept puts from coming back through three write-offs. At 2.4 s they answer. v0.3.0 had no roll, and so no such wait.
 
-**Cause,** by reading. `Summon` is an ordinary lookup and an ordinary call, which give up sooner than that.
+**Cause.** The call for a statement gave up after 1.1 s of silence, as any call does. We had also suspected the lookup, but that ends at the laptop's neighbours, and finds it.
 
-**What to try.** Have every machine that may store answer the summons as guests do, so that no lookup is needed, and give the call for a statement the time that orders have. Nothing was tried.
+**Fix.** That call, and a guest's attendance, now wait nine seconds, which is enough for a handshake and a request.
 
-**Test.** `TestARollCallReachesALaptopAtRoundTripsOfFourSeconds`, which is marked as expected to fail.
+**Cost.** A machine that has just died, and is still on the ring, takes nine seconds of a roll call in place of one. Round trips of over nine seconds still count as silence.
+
+**Test.** `TestARollCallReachesALaptopAtRoundTripsOfFourSeconds`.

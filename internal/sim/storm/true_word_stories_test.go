@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -169,7 +168,6 @@ func TestARollCallReachesLaptopsAndGuestsThatMayStore(t *testing.T) {
 
 // See journal/bugs/slow-laptops-never-answer-the-roll.md.
 func TestARollCallReachesALaptopAtRoundTripsOfFourSeconds(t *testing.T) {
-	known.Issue(t, "the laptop gave no statement")
 	campuses(t, []int{6, 6, 6}, func(t *testing.T, s *storm) {
 		desk, laptop, answered := s.Machines[0].Process, s.enrol(1, whole.Spec{})[0], false
 		s.Run(time.Minute)
