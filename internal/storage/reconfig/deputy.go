@@ -20,6 +20,7 @@ import (
 // It does so too while the first tells of a configuration that nobody believes, which only another leader can outbid.
 // A member that has rebooted cannot wait so long, for a few more would leave a gap. So the deputy then greets the leader, and soon
 // stands in if that keeps restarting. Silence is not enough: on full links, more leaders only make it worse.
+// But a leader on a very slow link stays in view and finishes nothing, so long silence counts while a change waits and links have room.
 // A later keeper is a deputy too, while it has found all those ahead of it to be unfit.
 type deputy struct {
 	restartedAt peer.Time // when the leader was last seen to restart
@@ -32,6 +33,7 @@ type deputy struct {
 
 	unfit    map[ring.ID]peer.Time    // when each of the keepers just ahead last restarted, or left a greeting unanswered
 	restarts map[ring.ID][2]peer.Time // the last two of each, the later first
+	mute     map[ring.ID]bool         // whether each has left the last greeting unanswered
 	probeAt  peer.Time
 	lookAt   peer.Time // in a calm it looks only now and then
 }
@@ -43,7 +45,7 @@ const (
 )
 
 // review reports whether the deputy has begun or ceased to stand in.
-func (d *deputy) review(now peer.Time, hasDead, stalled bool) (changed bool) {
+func (d *deputy) review(now peer.Time, hasDead, stalled, mute bool) (changed bool) {
 	was := d.until != 0
 	d.stalledAt = cmp.Or(d.stalledAt, now)
 	if !stalled {
@@ -52,7 +54,7 @@ func (d *deputy) review(now peer.Time, hasDead, stalled bool) (changed bool) {
 		d.until = now + standIn
 	}
 	looping := d.restartedAt != 0 && now-d.restartedAt < budget.Settle
-	if d.troubledAt = cmp.Or(d.troubledAt, now); !looping && d.disbelieved == 0 && (!hasDead || now < d.restedAt) {
+	if d.troubledAt = cmp.Or(d.troubledAt, now); !looping && !mute && d.disbelieved == 0 && (!hasDead || now < d.restedAt) {
 		d.troubledAt = 0
 	}
 	if d.troubledAt != 0 && now-d.troubledAt >= deputyPatience {
@@ -66,6 +68,8 @@ func (d *deputy) review(now peer.Time, hasDead, stalled bool) (changed bool) {
 }
 
 func (d *deputy) isFit(k peer.Info) bool { return d.unfit[k.ID] == 0 }
+
+func (d *deputy) answers(k peer.Info) bool { return !d.mute[k.ID] }
 
 func (d *deputy) staysUp(k peer.Info) bool { return d.restarts[k.ID][1] == 0 }
 
@@ -104,16 +108,19 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	if d.disbelieved != 0 && !r.isDeputyOf(d.disbelieved) {
 		d.disbelieved = 0
 	}
-	heirWaits, stalled := false, false
+	changeWaits, stalled, mute := false, false, false
 	for _, own := range r.Role.Ranges() {
-		if able := withSoundDisks(r.ahead(own)); len(able) > 0 && r.hasRebooted(r.Index.Vote(own.Last).History) {
-			heirWaits, stalled = true, stalled || !slices.ContainsFunc(able, d.staysUp)
+		able, h := withSoundDisks(r.ahead(own)), r.Index.Vote(own.Last).History
+		if len(able) > 0 && r.awaitsChange(h, len(own.Keepers)-len(able)) {
+			changeWaits, stalled = true, stalled || r.hasRebooted(h) && !slices.ContainsFunc(able, d.staysUp)
+			mute = mute || !slices.ContainsFunc(able, d.answers) && !r.Peers.Congested(now)
 		}
 	}
 	neglected := slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.neglected(now, own) })
-	changed = d.review(now, neglected, stalled)
-	watching := heirWaits || d.troubledAt != 0 || d.until != 0
+	changed = d.review(now, neglected, stalled, mute)
+	watching := changeWaits || d.troubledAt != 0 || d.until != 0
 	if !watching {
+		clear(d.mute)
 		d.lookAt = now + budget.Call
 	}
 	if !watching || now < d.probeAt {
@@ -122,7 +129,7 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	d.probeAt = now + budget.Call
 	for _, k := range slices.Backward(r.justAhead()) { // a reply shows a new process
 		rpc.Call(r.Calls, now, k.Contact, rpc.Greet, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
-			if !reply.OK {
+			if d.mute[k.ID] = !reply.OK; !reply.OK {
 				d.unfit[k.ID] = now
 			}
 		})
@@ -188,6 +195,14 @@ func (r *Reconfigurer) neglected(now peer.Time, own placement.Range) bool {
 	}
 	present := slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return r.hasLeftView(m.ID) })
 	return c.RetirableBy(present) || r.Ceiling.Welcomes(now, leader, upkeep.Routine) // else the change is in no hurry
+}
+
+// awaitsChange reports whether a well leader would soon replace the current configuration: a member has rebooted,
+// a few labs have gone, it has fewer members than so many keepers, or a change is half done.
+func (r *Reconfigurer) awaitsChange(h quorum.History, keepers int) bool {
+	gone := r.countGone(h.Current().Members)
+	return r.hasRebooted(h) || r.Role.Stable && gone > 0 && gone <= deadMembers ||
+		r.growth.small && len(h.Current().Members) < keepers || r.deputy.until != 0 && !h.Newest().Open
 }
 
 // hasRebooted reports whether this node has met an heir to some member of the current configuration.

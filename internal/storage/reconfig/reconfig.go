@@ -56,7 +56,7 @@ func New(parts Parts) *Reconfigurer {
 	r.outbox = map[peer.Contact]*letter{}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.renewed = r.askAgain
-	r.deputy = deputy{unfit: map[ring.ID]peer.Time{}, restarts: map[ring.ID][2]peer.Time{}}
+	r.deputy = deputy{mute: map[ring.ID]bool{}, unfit: map[ring.ID]peer.Time{}, restarts: map[ring.ID][2]peer.Time{}}
 	r.tasks, r.bringing.work = map[task]*rounds{}, func(now peer.Time, done func(peer.Time)) { r.bringFrom(now, 0, 0, done) }
 	r.pulled = map[pulled]bool{}
 	r.Puller.MayList = r.mayList
