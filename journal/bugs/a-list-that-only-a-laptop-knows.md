@@ -1,4 +1,4 @@
-# A write-off leaves out emptied keepers whose list only a laptop knows (open)
+# A write-off leaves out emptied keepers whose list only a laptop knows
 
 **How it shows.** Storm 12006388, in a sweep of fresh seeds at 9c462fe. Churn and emptied disks had left no keeper with a history. The operator wrote off the 31 machines that the nodes reported as missing, and 75 s later puts were still refused.
 
@@ -9,6 +9,8 @@ The order made the laptop report. The leaders took its lists, which wait for eve
 **What ends it.** Five seconds after the order both are reported as missing. With a second order at that moment the storm passes. `authority write-off` looks again just then, if it was given no names, but that was not tried on real processes.
 The judge allows a second order only for disks that were proved old meanwhile, so that it cannot hide an incomplete first one, and here it has found one.
 
-**Why it stays.** No fix was tried. A node that has a history could report when it finds that the keepers have none, but that is a change of protocol, and a later order already ends the wait. No answer is wrong.
+**Fix.** A node that has seen most lab machines of one of its lists go reports to the leader by itself, ten seconds after its view is still. The leader then compares the disks before any order.
 
-**Test.** `TestOneWriteOffNamesTheEmptiedKeepersOfAListThatOnlyALaptopKnows`, expected to fail. It also demands that the second order brings puts back.
+**Cost.** In a split, a former keeper makes one report a minute to each such leader, until the list is replaced. One that has restarted since the loss has seen nobody go, and still waits for the order.
+
+**Test.** `TestOneWriteOffNamesTheEmptiedKeepersOfAListThatOnlyALaptopKnows`.

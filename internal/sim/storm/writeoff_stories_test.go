@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
@@ -54,7 +53,6 @@ func TestAWriteOffWaitsForNoFollowersBudget(t *testing.T) {
 // Only a laptop that keeps no more still has the list of keepers, and it tells nobody until an order comes.
 // So nobody knew that the list also waits for two machines that run, with emptied disks.
 func TestOneWriteOffNamesTheEmptiedKeepersOfAListThatOnlyALaptopKnows(t *testing.T) {
-	known.Issue(t, "the first order left out 2 machines")
 	university(t, 3, 2, func(t *testing.T, s *storm) {
 		laptop := s.enrol(1, whole.Spec{})[0]
 		s.Run(30 * time.Second)

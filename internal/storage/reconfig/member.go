@@ -196,6 +196,14 @@ func (m *member) report(now peer.Time) {
 	m.Ceiling.Bill(func() { m.Directory.Leader(now, first, take) })
 }
 
+// hasOutlivedKeepers reports whether this node has seen most of the lab machines of a configuration go. The leader may then have no history,
+// and so cannot tell the operator whom to write off.
+func (m *member) hasOutlivedKeepers(h quorum.History) bool {
+	members := h.Current().Members
+	left := slices.DeleteFunc(slices.Clone(members), func(k quorum.Member) bool { return k.ID == m.Self.ID || m.Directory.IsLost(k.ID) })
+	return len(members) > 2*len(left)+1
+}
+
 // onlyRemembers reports whether this node keeps none of some far partitions, and nobody there waits for it.
 func (m *member) onlyRemembers(runs []run) bool {
 	return !m.isAboutToGo() && !slices.ContainsFunc(runs, func(mine run) bool {
@@ -343,6 +351,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return max(last.at+last.gap, m.calledBy(h, m.stirredAt))
 	case h.Awaits(self) || bool(m.untold.At(p)):
 		return last.at + last.gap
+	case m.hasOutlivedKeepers(h):
+		return max(last.at+last.gap, m.movedAt+budget.Settle)
 	case h.Includes(self): // it cannot forget the partition until it hears that it is retired
 		return last.at + forgetAfter/4
 	}
