@@ -1,6 +1,6 @@
 # A doubt kept a proposal from being outbid
 
-**Open.** All figures are simulated. Those of the first storm are from 80059352.
+All figures are simulated. Those of the first storm are from 80059352.
 
 **How it showed.** Storm 53000238 broke "puts and 404s work again". After cuts and the power cuts of two campuses, 75 s into the calm, one leader had 16,035 partitions in doubt and another had 696. Every machine was running.
 
@@ -18,10 +18,9 @@ The judge gives no vouch while a doubt is unexplained, and so it stopped there.
 
 **What was not seen.** By reasoning, the same can happen where a list waits for such a laptop and for dead machines, which are a quorum only together. No vouch would help there, and a write-off would name the laptop too, and leave a gap. No storm has shown that.
 
-**No small fix.** Taking the hand-off without the proposal is unsafe: the laptop may have helped to open it, and its hand-off is how the others learn of that.
-The leader could call the proposal's own members, and believe it once enough of them have answered to retire it. That changes what a rogue can make a leader do, and needs the attacks run again.
-The rule to try is in `weigh`: if the history waits for the teller, and an unopened proposal is all that stands in the way, add to its `judges` those of its own members that answer a call.
-Such calls must draw on the teller's budget for rumours, and a proposal that cannot be retired without its teller must still be refused.
+**Fix.** Taking the hand-off without the proposal is unsafe: the laptop may have helped to open it, and its hand-off is how the others learn of that.
+So if the oldest list waits for the teller, and one outbid proposal is all that stands in the way, the node calls that proposal's members. It believes it once enough of them have answered to retire it without the teller.
+That costs up to 24 lookups and calls, and draws on the teller's quota of rumours.
 
 **Test.** `TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut` is a script. Five of a list of twelve reboot while its one laptop is cut off, and the laptop is given a proposal of nine running laptops that nobody else has heard of.
 It failed on 16 seeds of 16. The same story without the proposal passed on all 16, and is a test too. With a throwaway change by which `weigh` takes such a proposal unasked, it passed on 4 of 4. That confirms the cause, but is no fix, since a rogue could then name machines that do not exist.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/budget"
@@ -16,7 +15,6 @@ import (
 
 // See journal/bugs/a-doubt-kept-a-proposal-from-being-outbid.md.
 func TestALeaderStopsWaitingForALaptopThatTellsOfAProposalFromBehindACut(t *testing.T) {
-	known.Issue(t, "the laptop runs, and is listed as missing")
 	laptopReturnsAfterReboots(t, propose)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
@@ -269,14 +270,17 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 	}
 	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil).asQuestion()
 	x.inquiries = append(x.inquiries, r)
+	end := func(now peer.Time, confirmed bool) {
+		x.inquiries = slices.DeleteFunc(x.inquiries, func(other *rumour) bool { return other == r })
+		done(now, confirmed)
+		for _, next := range r.next {
+			next(now)
+		}
+	}
 	var ask func(peer.Time, []witness)
 	ask = func(now peer.Time, unasked []witness) {
 		if r.needed == 0 || len(unasked) < r.needed {
-			x.inquiries = slices.DeleteFunc(x.inquiries, func(other *rumour) bool { return other == r })
-			done(now, r.needed == 0)
-			for _, next := range r.next {
-				next(now)
-			}
+			x.askMembers(now, r, question, end)
 			return
 		}
 		x.call(now, unasked[0].Contact, question, func(now peer.Time, its *report) {
@@ -293,6 +297,34 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 		})
 	}
 	ask(now, r.asked())
+}
+
+// askMembers ends an inquiry. No floor can pass a proposal while an older configuration waits for its teller. So one that
+// no witness knows, and that has been outbid, is taken if enough of its other members answer to retire it.
+func (x *exchanger) askMembers(now peer.Time, r *rumour, question report, done func(now peer.Time, confirmed bool)) {
+	isLive := func(c quorum.Config) bool {
+		return c.Open || c.Compare(r.had.Current().ConfigID) > 0 || c.AsOf > x.writeOffs.asOf()
+	}
+	if r.needed == 0 || r.gap || len(r.configs) != 1 || isLive(r.configs[0]) || !hasID(oldest(r.had).Pending(), r.teller) {
+		done(now, r.needed == 0)
+		return
+	}
+	proposal, answered := r.configs[0], []quorum.Member(nil)
+	one := rpc.Countdown(now, len(proposal.Members), func(now peer.Time) { done(now, proposal.RetirableBy(answered)) })
+	for _, m := range proposal.Members {
+		x.Directory.Search(now, m.ID, func(now peer.Time, at peer.Contact, found bool) {
+			if !found || m.ID == r.teller {
+				one(now)
+				return
+			}
+			x.call(now, at, question, func(now peer.Time, its *report) {
+				if its != nil && its.member.Is(m) {
+					answered = append(answered, m)
+				}
+				one(now)
+			})
+		})
+	}
 }
 
 // asked is the witnesses that an inquiry may call.
