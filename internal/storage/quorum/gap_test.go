@@ -126,3 +126,15 @@ func TestTwoFoundingsMergeOnlyWithAGap(t *testing.T) {
 		t.Error("the first network's list is overruled, with no gap")
 	}
 }
+
+// Storm 62000161. A former keeper brings a proposal after the order, which therefore does not name its emptied member.
+func TestAHistoryInAPermanentGapWaitsForNoEmptiedDisk(t *testing.T) {
+	next := Config{ConfigID: ConfigID{Epoch: 2}, Open: true, AsOf: 1, Members: []Member{{ID: 6, Disk: 3, Incarnation: 2}, {ID: 7}, {ID: 8}}}
+	h, orders := oneCampus(6).With(next), Orders{Gone: WriteOffs{1: 1, 2: 1, 3: 1, 4: 1, 5: 1}}
+	if h.WriteOff(orders, next.Members...).Unsettled() != 2 {
+		t.Error("without a gap, it does not wait for a member that may still run elsewhere")
+	}
+	if h = h.Merge(History{WrittenOff: true}).WriteOff(orders, next.Members...); h.Unsettled() != 1 {
+		t.Errorf("it still waits: %s", describe(h))
+	}
+}

@@ -1,6 +1,10 @@
 package quorum
 
-import "driftwood/internal/ring"
+import (
+	"slices"
+
+	"driftwood/internal/ring"
+)
 
 // Orders is the operator's word, as far as one node has heard it. Whoever counts votes goes by its own.
 // The zero value has none.
@@ -95,12 +99,17 @@ func (h History) AwaitsVouch(o Orders) bool {
 
 // WriteOff stops waiting for the machines that the operator has given up. That leaves a gap for ever if they may have known
 // what nobody else does. It waits until only the revoked are pending besides: any other may know of a successor that they never saw.
-func (h History) WriteOff(o Orders) History {
+// Where there is such a gap already, it does not wait for the former disks of any voters either.
+func (h History) WriteOff(o Orders, voters ...Member) History {
 	forEver := false
+	isMute := func(m Member) bool {
+		emptied := slices.ContainsFunc(voters, func(now Member) bool { return now.ID == m.ID && !now.ActsFor(m) })
+		return o.Revoked[m.ID] || emptied && h.WrittenOff
+	}
 	h = h.superseded(func(c Config) Config {
 		named := o.Gone.Among(c) &^ c.HandedOff
 		others := c.pending() &^ named
-		if others&^c.where(func(m Member) bool { return o.Revoked[m.ID] }) != 0 {
+		if others&^c.where(isMute) != 0 {
 			return c
 		}
 		if c.rule().quorum(named) || h.WrittenOff {

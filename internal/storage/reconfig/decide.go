@@ -103,7 +103,7 @@ func (l *leader) writeOff() {
 	}
 	for _, p := range l.pieces() {
 		if !p.awaitsVoter() && p.votersKnow() {
-			l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(p.orders) })
+			l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(p.orders, quorum.Voters(p.votes)...) })
 		}
 	}
 }
