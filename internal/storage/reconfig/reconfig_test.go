@@ -137,7 +137,7 @@ func TestWhenADeputyStandsIn(t *testing.T) {
 			if second < c.restarts && second%4 == 0 {
 				d.restartedAt = now
 			}
-			if d.review(now, second < c.deadFor, false); d.until != 0 {
+			if d.review(now, second < c.deadFor, false, false); d.until != 0 {
 				stood++
 			}
 		}
