@@ -8,9 +8,9 @@ A sound lab's `drain` did not return in 180 s. A dead lab stayed in the lists th
 **Cause,** by reading. The slow lab stays in the keepers' view, and so stays a leader. Its calls are given up before their answers come, so it hardly ever finishes a change.
 Its deputy stands in only for a leader that keeps restarting, is disbelieved or has left several dead members (`reconfig/deputy.go`).
 
-**Fix.** While a change waits, the deputy greets the leader, and stands in after 15 s of silence, unless its own links are full. A member whose leader leaves a report unanswered sends the next to the deputy, or a drain would never hear that it is over.
+**Fix.** Once a change has waited for ten seconds, the deputy greets the leader, and stands in after 15 s of silence, unless its own links are full. A drain whose leader leaves a report unanswered sends the next to the deputy, or it would never hear that it is over. When every member did so, and deputies greeted at once, a mass start took 33 KB of histories a lab, where 20 are allowed.
 At first the deputy stopped once the dead were out of the list, and left a returning lab in a proposal that nobody opened. A short list and a half-done change now count as waiting too.
 
-**Cost.** A greeting every two seconds while a change waits. Beside a slow leader, each change takes some 20 s.
+**Cost.** A greeting every two seconds while a change waits. Beside a slow leader, each change takes 20 to 30 s.
 
 **Tests.** `TestALabOnASlowLinkHoldsUpNoOtherLabsVotes` and `TestALabOnASlowLinkHoldsUpNoOtherLabsDrain`, on 8 simulated seeds each.

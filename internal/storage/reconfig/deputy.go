@@ -25,6 +25,7 @@ import (
 type deputy struct {
 	restartedAt peer.Time // when the leader was last seen to restart
 	troubledAt  peer.Time // since when either sign has shown, or zero
+	waitingAt   peer.Time // since when a change has waited, or zero
 	stalledAt   peer.Time // since when a rebooted member has waited for leaders in crash loops, or zero
 	until       peer.Time // it stands in until then, or zero
 	restedAt    peer.Time // dead members may be beyond any leader's help, so they count again only from then
@@ -108,17 +109,21 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	if d.disbelieved != 0 && !r.isDeputyOf(d.disbelieved) {
 		d.disbelieved = 0
 	}
-	changeWaits, stalled, mute := false, false, false
+	changeWaits, heirWaits, stalled, mute := false, false, false, false
 	for _, own := range r.Role.Ranges() {
 		able, h := withSoundDisks(r.ahead(own)), r.Index.Vote(own.Last).History
 		if len(able) > 0 && r.awaitsChange(h, len(own.Keepers)-len(able)) {
-			changeWaits, stalled = true, stalled || r.hasRebooted(h) && !slices.ContainsFunc(able, d.staysUp)
+			changeWaits, heirWaits = true, heirWaits || r.hasRebooted(h)
+			stalled = stalled || r.hasRebooted(h) && !slices.ContainsFunc(able, d.staysUp)
 			mute = mute || !slices.ContainsFunc(able, d.answers) && !r.Peers.Congested(now)
 		}
 	}
 	neglected := slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.neglected(now, own) })
 	changed = d.review(now, neglected, stalled, mute)
-	watching := changeWaits || d.troubledAt != 0 || d.until != 0
+	if d.waitingAt = cmp.Or(d.waitingAt, now); !changeWaits {
+		d.waitingAt = 0
+	}
+	watching := heirWaits || changeWaits && now-d.waitingAt >= budget.Settle || d.troubledAt != 0 || d.until != 0
 	if !watching {
 		clear(d.mute)
 		d.lookAt = now + budget.Call
