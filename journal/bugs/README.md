@@ -61,7 +61,7 @@
 - [A link from the browser's address bar was refused](a-link-from-the-address-bar-was-refused.md)
 - [A list was dated after an order that its leader lacked](a-list-dated-after-an-order-that-it-lacked.md)
 - [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
-- [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
+- [A write-off leaves out emptied keepers whose list only a laptop knows](a-list-that-only-a-laptop-knows.md)
 - [A local read waited for the orders](a-local-read-waited-for-the-orders.md)
 - [A log that nobody read killed a node, and hung the enrolment server](a-log-without-a-reader.md)
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
@@ -122,7 +122,7 @@
 - [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
 - [A file on a slow bad sector was read again at every audit](a-slow-bad-sector-was-read-for-ever.md)
 - [A lab machine on a slow link held up its campus's gets](a-slow-lab-holds-up-its-campus.md)
-- [A slow leader holds up the others (open)](a-slow-leader-held-up-the-others.md)
+- [A slow leader holds up the others](a-slow-leader-held-up-the-others.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [A slow reader was taken for a slow relay](a-slow-reader-was-taken-for-a-slow-relay.md)
 - [An upgrade of one machine after another leaves a gap (open)](a-slow-upgrade-leaves-a-gap.md)
@@ -375,7 +375,7 @@
 - [On one campus, repeated power cuts stopped all repair](short-runs-repaired-nothing.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
-- [Slow laptops never answer the roll call (open)](slow-laptops-never-answer-the-roll.md)
+- [Slow laptops never answer the roll call](slow-laptops-never-answer-the-roll.md)
 - [A dozen slow zips shut the public site](slow-zips-shut-the-public-site.md)
 - [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
@@ -421,6 +421,7 @@
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
+- [Two storms that failed with no wrong answer (one is open)](two-storms-traced.md)
 - [Two storms ended without their 404s](two-storms-without-404s.md)
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
 - [Two tests of key records that were themselves wrong](two-tests-that-were-wrong-about-records.md)
