@@ -24,8 +24,6 @@ const (
 	perMinute = 60 * Limit * 19 / 20
 	// Rate is the bytes a second by which the room grows, at the least. The rest of a minute's bytes can go at once.
 	Rate = 1500
-	// leastRate is the part of Rate that not even Puts and the priorities above it may take ahead: the watch on the neighbours and on the copies.
-	leastRate = 800
 	// calmRate is about what a keeper spends when nothing happens.
 	calmRate = 1150
 	// Handshake is what a first exchange costs besides its messages, and FirstContact about all of it.
@@ -50,7 +48,7 @@ const (
 )
 
 // leaves is what each priority must leave for the more urgent ones.
-var leaves = [priorities]int{Ring: 5000, Holders: 20_000, Puts: 45_000, Absence: 60_000, Routine: 90_000}
+var leaves = [priorities]int{Ring: 5000, Holders: 20_000, Puts: 35_000, Absence: 60_000, Routine: 90_000}
 
 // A floor is what a priority may spend whatever the room, so that no flood, no debt and no earlier process stops it.
 // It is drawn on first, and charged like any other bytes. So it adds nothing to a minute that the priority has filled by itself.
@@ -80,14 +78,11 @@ type Ceiling struct {
 	seconds [61]int32 // the bytes of each, the latest first
 	second  int64     // the latest, which has yet to end
 	spare   int       // the room that there was at its start
-	loan    int       // how much more there was at leastRate
 	invited int
 	total   int64
 	told    int64 // the total at the last Statement
 	billing bool  // see Bill
 	shut    bool  // see Shut
-
-	yieldsUntil peer.Time
 
 	own, others floors // for the exchanges that this node begins, and for the rest
 	holds       map[ring.ID]hold
@@ -102,22 +97,8 @@ func (c *Ceiling) Room(now peer.Time, p Priority) int {
 		return -perMinute
 	}
 	c.refill(now)
-	room := c.spare - int(c.seconds[0]) - c.invited
-	if p <= Puts {
-		room += c.loan
-	}
-	if p > Ring && c.Yields(now) {
-		room = min(room, leaves[Holders])
-	}
-	return room - leaves[p]
+	return c.spare - int(c.seconds[0]) - leaves[p] - c.invited
 }
-
-// Yield leaves the priorities below Ring only their floors, until some time. A full link drops gossip as readily as the rest,
-// so the ring can go first only if the rest stays away.
-func (c *Ceiling) Yield(until peer.Time) { c.yieldsUntil = until }
-
-// Yields reports whether that time has yet to come.
-func (c *Ceiling) Yields(now peer.Time) bool { return now < c.yieldsUntil }
 
 // Fits reports whether this node has room for an exchange that costs so many bytes in all.
 func (c *Ceiling) Fits(now peer.Time, p Priority, bytes int) bool {
@@ -200,11 +181,9 @@ func (c *Ceiling) refill(now peer.Time) {
 // reckon finds the room at the start of a second.
 func (c *Ceiling) reckon() {
 	c.spare = perMinute
-	past, utmost := 0, perMinute
+	past := 0
 	for age, bytes := range c.seconds {
 		past += int(bytes)
 		c.spare = min(c.spare, perMinute-past-(60-age)*Rate)
-		utmost = min(utmost, perMinute-past-(60-age)*leastRate)
 	}
-	c.loan = utmost - c.spare
 }

@@ -190,7 +190,7 @@ func (p *Puller) Advance(now peer.Time) {
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.Priority, stepBytes)
 	if next.depth == keyset.KeysAlone {
-		return room || next.wasted < freeWaste || p.patience.Goes(now, p.Ceiling, max(next.Priority, upkeep.Absence))
+		return room || next.wasted < freeWaste || p.patience.Overdue(now, max(next.Priority, upkeep.Absence))
 	}
 	return room && now >= max(p.locateAt, next.startAt) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Patience bounds how long one line of work waits for room under the ceiling on upkeep, at either end.
-// After its priority's longest wait a Round is overdue, and then it waits again. Its zero value is ready.
+// After its priority's longest wait a Round goes whatever the debt, and then it waits again. Its zero value is ready.
 type Patience struct {
 	shortFrom, shortAt peer.Time // when the present wait began, and when it last found no room
 	left               int       // of the Round
@@ -30,7 +30,7 @@ func longestWait(p upkeep.Priority) time.Duration {
 	return 4 * Settle
 }
 
-// Overdue is asked by work that has found no room, and reports whether it has waited long enough.
+// Overdue is asked by work that has found no room, and reports whether it goes all the same.
 func (p *Patience) Overdue(now peer.Time, priority upkeep.Priority) bool {
 	if p.shortAt == 0 || now-p.shortAt > Settle {
 		p.shortFrom, p.left = now, 0
@@ -40,11 +40,6 @@ func (p *Patience) Overdue(now peer.Time, priority upkeep.Priority) bool {
 		p.shortFrom, p.left = now, Round
 	}
 	return p.left > 0
-}
-
-// Goes is Overdue within the limit: the work goes as if puts hung on it, whatever its peers have said of their room.
-func (p *Patience) Goes(now peer.Time, c *upkeep.Ceiling, priority upkeep.Priority) bool {
-	return p.Overdue(now, priority) && c.Fits(now, upkeep.Puts, 0)
 }
 
 // Spend takes what some work has cost from the Round, if one is under way.

@@ -433,7 +433,7 @@ func (l *leader) mayCall(now peer.Time, f *follower) bool {
 	if l.Ceiling.Welcomes(now, f.ID, priority) && l.Ceiling.Grant(now, priority, exchangeBytes) || now < l.busyUntil && !f.silent {
 		return true
 	}
-	overdue := l.patience.Goes(now, l.Ceiling, priority)
+	overdue := l.patience.Overdue(now, priority)
 	l.patience.Spend(exchangeBytes)
 	return overdue
 }

@@ -215,7 +215,7 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	}
 	begun := l.dueAt != 0 && now < l.busyUntil // or its fresh reports would be wasted
 	hasRoom := l.Ceiling.Affords(now, l.priority, len(l.followers)*exchangeBytes)
-	return begun || hasRoom || l.patience.Goes(now, l.Ceiling, l.priority) // the changes that wait become one
+	return begun || hasRoom || l.patience.Overdue(now, l.priority) // the changes that wait become one
 }
 
 // awaitsHeal reports whether lab machines have lost so many that no change would bring the 404s back, while puts go on.
