@@ -41,15 +41,18 @@ func TestAHintFromASecondAddressDrawsNoHint(t *testing.T) {
 	}
 }
 
-func TestLaptopsThatOnlyTheirOwnCampusCanDialAreGuests(t *testing.T) { behindBorders(t, false) }
+func TestLaptopsThatOnlyTheirOwnCampusCanDialAreGuests(t *testing.T) { behindBorders(t, 3, false) }
 
 func TestVisitorsPutNoLaptopBehindABorderOnTheRing(t *testing.T) {
-	known.Issue(t, "laptops behind a border firewall are on the ring")
-	behindBorders(t, true)
+	behindBorders(t, 3, true)
 }
 
-func behindBorders(t *testing.T, someVisit bool) {
-	const campuses = 3
+func TestVisitorsBetweenTwoCampusesPutNoLaptopOnTheRing(t *testing.T) {
+	known.Issue(t, "laptops behind a border firewall are on the ring")
+	behindBorders(t, 2, true)
+}
+
+func behindBorders(t *testing.T, campuses int, someVisit bool) {
 	w := newWorld(t, 1, 0)
 	on := func(campus int, firewall *network.Firewall) *fleet.Node {
 		n := w.NewMember()

@@ -1,10 +1,18 @@
-# Visitors put firewalled laptops on the ring (open)
+# Visitors put firewalled laptops on the ring (open for two campuses)
 
 **How it showed.** An independent test of [the fix for border firewalls](a-probe-from-within-the-border.md) had one laptop in five sit on another campus than its credential's. About 40 of 100 joined the ring, and 1 to 3% of lookups got 503 (measured). None was wrong.
-Laptops that start while their campus is cut off join it too.
+Laptops that started while their campus was cut off joined it too.
 
-**Cause.** "Outside" is judged by credentials, and one probe makes a member.
+**Cause.** "Outside" was judged by credentials, and one probe made a member.
 
-**A fix** could prefer lab machines as probers, and ask for probes from two campuses. That changes the protocol, and was not tried.
+**Fix.** A node stays a member only if members of three campuses reach it, or of all that it knows. It picks them itself, labs first, and asks each to send its own probe. It does so a round after it has joined, and later if it learns of another campus, as after a cut.
+A guest must pass the same test before it joins. Silence still makes no guest. No message has changed.
 
-**Test.** `TestVisitorsPutNoLaptopBehindABorderOnTheRing`, marked.
+**Wrong guesses.** A second probe from the node's own campus is not enough, since a visitor lets others in during its own seconds on the ring. Nor can machines that pass for labs be spared the test.
+
+**Cost.** Three more exchanges at each start or change of address. A visitor can still be on the ring for about five seconds (calculated). A machine that one of three campuses cannot dial is now a guest.
+
+**Tests.** `TestVisitorsPutNoLaptopBehindABorderOnTheRing` had 13 of 40 laptops on the ring, and has none (simulated). Storms from seed 100,000,000 on can have border firewalls and visitors.
+
+**Still open.** If every campus that a node asks has a visitor within its border, those can keep each other on the ring. That is likely only where there are two campuses. The storms found it, and `TestVisitorsBetweenTwoCampusesPutNoLaptopOnTheRing` is its marked test.
+Until it is mended, a storm's calm does not judge such laptops. A fix could have a member of so small a network be reached by two machines of each campus.

@@ -2,9 +2,11 @@
 //
 // The node asks a helper, which has a third member send a probe from a socket that the node has never
 // sent to, and from another campus, since a firewall at a campus's border stops nothing from within.
-// One probe that arrives makes it a member. It is a guest only on positive evidence: helpers
-// keep confirming that probes were sent, so the path works, and yet none arrives. Silence proves nothing,
-// and so a cut cannot make a guest of a member.
+// One probe that arrives makes it a member. But laptops visit other campuses than their credentials name, so a node
+// stays one only if members of several campuses reach it too, as soon as it knows of them.
+//
+// A node is a guest only on positive evidence: helpers keep confirming that probes were sent, so the path works,
+// and yet none arrives. Silence proves nothing, and so a cut cannot make a guest of a member.
 package reach
 
 import (
@@ -27,6 +29,9 @@ const (
 	// two million starts, and tests again in a moment; for a member it takes 24 lost probes, and two helpers.
 	newcomerEvidence, guestEvidence, memberEvidence = 3, 1, 8
 
+	// enoughCampuses allows for one that is within the node's border, and for one prober that is a visitor there.
+	enoughCampuses = 3
+
 	// grace is how long after a confirmation its probes may still arrive. They had a shorter way to go.
 	grace = 50 * time.Millisecond
 	// askPatience is how long a helper has to confirm. A request takes two round trips.
@@ -46,6 +51,8 @@ type Host interface {
 	Helper() (peer.Contact, bool)
 	// Keeper picks a helper that may store.
 	Keeper() (peer.Contact, bool)
+	// Prober picks a member that shares no campus with some others.
+	Prober(others []peer.Info) (peer.Info, bool)
 	// Owns reports whether the link answers calls to an address.
 	Owns(netip.AddrPort) bool
 	// Third picks a live member to send a probe for somebody else: one outside that node's campus, if it knows any.
@@ -62,6 +69,10 @@ type Tester struct {
 	host    Host
 	relayed []relayed // others' tests
 
+	reachedAt    netip.AddrPort
+	reachedBy    []peer.Info // there, each from another campus, since it was last a guest
+	crossCheckAt peer.Time
+
 	nextAt      peer.Time // of the next request, or the next test
 	retest      time.Duration
 	hintsFrom   peer.Time
@@ -75,8 +86,18 @@ type currentTest struct {
 	evidence    int
 	witness     ring.ID
 	seconded    bool // the evidence is from more than one helper
-	rechecking  bool // it repeats, with keepers as helpers, a test that was passed
+	stage       stage
+	asked       peer.Info // last, for a probe of its own
 }
+
+// A stage says who helps. Each but the first repeats a test that was passed.
+type stage uint8
+
+const (
+	byAnybody stage = iota
+	byKeepers
+	byCampuses // whose members send the probes themselves
+)
 
 // New makes a tester. A node of unknown standing starts its first test at the first tick.
 func New(now peer.Time, port *gossip.Port, host Host) *Tester {
@@ -89,8 +110,8 @@ func New(now peer.Time, port *gossip.Port, host Host) *Tester {
 
 // Retest starts a test now, unless one is running.
 func (t *Tester) Retest(now peer.Time) {
-	if t.nonce == 0 {
-		t.retest, t.nextAt = firstRetest, now
+	if t.nonce == 0 || t.stage == byCampuses {
+		t.currentTest, t.retest, t.nextAt = currentTest{}, firstRetest, now
 		t.port.WakeAt(now)
 	}
 }
@@ -98,7 +119,7 @@ func (t *Tester) Retest(now peer.Time) {
 // Doubt has a member repeat its test with a keeper, since its last helper may have lied. It is for when a lookup's answer has not come.
 func (t *Tester) Doubt(now peer.Time) {
 	if t.port.Standing == gossip.Member && t.nonce == 0 && now >= t.doubtsFrom {
-		t.rechecking, t.nextAt, t.doubtsFrom = true, now, now+hintPause
+		t.stage, t.nextAt, t.doubtsFrom = byKeepers, now, now+hintPause
 		t.port.WakeAt(now)
 	}
 }
@@ -127,10 +148,16 @@ func (t *Tester) Heard(now peer.Time, m *gossip.Message) {
 
 // Tick sends the next request, or gives the verdict.
 func (t *Tester) Tick(now peer.Time) {
+	if t.port.Standing == gossip.Member && t.nonce == 0 && now < t.nextAt && now >= t.crossCheckAt && t.reachedAt.IsValid() {
+		t.crossCheck(now)
+	}
 	if now >= t.nextAt {
-		if t.convinced() {
+		switch {
+		case t.convinced():
 			t.conclude(now, gossip.Guest, t.port.Self.Addr)
-		} else {
+		case t.stage == byCampuses && t.unconfirmed > 2*lonelyAfter:
+			t.conclude(now, gossip.Member, t.reachedAt)
+		default:
 			t.ask(now)
 		}
 	}
@@ -161,13 +188,18 @@ func (t *Tester) ask(now peer.Time) {
 // AskAlso sends the request that is under way to one more helper.
 func (t *Tester) AskAlso(now peer.Time, helper peer.Contact) {
 	if t.unconfirmed > 0 {
-		e := errand{nonce: t.nonce, alone: t.unconfirmed > lonelyAfter && t.port.Rand.IntN(2) == 0}
+		e := errand{nonce: t.nonce, alone: t.stage == byCampuses || t.unconfirmed > lonelyAfter && t.port.Rand.IntN(2) == 0}
 		t.port.Send(now, helper, gossip.DialAsk, e.write)
 	}
 }
 
 func (t *Tester) helper() (peer.Contact, bool) {
-	if t.rechecking && t.unconfirmed <= lonelyAfter {
+	if t.stage == byCampuses {
+		prober, ok := t.host.Prober(t.reachedBy)
+		t.asked = prober
+		return prober.Contact, ok
+	}
+	if t.stage == byKeepers && t.unconfirmed <= lonelyAfter {
 		if keeper, ok := t.host.Keeper(); ok {
 			return keeper, true
 		}
@@ -180,7 +212,7 @@ func (t *Tester) conclude(now peer.Time, standing gossip.Standing, addr netip.Ad
 	if standing == gossip.Member {
 		t.retest, t.nextAt = firstRetest, now+memberRetest/2+time.Duration(t.port.Rand.Int64N(int64(memberRetest)))
 	} else {
-		t.retest, t.nextAt = min(4*t.retest, guestRetest), now+t.retest
+		t.retest, t.nextAt, t.reachedBy = min(4*t.retest, guestRetest), now+t.retest, nil
 	}
 	t.port.WakeAt(t.nextAt)
 	t.host.Judged(now, standing, addr)
@@ -197,13 +229,40 @@ func (t *Tester) ReceiveProbe(now peer.Time, datagram []byte) {
 	mark, nonce, addr := r.U8(), r.U64(), r.Addr()
 	switch {
 	case !r.OK() || mark != probeMark || t.nonce == 0 || nonce != t.nonce || !gossip.Dialable(addr) || !t.host.Owns(addr):
-	case t.port.Standing == gossip.Guest && !t.rechecking:
-		t.currentTest = currentTest{rechecking: true}
-		t.ask(now)
-		t.port.WakeAt(t.nextAt)
+	case t.port.Standing == gossip.Guest && t.stage == byAnybody:
+		t.repeat(now, byKeepers)
+	case t.stage == byCampuses:
+		if t.reachedBy = append(t.reachedBy, t.asked); !t.crossCheck(now) {
+			t.conclude(now, gossip.Member, t.reachedAt)
+		}
 	default:
-		t.conclude(now, gossip.Member, addr)
+		if addr != t.reachedAt {
+			t.reachedAt, t.reachedBy = addr, nil
+		}
+		t.crossCheckAt = now + t.port.Round // a newcomer learns of other campuses only once it has a standing
+		if t.port.Standing != gossip.Guest || !t.crossCheck(now) {
+			t.conclude(now, gossip.Member, addr)
+		}
 	}
+}
+
+// crossCheck asks for a probe from one more campus, and reports whether one is needed and known.
+func (t *Tester) crossCheck(now peer.Time) bool {
+	t.crossCheckAt = now + hintPause
+	if len(t.reachedBy) == enoughCampuses {
+		return false
+	}
+	_, ok := t.host.Prober(t.reachedBy)
+	if ok {
+		t.repeat(now, byCampuses)
+	}
+	return ok
+}
+
+func (t *Tester) repeat(now peer.Time, by stage) {
+	t.currentTest = currentTest{stage: by}
+	t.ask(now)
+	t.port.WakeAt(t.nextAt)
 }
 
 func (t *Tester) confirmed(now peer.Time, m *gossip.Message, e *errand) {

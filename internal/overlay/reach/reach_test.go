@@ -36,6 +36,8 @@ func (s *subject) Helper() (peer.Contact, bool)  { return reader, true }
 func (s *subject) Keeper() (peer.Contact, bool)  { return keeper, true }
 func (s *subject) Owns(addr netip.AddrPort) bool { return addr == home }
 
+func (s *subject) Prober([]peer.Info) (peer.Info, bool) { return peer.Info{}, false }
+
 func (s *subject) Judged(_ peer.Time, _ gossip.Standing, addr netip.AddrPort) {
 	s.verdicts = append(s.verdicts, addr)
 }
