@@ -52,9 +52,9 @@ It also timed a body from its put's start. A put that had long found no keepers 
 
 ## Still open: an uplink of 1 Mbit/s
 
-Found by an independent check of uploads, on real processes: `git lfs push` of twelve files of 3.9 MB had 98 of 100 puts refused, and gave up ten files. The fix above does not mend it. The cause is not established, and no fix has been tried.
+Found by an independent check of uploads, on real processes: `git lfs push` of twelve files of 3.9 MB had 98 of 100 puts refused, and gave up ten files. The fix above does not mend it.
 
-| Simulated, one seed | At 125 KB/s | At 250 KB/s |
+| Simulated, one seed, before the changes below | At 125 KB/s | At 250 KB/s |
 |---|---|---|
 | Eight of 3.9 MB at once | all refused within 14 s | all taken |
 | One of 3.9 MB, or of 1 MB | refused, with five or four keepers too slow | not run |
@@ -63,7 +63,19 @@ Found by an independent check of uploads, on real processes: `git lfs push` of t
 | 100 of 30 KB | one refused, and the last answered 15 s beyond the bytes' time | all taken in time |
 | 120 of 30 KB | four refused, and the last 17 s beyond it | not run |
 
-**Tests.** `TestEightPutsOfFourMegabytesAreTakenAtOneMegabit` and `TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime` are expected to fail.
+**Causes, for large puts.** The first guess at the link outweighed what was seen, so even a lone put asked five keepers. A put that only waited behind another's bytes was taken not to use the link, which let more begin. And its time was extended only after more flowing than its deadline allowed.
+Now a body that crawls ends the guess, holds every put's place, and keeps those beside it alive. A put whose bytes have flowed for three seconds has its time from when they last did.
+
+**Causes, for small puts.** Their times were reckoned for 2 Mbit/s, and the first window took 33 s. Halving it only moved the refusals to another rate, which showed the real fault: each put's nearest keeper asks first, and so is quick even on a full link.
+That widened the window, and had further keepers be asked. It also refused 33 of forty puts of 200 KB at 500 KB/s. Now only a put's second holder shows that it was quick.
+Five kinds of burst at eight rates from 125 to 600 KB/s are then all taken in time (simulated).
+
+**Cost.** The first window is 2 MiB, where it was 4. Large puts whose keepers hang make way after three seconds, where it took two.
+
+**Tests.** `TestEightPutsOfFourMegabytesAreTakenAtOneMegabit`, `TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime` and `TestBurstsOfSmallPutsAreTakenAtEveryRate`.
+
+**What is left.** On real processes behind a cable of 1 Mbit/s, measured once each on busy cores and before the rule of the second holder: 120 puts of 30 KB were all taken in 126 s, where seven had been refused in 175 s. But five of eight puts of 1.5 MB were still refused, where seven had been.
+The simulator refuses most large puts at 90 KB/s, and two of twenty of 300 KB at 125. The likely cause is that a put gives up its place before its first piece has been reported. `TestPutsOfAThirdOfAMegabyteAreTakenAtOneMegabit` is expected to fail.
 
 ## Puts were answered late on a fast link
 

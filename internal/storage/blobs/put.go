@@ -169,8 +169,7 @@ func (p *put) timeAt(rate int64) time.Duration {
 	return time.Duration(p.size * int64(time.Second) / rate)
 }
 
-// watch ends a put whose time is up. If the link proves to be far slower than crawlRate, the time for which
-// the bytes have flowed does not count.
+// watch ends a put whose time is up. Once its bytes have flowed for seconds, its time counts from when they last did.
 func (p *put) watch(now peer.Time) {
 	if p.uplink.advance(now); p.isSmall() {
 		if p.window.advance(now); p.stores != nil && !p.over {
@@ -190,10 +189,11 @@ func (p *put) watch(now peer.Time) {
 			return
 		}
 	}
-	if p.stores == nil {
+	if p.stores == nil || p.size > chainAbove && p.uplink.crawls(now) && p.uplink.full(now) {
 		p.followLine(now)
-	} else if flowing := min(p.stores.Flowing(), p.timeAt(slowestRate)); flowing > p.timeAt(crawlRate)+timeLimit/2 {
-		p.until = max(p.until, p.began+timeLimit+flowing)
+	}
+	if p.stores != nil && p.stores.Flowing() > quickBody {
+		p.until = max(p.until, min(p.stores.Moved(), p.began+p.timeAt(slowestRate))+timeLimit)
 	}
 	if deadline := p.deadline(); now >= deadline {
 		p.fail(now)

@@ -28,14 +28,20 @@ const (
 	ampleBytes, ampleSpan = 48 << 20, 250 * time.Millisecond
 )
 
-// taken leaves out the puts that have had time to show that they use the link, and do not.
+// taken leaves out the puts that have had time to show that they use the link, and do not. Beside one that crawls, they may be waiting for it.
 func (u *uplink) taken(now peer.Time) (shares int64) {
+	crawls := u.crawls(now)
 	for _, p := range u.sending {
-		if now-p.began < budget.Call || p.partway(now) > 0 {
+		if crawls || now-p.began < quickBody {
 			shares += fairShare
 		}
 	}
 	return shares
+}
+
+// crawls reports whether some body has been flowing for seconds.
+func (u *uplink) crawls(now peer.Time) bool {
+	return slices.ContainsFunc(u.sending, func(p *put) bool { return now-p.began >= budget.Call && p.partway(now) > 0 })
 }
 
 func (p *put) partway(now peer.Time) int { return p.stores.Partway(now, uint64(p.size)) }
@@ -47,14 +53,17 @@ func (u *uplink) guess() int64 {
 	return u.carried
 }
 
-// full judges by what the link has carried, or by what it is seen to carry now if that is more.
+// full judges by what the link has carried, or by what it is seen to carry now if that is more. The first guess holds only until a body crawls.
 func (u *uplink) full(now peer.Time) bool {
 	var seen int64
 	for _, p := range u.sending {
 		seen += p.stores.Rate(now)
 	}
+	if u.carried > 0 || !u.crawls(now) {
+		seen = max(seen, u.guess())
+	}
 	taken := u.taken(now)
-	return taken > 0 && taken+fairShare > max(u.guess(), seen)
+	return taken > 0 && taken+fairShare > seen
 }
 
 // isAmple reports whether the link need not be spared. To send all three copies from here then saves a step, and the holders' processors.
@@ -67,8 +76,16 @@ func (u *uplink) sharing() int { return int(4 * int64(max(len(u.sending), 1)) * 
 // crowded reports whether a put whose bytes are flowing had better not ask one more keeper.
 // A put that is alone may ask a second, to find out which end is slow.
 func (u *uplink) crowded(now peer.Time, p *put) bool {
-	flowing := p.partway(now)
-	return (flowing > 1 || flowing == 1 && len(u.sending) > 1) && u.full(now)
+	if !slices.Contains(u.sending, p) { // the others can have it from a holder
+		return false
+	}
+	fetching := 0
+	for _, keeper := range p.stores.Waiting() {
+		if _, lent := p.lentAt[keeper.ID]; lent && keeper.ID != p.Self.ID {
+			fetching++
+		}
+	}
+	return (p.partway(now) > 0 || u.crawls(now)) && (fetching > 1 || fetching == 1 && len(u.sending) > 1) && u.full(now)
 }
 
 // advance starts the puts that there is room for.

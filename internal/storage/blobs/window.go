@@ -36,7 +36,9 @@ const (
 	// Puts of up to tinySize, such as notes, never wait.
 	tinySize = 4 << 10
 	// firstWindow holds dozens of puts back only for as long as the first take.
-	firstWindow = 4 << 20
+	firstWindow = 2 << 20
+	// slowUplink is what a megabit carries, in bytes a second.
+	slowUplink = 100_000
 	// quickBody is how long a transfer may take, however small, before its keeper gives it up.
 	quickBody = 3 * time.Second
 	mostTurns = 4
@@ -92,7 +94,9 @@ func (w *window) stored(now peer.Time, p *put, took time.Duration) {
 		w.fullAt = now
 	}
 	if w.movedAt = now; took < quickBody {
-		w.size, w.quickTurn, p.turn.quick = min(w.size+p.size, 64*firstWindow), max(w.quickTurn, p.turn.number), true
+		if len(p.holders) > 1 { // the nearest keeper asks first, and so is quick even on a full link
+			w.size, w.quickTurn, p.turn.quick = min(w.size+2*p.size, 128*firstWindow), max(w.quickTurn, p.turn.number), true
+		}
 	} else if !p.turn.quick { // else it is that keeper which is slow
 		if w.crawled(now); took > 2*quickBody && w.size > firstWindow/4 { // too long for round trips and syncs
 			w.size -= p.size
@@ -120,11 +124,11 @@ func (w *window) crawled(now peer.Time) {
 func (w *window) isFull(now peer.Time) bool { return w.fullAt > 0 && now-w.fullAt < timeLimit }
 
 // share is how long the bytes beside a put take on a slow link. It is zero if they are few.
-func (t turn) share() time.Duration { return time.Duration(t.beside/fairShare) * time.Second }
+func (t turn) share() time.Duration { return time.Duration(t.beside/slowUplink) * time.Second }
 
 // crawlTime is twice that, with the put's own bytes, for a link that has shown itself slow.
 func (p *put) crawlTime() time.Duration {
-	return 2 * (p.turn.share() + placement.SafeCopies*p.timeAt(fairShare))
+	return 2 * (p.turn.share() + placement.SafeCopies*p.timeAt(slowUplink))
 }
 
 // holds reports whether a put's keepers may be late only because of the link, so that to ask others would add to that.
