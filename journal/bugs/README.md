@@ -48,6 +48,7 @@
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A journal that was cut short passed for sound if its mark was damaged too](a-journal-without-its-mark.md)
+- [A lab that drops large packets counts as live (open)](a-lab-that-drops-large-packets.md)
 - [A lab without its disk said that it was empty](a-lab-without-its-disk-said-it-was-empty.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
@@ -431,7 +432,7 @@
 - [`unshare` of no name withdrew a course](unshare-of-no-name-withdrew-a-course.md)
 - [Upkeep passes its limit as most labs hand over (open)](upkeep-as-most-labs-hand-over.md)
 - [`status` showed vanished copies only in a drain](vanished-copies-showed-only-in-a-drain.md)
-- [Visitors put firewalled laptops on the ring (open)](visitors-probe-from-within-a-border.md)
+- [Visitors put firewalled laptops on the ring (open for two campuses)](visitors-probe-from-within-a-border.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
 - [W1: a write-off turned a doubt into a false 404](w1-write-off-404.md)

@@ -49,6 +49,10 @@ func (s *storm) calm() {
 	}
 	s.drill()
 	s.finishVouch()
+	if s.lastLoad != nil {
+		s.lastLoad()
+	}
+	s.demand(Rests, s.Await(restTime, s.checkRest))
 }
 
 // addRoom adds machines until three that are due to be keepers have room for any blob, which is the condition of the promise that puts work.
@@ -86,6 +90,7 @@ func (s *storm) endFaults() {
 		s.end(s.undo[0])
 	}
 	s.Weather = whole.Weather{}
+	s.dismissTheUnjudged()
 	s.demand(OneRing, s.Await(whole.RingTime, s.CheckRing))
 }
 

@@ -146,7 +146,7 @@ func (s *storm) reimage(machines []*whole.Machine) {
 // cutOffAndPut goes on putting inside the campus. The world judges every acknowledgement, and none is due.
 func (s *storm) cutOffAndPut(campus []*whole.Machine) {
 	s.isolate(campus, time.Hour)
-	s.Poisson(0.5, func() {
+	s.lastLoad = s.Poisson(0.5, func() {
 		if m := s.Pick(func(m *whole.Machine) bool { return m.Running() && slices.Contains(campus, m) }); m != nil {
 			m.Put(s.NewBlob(1<<10), func(whole.Answer) {})
 		}

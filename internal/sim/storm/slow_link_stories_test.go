@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,7 +81,6 @@ func putAtOnce(t *testing.T, count int, size int64) (answers []whole.Answer) {
 
 // That is how git-lfs pushes files that are just too small to be cut into parts.
 func TestEightPutsOfFourMegabytesAreTakenAtOneMegabit(t *testing.T) {
-	known.Issue(t, "is refused: .* too slow")
 	for _, a := range putAtOnce(t, 8, 3_900_000) {
 		if a.Err != nil {
 			t.Errorf("a put is refused: %v", a.Err)
@@ -90,7 +90,6 @@ func TestEightPutsOfFourMegabytesAreTakenAtOneMegabit(t *testing.T) {
 
 // The first of them are sent in vain, and the last have to wait for that too.
 func TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime(t *testing.T) {
-	known.Issue(t, "beyond the time of all the bytes")
 	const count, size, copies = 120, 30_000, 3
 	answers := putAtOnce(t, count, size)
 	if over := answers[count-1].Wait - count*size*copies*time.Second/oneMegabit; over > 10*time.Second {
@@ -165,5 +164,47 @@ func TestASteadyStreamOfSmallPutsIsTakenOverAFullUplink(t *testing.T) {
 	}
 	if s.Run(time.Minute); taken < count {
 		t.Errorf("%d of %d puts are taken", taken, count)
+	}
+}
+
+// At some rate the first window takes just so long that each put's nearest keeper is quick, and the others are not.
+func TestBurstsOfSmallPutsAreTakenAtEveryRate(t *testing.T) {
+	for _, rate := range []int64{oneMegabit, 180_000, 250_000, 350_000, 500_000} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			s, publisher := slowPublisher(t, rate)
+			putFortyThrough(t, s, publisher, 200_000)
+		})
+	}
+}
+
+// Each is just too large for the window, and comes in two pieces.
+func TestPutsOfAThirdOfAMegabyteAreTakenAtOneMegabit(t *testing.T) {
+	known.Issue(t, "is refused: .* too slow")
+	for _, a := range putAtOnce(t, 20, 300_000) {
+		if a.Err != nil {
+			t.Errorf("a put is refused: %v", a.Err)
+		}
+	}
+}
+
+func TestTheCopiesOfALabThatDropsLargePacketsAreReplaced(t *testing.T) {
+	known.Issue(t, "can be read at only")
+	s := story(t, shape{Campuses: 3, AlwaysOn: 1})
+	s.OutAfter = 0 // a dead lab is waited for, as in the program
+	for range 9 {
+		s.newcomer()
+	}
+	s.Run(time.Minute)
+	blobs := s.stocked(120)
+	lab, other := blobs[0].Holders()[0], blobs[0].Holders()[1]
+	lab.MTU = 1000
+	s.Run(30 * time.Second)
+	other.CutPower()
+	s.Run(time.Minute)
+	for _, b := range blobs {
+		others := s.Select(func(m *whole.Machine) bool { return m != lab && m.Running() && m.Stores(b) })
+		if len(others) < 3 {
+			t.Fatalf("%v can be read at only %v", b, others)
+		}
 	}
 }

@@ -27,6 +27,7 @@ const (
 	SurplusGoes whole.Promise = "surplus copies make room"
 	DrainEnds   whole.Promise = "a drain ends"
 	PutsWork    whole.Promise = "puts and 404s work again"
+	Rests       whole.Promise = "traffic dies down"
 	NoOperator  whole.Promise = "no needless operator"
 )
 
@@ -48,6 +49,7 @@ type storm struct {
 	operator operator
 	raging   bool
 	undo     []*func() // what ends each fault that still lasts
+	lastLoad func()    // ends the drill's puts, if it has any
 	acked    []*whole.Blob
 	afterAck func(*whole.Blob) // a fault that waits for the next acknowledgement
 }
@@ -117,6 +119,9 @@ func (s *storm) plan() {
 	}
 	if s.seed >= laterSeeds && s.Chance(0.25) {
 		s.mix = append(s.mix, oneOf(s, laterFaults...))
+	}
+	if s.seed >= networkSeeds {
+		s.mix, s.HasIPv6 = append(s.mix, oneOf(s, networkFaults...)), true
 	}
 	s.operator = oneOf(s, absent, absent, absent, attentive, attentive, trusting)
 	if s.Chance(0.04) { // as in the consortium: more labs than a view holds, and a full margin in every list

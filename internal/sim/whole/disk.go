@@ -2,6 +2,7 @@ package whole
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"math/big"
@@ -183,6 +184,12 @@ func (m *Machine) Fill(more int64) float64 {
 	return float64(m.disk.used+more) / float64(m.storeLimit())
 }
 
+// Used is the bytes in the machine's store.
+func (m *Machine) Used() int64 { return m.disk.used }
+
+// Crowd gives a size to a store that is otherwise ample, as other files on its disk do. Zero ends that.
+func (m *Machine) Crowd(size int64) { m.crowdedTo = size }
+
 // Stores reports whether the machine has a copy of b that it has not found to be bad.
 func (m *Machine) Stores(b *Blob) bool { return m.disk.store[b.Key] != nil }
 
@@ -191,7 +198,7 @@ func (m *Machine) HasRoomFor(b *Blob) bool { return m.disk.used+b.Size <= m.stor
 
 func (m *Machine) storeLimit() int64 {
 	if m.StoreSize == 0 {
-		return 1 << 40
+		return cmp.Or(m.crowdedTo, 1<<40)
 	}
 	return m.StoreSize
 }

@@ -49,7 +49,7 @@ func (p *Process) noteQuestion(frame []byte) {
 // overhear notes whom the node has heard from, and who has answered what.
 func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte) {
 	w := p.m.w
-	sender := w.byAddr[from.Addr]
+	sender := w.byAddr[asIPv4(from.Addr)]
 	if layer != mux.Storage || sender == nil || sender.lastProcess == nil {
 		return
 	}

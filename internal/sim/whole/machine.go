@@ -13,14 +13,16 @@ import (
 
 // Spec is what a machine is made with.
 type Spec struct {
-	Campus    int
-	AlwaysOn  bool
-	Guest     bool  // a firewall lets only replies in
-	Reader    bool  // it may neither publish nor store
-	Private   bool  // as by --private
-	StoreSize int64 // zero is ample
-	CacheSize int   // in blobs
-	Conduct   Conduct
+	Campus      int
+	AlwaysOn    bool
+	Guest       bool // a firewall lets only replies in
+	Border      *int // if set, that firewall is around this campus, where the machine stands, and stops nothing from within
+	JoinsByIPv6 bool
+	Reader      bool  // it may neither publish nor store
+	Private     bool  // as by --private
+	StoreSize   int64 // zero is ample
+	CacheSize   int   // in blobs
+	Conduct     Conduct
 }
 
 // A Machine has a credential, an address and a disk, and may be running a Process.
@@ -32,6 +34,7 @@ type Machine struct {
 	Host      *Host      // if nil, its work takes no time. Set it before Start, on all machines or on none
 	Destroyed bool
 	Lag       time.Duration // that its link adds, each way
+	MTU       int64         // if set, its link drops larger packets, and so all bodies
 
 	// Hours are those that its operator has set. Nothing switches it off by them.
 	Hours timetable.Timetable
@@ -57,6 +60,7 @@ type Machine struct {
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe
 	unnoticed        int64 // by how much the node overrates its uplink
+	crowdedTo        int64 // see Crowd
 	meter            *meter
 
 	// What the judges know of its past.

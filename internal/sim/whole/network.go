@@ -2,6 +2,7 @@ package whole
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -85,6 +86,22 @@ func (w *World) newAddr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), port)
 }
 
+// A machine's second address is its first, after this.
+var ipv6 = netip.MustParsePrefix("2001:db8::/96")
+
+func asIPv6(addr netip.AddrPort) netip.AddrPort {
+	ip := ipv6.Addr().As16()
+	copy(ip[12:], addr.Addr().AsSlice())
+	return netip.AddrPortFrom(netip.AddrFrom16(ip), addr.Port())
+}
+
+func asIPv4(addr netip.AddrPort) netip.AddrPort {
+	if ip := addr.Addr().As16(); ipv6.Contains(addr.Addr()) {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip[12:])), addr.Port())
+	}
+	return addr
+}
+
 // RoundTrip is the least between two campuses.
 func RoundTrip(a, b int) time.Duration { return 2 * delayBetween(a, b) }
 
@@ -107,11 +124,15 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	if from.Guest {
 		from.pinholes[addr] = w.now
 	}
+	source := from.addr
+	if addr.Addr().Is6() {
+		source, addr = asIPv6(source), asIPv4(addr)
+	}
 	to := w.byAddr[addr]
 	if to == nil || to.addr != addr {
 		return
 	}
-	wait, passes := time.Duration(0), !w.severed(from, to) && !w.Chance(w.Loss)
+	wait, passes := time.Duration(0), !w.severed(from, to) && !w.Chance(w.Loss) && fits(size, from, to)
 	if passes {
 		wait, passes = w.queue(from, to, size)
 	}
@@ -122,7 +143,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	if w.keepsPast() {
 		to.heardOf.Or(&to.heardOf, &from.heardOf)
 	}
-	source, datagram := from.addr, bytes.Clone(datagram)
+	datagram = bytes.Clone(datagram)
 	arrive := func() {
 		if to.addr == addr {
 			w.cause = cause
@@ -136,8 +157,16 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	}
 }
 
+func fits(size int64, a, b *Machine) bool {
+	return size <= min(cmp.Or(a.MTU, size), cmp.Or(b.MTU, size))
+}
+
+func (m *Machine) sharesBorderWith(other *Machine) bool {
+	return m.Border != nil && *m.Border == *cmp.Or(other.Border, &other.Campus)
+}
+
 func (m *Machine) receive(from netip.AddrPort, datagram []byte) {
-	if m.Guest {
+	if m.Guest && !m.sharesBorderWith(m.w.byAddr[asIPv4(from)]) {
 		if sentAt, open := m.pinholes[from]; !open || m.w.now-sentAt > pinhole || overlay.IsProbe(datagram) {
 			return
 		}

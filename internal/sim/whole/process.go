@@ -121,7 +121,11 @@ func (p *Process) build(now peer.Time) {
 	random := func() *rand.Rand { return rand.New(rand.NewPCG(w.Rand.Uint64(), 0)) }
 	var join []netip.AddrPort
 	for _, other := range m.Join {
-		join = append(join, other.addr)
+		if m.JoinsByIPv6 {
+			join = append(join, asIPv6(other.addr))
+		} else {
+			join = append(join, other.addr)
+		}
 	}
 	m.heardOf.SetBit(&m.heardOf, m.number, 1)
 
@@ -129,6 +133,9 @@ func (p *Process) build(now peer.Time) {
 	linkConfig.Credential = fake.Credential(m.ID, member.Terms{Campus: campus, MayPublish: !m.Reader, MayStore: !m.Reader})
 	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
 	linkConfig.Addresses = []netip.AddrPort{m.addr}
+	if w.HasIPv6 {
+		linkConfig.Addresses = append(linkConfig.Addresses, asIPv6(m.addr))
+	}
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
 	accuse := func(id ring.ID, what string) {
 		w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
@@ -195,7 +202,7 @@ func (p *Process) receive(from netip.AddrPort, datagram []byte) {
 		}
 		return
 	}
-	p.m.w.sender = p.m.w.byAddr[from]
+	p.m.w.sender = p.m.w.byAddr[asIPv4(from)]
 	p.Receive(p.clock(), from, datagram)
 	p.m.w.sender = nil
 	p.setAlarm()

@@ -80,6 +80,7 @@ func (t *transfer) Cancel() { t.end(errCancelled) }
 func (t *transfer) Add(source env.Source) {
 	m, w := t.p.m, t.p.m.w
 	t.sources, t.movedAt = t.sources+1, w.now
+	source.Addr = asIPv4(source.Addr)
 	from := w.byAddr[source.Addr]
 	switch {
 	case t.over:
@@ -154,7 +155,7 @@ func (t *transfer) nextPiece() int {
 
 func (s *stream) connected() bool {
 	w, to := s.from.w, s.p.m
-	return s.from.Running() && !w.severed(s.from, to) && !w.severed(to, s.from)
+	return s.from.Running() && !w.severed(s.from, to) && !w.severed(to, s.from) && fits(peer.MaxDatagram, s.from, to)
 }
 
 func (s *stream) open() {
