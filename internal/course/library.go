@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,6 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/memo"
-	"driftwood/internal/room"
 )
 
 const (
@@ -25,8 +25,8 @@ const (
 	rememberedRoots = 1024
 	// headSize is more than a manifest's first line.
 	headSize = 64
-	// roomPerPart is what one line of a list takes once it is parsed.
-	roomPerPart = 48
+	// heldParts is how much of a list a reader holds, in 12 KB. It reads the list again for more, so no file is too long for the room that is left.
+	heldParts = 256
 )
 
 // Library reads published trees. It checks every blob against its key, and every manifest against
@@ -210,26 +210,32 @@ func (s Span) End() int64 { return s.Offset + s.Size }
 // Spans yields a file's parts in order, from the one that holds offset. An error is the last yield.
 func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) iter.Seq2[Span, error] {
 	return func(yield func(Span, error) bool) {
-		var each func(at int64, load func() (manifest.List, error)) bool
-		each = func(at int64, load func() (manifest.List, error)) bool {
-			parts, giveBack, err := room.Keep(ctx, roomPerPart, load) // a reader holds a list for as long as it likes
-			if err != nil {
-				yield(Span{}, err)
-				return false
-			}
-			defer giveBack()
-			more := true
-			for i := 0; more && i < len(parts); i++ {
-				switch part := parts[i]; {
-				case at+part.Size <= offset:
-				case part.IsList:
-					more = each(at, func() (manifest.List, error) { return l.innerParts(ctx, part) })
-				default:
-					more = yield(Span{part.Key, at, part.Size}, nil)
+		next := offset
+		var each func(start int64, load func() (manifest.List, error)) bool
+		each = func(start int64, load func() (manifest.List, error)) bool {
+			for isLast := false; !isLast; {
+				list, err := load()
+				if err != nil {
+					yield(Span{}, err)
+					return false
 				}
-				at += parts[i].Size
+				at := start
+				for len(list) > 0 && at+list[0].Size <= next {
+					at, list = at+list[0].Size, list[1:]
+				}
+				isLast = len(list) <= heldParts
+				for _, part := range slices.Clone(list[:min(len(list), heldParts)]) {
+					if part.IsList && !each(at, func() (manifest.List, error) { return l.innerParts(ctx, part) }) {
+						return false
+					}
+					if !part.IsList && !yield(Span{part.Key, at, part.Size}, nil) {
+						return false
+					}
+					at += part.Size
+					next = at
+				}
 			}
-			return more
+			return true
 		}
 		each(0, func() (manifest.List, error) { return l.outerParts(ctx, file) })
 	}

@@ -24,7 +24,6 @@ import (
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
-	"driftwood/internal/known"
 )
 
 func serverOf(store course.Store) *api.Server {
@@ -131,24 +130,46 @@ func TestAZipCrossesASlowLink(t *testing.T) {
 	})
 }
 
-func TestAZipOfTooLongPathsIsRefusedAtOnce(t *testing.T) {
+// heapWatcher is a client that keeps nothing, and notes the most memory in use at every fourth megabyte.
+type heapWatcher struct {
+	*httptest.ResponseRecorder
+	got  int
+	peak uint64
+}
+
+func heapInUse() uint64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+func (c *heapWatcher) Write(p []byte) (int, error) {
+	if c.got += len(p); c.got%(4<<20) < len(p) {
+		c.peak = max(c.peak, heapInUse())
+	}
+	return len(p), nil
+}
+
+func TestAZipOfSixtyMegabytesOfPathsDoesNotHoldThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := coursetest.NewStore()
-		for count, want := range map[int]int{10: http.StatusOK, 4000: http.StatusRequestEntityTooLarge} {
-			folder := copiesOf(store, count, store.AddSmallFile("", ""))
-			for range 60 {
-				folder.Name = strings.Repeat("a", 250)
-				folder = store.AddFolder("", folder)
-			}
-			if answer := visit(serverOf(store), folder, "?zip", func() {}); answer.Code != want {
-				t.Errorf("with %d files: %d", count, answer.Code)
-			}
+		folder := copiesOf(store, 4000, store.AddSmallFile("", ""))
+		for range 60 {
+			folder.Name = strings.Repeat("a", 250)
+			folder = store.AddFolder("", folder)
+		}
+		request := httptest.NewRequest("GET", "http://localhost/files/"+folder.Key.String()+"/?zip", nil)
+		request.RemoteAddr = "127.0.0.1:1"
+		before, answer := heapInUse(), &heapWatcher{ResponseRecorder: httptest.NewRecorder()}
+		serverOf(store).ServeHTTP(answer, request)
+		if answer.Code != http.StatusOK || answer.got < 120e6 || answer.peak > before+10<<20 {
+			t.Errorf("%d with %d bytes, and the heap went from %d to %d", answer.Code, answer.got, before, answer.peak)
 		}
 	})
 }
 
-func TestAZipOfTooLongPathsIsRefusedOverASlowLinkToo(t *testing.T) {
-	known.Issue(t, "it was broken off")
+func TestAZipOfLongPathsDoesNotBreakOffOverASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := coursetest.NewStore()
 		folder := copiesOf(store, 4000, store.AddSmallFile("", ""))
@@ -165,7 +186,6 @@ func TestAZipOfTooLongPathsIsRefusedOverASlowLinkToo(t *testing.T) {
 
 // The film has as many parts as one of some gigabytes.
 func TestZipsThatHaveBegunFindRoomForAHugeFile(t *testing.T) {
-	known.Issue(t, "a zip was broken off")
 	synctest.Test(t, func(t *testing.T) {
 		store, content := coursetest.NewStore(), make([]byte, 4000)
 		film := store.AddFile(content, slices.Collect(slices.Chunk(content, 1))...)
