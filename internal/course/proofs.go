@@ -1,6 +1,7 @@
 package course
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,7 @@ type job struct {
 type proof struct {
 	*future[provenFile]
 	author    ring.ID // of the hint that began it
-	cancel    context.CancelFunc
+	cancel    context.CancelCauseFunc
 	waiters   int
 	busyUntil time.Time
 }
@@ -148,20 +149,48 @@ func (l *Library) joinProof(ctx context.Context, author ring.ID, j job) (p *proo
 		p.waiters++
 		return p, true
 	}
-	authors := 0
-	for other, p := range l.proofs.running {
-		if p.author == author && other.isOwn == j.isOwn {
-			authors++
-		}
-	}
-	if room := maxProofs - len(l.proofs.running); authors >= maxProofsEach || room <= 0 || room <= maxProofsEach && !j.isOwn {
+	if !l.proofs.makePlace(author, j.isOwn) {
 		return nil, false
 	}
 	p = &proof{author: author, waiters: 1}
-	ctx, p.cancel = context.WithCancel(due.Without(context.WithoutCancel(ctx)))
+	ctx, p.cancel = context.WithCancelCause(due.Without(context.WithoutCancel(ctx)))
 	p.future = begin(func() (provenFile, error) { return l.hash(ctx, j.Entry, p) })
 	l.proofs.running[j] = p
 	return p, false
+}
+
+// makePlace reports whether an author may have one more proof. If all places are taken, the author that has most
+// loses the one that has longest made no headway, or a few publishers could hide everybody's files. Other logins oust none of the owner's.
+func (ps *proofs) makePlace(author ring.ID, isOwn bool) bool {
+	type party struct {
+		author ring.ID
+		isOwn  bool
+	}
+	has := map[party]int{}
+	for j, p := range ps.running {
+		has[party{p.author, j.isOwn}]++
+	}
+	wanted := has[party{author, isOwn}] + 1
+	if wanted > maxProofsEach {
+		return false
+	}
+	if free := maxProofs - len(ps.running); free > maxProofsEach || free > 0 && isOwn {
+		return true
+	}
+	var victim job
+	most := 0
+	for j, p := range ps.running {
+		n := has[party{p.author, j.isOwn}]
+		if (isOwn || !j.isOwn) && (n > most || n == most && p.busyUntil.Before(ps.running[victim].busyUntil)) {
+			victim, most = j, n
+		}
+	}
+	if most <= wanted {
+		return false
+	}
+	ps.running[victim].cancel(ErrProofsBusy)
+	delete(ps.running, victim)
+	return true
 }
 
 func (ps *proofs) leave(j job, p *proof) {
@@ -170,7 +199,7 @@ func (ps *proofs) leave(j job, p *proof) {
 	if p.waiters--; p.waiters > 0 {
 		return
 	}
-	if p.cancel(); ps.running[j] == p {
+	if p.cancel(nil); ps.running[j] == p {
 		delete(ps.running, j)
 	}
 }
@@ -232,7 +261,7 @@ func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (prov
 		}
 	}
 	if err != nil && err != io.EOF {
-		return provenFile{}, err
+		return provenFile{}, cmp.Or(context.Cause(ctx), err)
 	}
 	proven := provenFile{file, file.Size <= blob.MaxSize && manifest.Is(head)}
 	l.proofs.proven.Put(file.Sum, proven, 1)

@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/room"
 )
@@ -141,12 +140,15 @@ func TestSlowLiesDoNotHoldUpTheTruth(t *testing.T) {
 }
 
 func TestEightPublishersCannotHideAFilesSum(t *testing.T) {
-	known.Issue(t, "the file is hidden")
 	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
 		for i := range 64 {
 			absent := fmt.Append(nil, "absent ", i)
 			addSlowLie(t, store.As(ring.ID(2+i/8)), absent, 5000)
-			go library.Open(t.Context(), blob.KeyOf(absent))
+			go func() {
+				if _, err := library.Open(t.Context(), blob.KeyOf(absent)); !errors.Is(err, client.ErrRetryLater) {
+					t.Error("a proof that did not end gives", err)
+				}
+			}()
 		}
 		time.Sleep(time.Second)
 		want := addHinted(t, store.As(99), []byte("ab"), []byte("a"), []byte("b"))
