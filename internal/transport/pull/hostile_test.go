@@ -277,3 +277,18 @@ func TestHundredsOfReadersCannotKeepASourcesBodiesOpenByDripping(t *testing.T) {
 		t.Errorf("%d bodies are open", open())
 	}
 }
+
+func TestAnHonestReaderGetsManyOfTheLargestBodiesAtOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, source := n.add(laptop/10, 0), n.add(lab, 10*ms)
+	var gets []*transfer
+	for range 12 {
+		gets = append(gets, reader.get(blob.MaxSize, source))
+	}
+	for i, get := range gets {
+		if !get.wait().whole() {
+			t.Errorf("get %d was given up after %v", i, get.took)
+		}
+	}
+}
