@@ -99,7 +99,7 @@ func (c *Courses) publish(w http.ResponseWriter, r *http.Request) error {
 	if err := manifest.CheckName(name); err != nil && name != "" {
 		return api.Errorf(client.ErrInvalid, "%.300q cannot be a file's name: %w", name, err)
 	}
-	ctx, done, err := c.BeginUpload(r)
+	ctx, done, err := c.BeginUpload(r.Context(), r.ContentLength)
 	if err != nil {
 		return err
 	}

@@ -15,11 +15,9 @@ import (
 // A file that is being cut holds about three parts in memory. uploadRoom is for eight such, which is what git-lfs sends at once.
 const uploadRoom = 8 * manifest.MaxPartSize
 
-// BeginUpload waits for a turn to publish a request's body. Publish it with ctx, and then call done.
-func (c *Courses) BeginUpload(r *http.Request) (ctx context.Context, done func(), err error) {
-	size := r.ContentLength
-	ctx = r.Context() // the room of a small file covers all that it holds, so it waits behind no large one's parts
-	if size < 0 || size > manifest.MaxPartSize {
+// BeginUpload waits for a turn to publish a file, whose size is negative if unknown. Publish it with the new context, and then call done.
+func (c *Courses) BeginUpload(ctx context.Context, size int64) (_ context.Context, done func(), err error) {
+	if size < 0 || size > manifest.MaxPartSize { // the room of a small file covers all that it holds, so it waits behind no large one's parts
 		ctx, size = c.window.Share(ctx), manifest.MaxPartSize
 	}
 	began := time.Now()
@@ -42,8 +40,11 @@ func (c *Courses) BeginUpload(r *http.Request) (ctx context.Context, done func()
 
 // Upload is api.Upload for what is published. If that cannot be stored, it is refused within ten seconds of when it last moved.
 func Upload(w http.ResponseWriter, r *http.Request) io.Reader {
-	return upload{api.Upload(w, r), r.Context()}
+	return Moving(r.Context(), api.Upload(w, r))
 }
+
+// Moving moves a call's deadline on with each read of what it publishes.
+func Moving(call context.Context, body io.Reader) io.Reader { return upload{body, call} }
 
 type upload struct {
 	body io.Reader

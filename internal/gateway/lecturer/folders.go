@@ -79,7 +79,7 @@ func (*unparsed) UnmarshalJSON([]byte) error { return nil }
 // upload publishes a form's files as a folder. Each field is named by its file's path, escaped as in a URL.
 func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // with no boundary, the first part fails
-	ctx, done, err := g.BeginUpload(r)
+	ctx, done, err := g.BeginUpload(r.Context(), r.ContentLength)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/course/publish"
 	"driftwood/internal/gateway/files/filestest"
 	"driftwood/internal/gateway/lfs"
-	"driftwood/internal/known"
 )
 
 func askAbout(g filestest.Gateway, operation string, objects ...[]byte) filestest.Answer {
@@ -67,11 +66,30 @@ func TestAFalseHintIsNotOffered(t *testing.T) {
 }
 
 func TestAnObjectThatIsStoredIsNotAskedFor(t *testing.T) {
-	known.Issue(t, "it is asked for")
 	g, data := filestest.Start(t, lfs.Register), []byte("small")
 	g.Store.Add(data)
-	if strings.Contains(askAbout(g, "upload", data).Text, "href") {
-		t.Error("it is asked for")
+	hint(t, g.Store, large)
+	if got := askAbout(g, "upload", data, large); got.StatusCode != http.StatusOK || strings.Contains(got.Text, "href") || strings.Contains(got.Text, "error") {
+		t.Error("it is asked for:", got.Text)
+	}
+}
+
+func TestAnObjectIsAskedForUnlessItsPutIsAcknowledged(t *testing.T) {
+	g, data := filestest.Start(t, lfs.Register), []byte("small")
+	hint(t, g.Store.As(666), make([]byte, len(large)))
+	if got := askAbout(g, "upload", large).Text; !strings.Contains(got, "href") {
+		t.Error("with a false hint:", got)
+	}
+	g.Store.Add(data)
+	hint(t, g.Store, large)
+	g.Store.Before(func(call coursetest.Call) error {
+		if call.Method == "Put" {
+			return client.ErrForbidden
+		}
+		return nil
+	})
+	if got := askAbout(g, "upload", data, large).Text; strings.Count(got, "href") != 2 {
+		t.Error("with three copies, while puts are refused:", got)
 	}
 }
 

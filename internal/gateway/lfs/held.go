@@ -21,6 +21,8 @@ import (
 const (
 	// maxHeld is a little more than one batch of git-lfs.
 	maxHeld = 128
+	// maxHeldSize keeps the sum of the sizes that clients state from overflowing.
+	maxHeldSize = 1 << 40
 	// heldFor is how long objects wait while none is added or downloaded. A prune never comes for them.
 	heldFor = time.Minute
 	// heldFloor is above the cache's, so that neither it nor any durable copy has to give way.
@@ -44,16 +46,11 @@ func newHeld(scratch vfs.FS) *held { return &held{scratch: scratch, files: map[b
 
 // add reads a file whole, which also gives the library its verdict on the sum.
 func (h *held) add(ctx context.Context, library *course.Library, entry manifest.Entry) error {
-	others, hasPlace := h.begin(entry.Size)
-	defer h.end(entry.Size)
-	if !hasPlace || h.scratch == nil {
-		return errNoPlace
-	}
-	// git-lfs is about to write it twice, probably to the same disk.
-	file, err := h.create(others + 3*entry.Size)
+	file, end, err := h.create(entry.Size, 3) // git-lfs is about to write it twice, probably to the same disk
 	if err != nil {
 		return err
 	}
+	defer end()
 	reader := library.NewReader(ctx, entry)
 	reader.Steady = true
 	defer reader.Close()
@@ -69,7 +66,23 @@ func (h *held) add(ctx context.Context, library *course.Library, entry manifest.
 	return nil
 }
 
-func (h *held) create(room int64) (vfs.File, error) {
+// create makes a file if the disk has room for so many times its size. It counts as busy until end is called.
+func (h *held) create(size, times int64) (file vfs.File, end func(), err error) {
+	if h.scratch == nil || size < 0 || size > maxHeldSize {
+		return nil, nil, errNoPlace
+	}
+	err = errNoPlace
+	if others, hasPlace := h.begin(size); hasPlace {
+		file, err = h.nameless(others + times*size)
+	}
+	if err != nil {
+		h.end(size)
+		return nil, nil, err
+	}
+	return file, func() { h.end(size) }, nil
+}
+
+func (h *held) nameless(room int64) (vfs.File, error) {
 	if err := (disk.Limits{Floor: heldFloor}).CheckFloor(h.scratch, ".", room); err != nil {
 		return nil, err
 	}

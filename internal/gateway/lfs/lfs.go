@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,6 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/memo"
-	"driftwood/internal/course/publish"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -37,6 +37,8 @@ const (
 	maxDoubts = 5
 	// git-lfs hangs up after 30 s of silence. An answer that waits for proofs sends a space at each heartbeat.
 	maxSilence, heartbeat = 25 * time.Second, 2 * time.Second
+	// checkTime is how long a push looks for its objects. It asks for those that are still in doubt.
+	checkTime = 5 * time.Second
 	// maxProofs is how many objects of a batch are hashed at once, and proofTries how often one may be out of reach: for four minutes or so.
 	maxProofs, proofTries = 4, 16
 )
@@ -46,6 +48,7 @@ var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being loo
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
 	g := gateway{server: server, courses: courses, held: newHeld(courses.Scratch), doubts: memo.New[blob.Key, int](maxObjects, 5*time.Minute), checks: semaphore.NewWeighted(maxAllChecks)}
+	g.spooled, g.sending = new(sync.Map), semaphore.NewWeighted(maxSending)
 	server.WordRefusals("/lfs/", writeRefusal)
 	server.Query("POST /lfs/objects/batch", g.batch) // a download begins with it too
 	server.Call("PUT /lfs/objects/{oid}", g.upload)
@@ -58,6 +61,8 @@ type gateway struct {
 	held    *held
 	doubts  *memo.Table[blob.Key, int] // how many batches an object has held up
 	checks  *semaphore.Weighted
+	spooled *sync.Map // the *spooled that are under way, by their sums
+	sending *semaphore.Weighted
 }
 
 type batchMessage struct {
@@ -89,8 +94,7 @@ type refusal struct {
 	Message string `json:"message"`
 }
 
-// batch asks for every object of an upload: "the server has it" would let a push succeed on the strength of an unacknowledged copy.
-// It offers for download only what has three copies: `git lfs prune --verify-remote` asks just as a pull does, and deletes what is offered.
+// batch offers for download only what has three copies: `git lfs prune --verify-remote` asks just as a pull does, and deletes what is offered.
 func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	if err := api.TakeRoomForBody(r, maxBatch); err != nil {
 		return err
@@ -124,7 +128,9 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 			objects[i].Actions = map[string]action{request.Operation: actionFor(r, asked.OID)}
 		}
 	}
+	finish := g.skipStored
 	if request.Operation == "download" {
+		finish = g.refuseFalse
 		if err := g.refuseAbsent(r.Context(), objects); err != nil {
 			return err
 		}
@@ -132,7 +138,7 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", mediaType)
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold the heartbeats back
 	due.Met(r.Context())
-	withHeartbeat(w, func() { g.refuseFalse(r.Context(), objects) })
+	withHeartbeat(w, func() { finish(r.Context(), objects) })
 	_ = json.NewEncoder(w).Encode(batchMessage{HashAlgo: "sha256", Objects: objects}) // it fails only if the client has left
 	return nil
 }
@@ -195,7 +201,9 @@ func (g gateway) refuseFalse(ctx context.Context, objects []object) {
 	for i, o := range objects {
 		if oid, _ := blob.ParseKey(o.OID); o.isHearsay {
 			proofs.Go(func() error {
-				g.hold(ctx, oid, o.Size, &isHopeless)
+				if !isHopeless.Load() {
+					g.hold(ctx, oid, o.Size)
+				}
 				if err := g.prove(ctx, oid, &isHopeless); err != nil {
 					objects[i].refuse(err)
 				}
@@ -207,10 +215,7 @@ func (g gateway) refuseFalse(ctx context.Context, objects []object) {
 }
 
 // hold spares most objects the rest of prove, and their second crossing. Whatever goes wrong here, prove finds out again.
-func (g gateway) hold(ctx context.Context, oid blob.Key, size int64, isHopeless *atomic.Bool) {
-	if isHopeless.Load() {
-		return
-	}
+func (g gateway) hold(ctx context.Context, oid blob.Key, size int64) {
 	if file, ok := g.courses.Library.Undisputed(ctx, oid); ok && file.Size == size {
 		_ = g.held.add(ctx, g.courses.Library, file)
 	}
@@ -257,26 +262,6 @@ func withHeartbeat(w http.ResponseWriter, work func()) {
 }
 
 func isGitLFS(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "git-lfs/") }
-
-func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
-	oid, err := blob.ParseKey(r.PathValue("oid"))
-	if err != nil {
-		return api.Errorf(client.ErrInvalid, "%w", err)
-	}
-	if isGitLFS(r) { // on a slow uplink its parts wait for minutes
-		defer api.KeepWaiting(r)()
-	}
-	ctx, done, err := g.courses.BeginUpload(r)
-	if err != nil {
-		return err
-	}
-	defer done()
-	_, err = publish.Object(ctx, g.courses.Store, oid, files.Upload(w, r))
-	if errors.Is(err, course.ErrWrongSum) {
-		return api.Errorf(client.ErrWrongHash, "the bytes sent are not the object %s", oid)
-	}
-	return err
-}
 
 func (g gateway) download(w http.ResponseWriter, r *http.Request) error {
 	oid, err := blob.ParseKey(r.PathValue("oid"))

@@ -3,6 +3,8 @@ package lfs_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -16,10 +18,10 @@ import (
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/lfs"
-	"driftwood/internal/known"
 )
 
 // pipes is a listener in memory.
@@ -42,27 +44,42 @@ func (c hasty) Read(p []byte) (int, error) {
 	return c.Conn.Read(p)
 }
 
-// slowPush uploads two objects on one connection, each of whose puts takes so long and then ends in outcome.
-// Like a git-lfs that was built with Go 1.22 or older, it takes five interim answers at most.
-func slowPush(t *testing.T, takes time.Duration, outcome error, header http.Header) (status, interim int) {
+// slowNode returns the way to a node each of whose puts takes so long, and then ends in outcome.
+func slowNode(t *testing.T, takes time.Duration, outcome error) *http.Transport {
 	store, listener, server := coursetest.NewStore(), make(pipes), api.New(nil, "sesame")
-	store.Before(func(coursetest.Call) error {
+	store.Before(func(call coursetest.Call) error {
+		if call.Method != "Put" {
+			return nil
+		}
 		time.Sleep(takes)
 		return outcome
 	})
-	lfs.Register(server, files.NewCourses(names.Config{Store: store}))
-	ctx, stop := context.WithCancel(t.Context())
+	courses := files.NewCourses(names.Config{Store: store})
+	scratch, err := vfs.OS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	courses.Scratch, courses.MayPublish = roomyDisk{scratch, 1 << 40}, true
+	lfs.Register(server, courses)
 	var serving sync.WaitGroup
-	serving.Go(func() { server.Serve(ctx, listener) })
-	defer time.Sleep(time.Hour)
-	defer serving.Wait()
-	defer stop()
+	serving.Go(func() { server.Serve(t.Context(), listener) })
 	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		listener <- far
 		return hasty{near}, nil
 	}}
-	defer transport.CloseIdleConnections()
+	t.Cleanup(func() {
+		transport.CloseIdleConnections()
+		serving.Wait()
+		time.Sleep(time.Hour)
+	})
+	return transport
+}
+
+// slowPush uploads two objects on one connection, each of whose puts takes so long and then ends in outcome.
+// Like a git-lfs that was built with Go 1.22 or older, it takes five interim answers at most.
+func slowPush(t *testing.T, takes time.Duration, outcome error, header http.Header) (status, interim int) {
+	ctx, transport := t.Context(), slowNode(t, takes, outcome)
 	for _, object := range []string{"one", "two"} {
 		interim = 0
 		request, _ := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
@@ -108,9 +125,30 @@ func TestOnlyGitLFSItselfGetsAnInterimAnswer(t *testing.T) {
 	}
 }
 
+// git-lfs hangs up on the upload, and begins its next try with a batch.
 func TestGitLFSWaitsForASlowUploadThroughAProxy(t *testing.T) {
-	known.Issue(t, "it has hung up")
-	synctest.Test(t, func(t *testing.T) {
-		slowPush(t, time.Minute, nil, http.Header{"User-Agent": {"git-lfs/3.3.0"}, "X-Forwarded-For": {"192.0.2.1"}})
-	})
+	for _, outcome := range []error{nil, client.ErrRetryLater} {
+		synctest.Test(t, func(t *testing.T) {
+			transport, oid := slowNode(t, 20*time.Minute, outcome), client.KeyOf([]byte("one"))
+			send := func(method, path, body string) (string, error) {
+				request, _ := http.NewRequest(method, "http://localhost/lfs/objects/"+path, strings.NewReader(body))
+				request.Header = http.Header{"User-Agent": {"git-lfs/3.3.0"}, "X-Forwarded-For": {"192.0.2.1"}}
+				request.SetBasicAuth("", "sesame")
+				answer, err := transport.RoundTrip(request)
+				if err != nil {
+					return "", err
+				}
+				defer answer.Body.Close()
+				text, err := io.ReadAll(answer.Body)
+				return string(text), err
+			}
+			if text, err := send("PUT", oid, "one"); err == nil {
+				t.Fatalf("it is answered before its put has ended: %q", text)
+			}
+			text, err := send("POST", "batch", fmt.Sprintf(`{"operation":"upload","objects":[{"oid":%q,"size":3}]}`, oid))
+			if err != nil || !strings.Contains(text, oid) || strings.Contains(text, "error") || strings.Contains(text, "href") != (outcome != nil) {
+				t.Errorf("after a put that ends in %v: %s, %v", outcome, strings.TrimSpace(text), err)
+			}
+		})
+	}
 }
