@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/room"
 )
@@ -156,6 +157,19 @@ func TestEightPublishersCannotHideAFilesSum(t *testing.T) {
 			t.Error("the file is hidden:", err)
 		}
 		time.Sleep(5 * time.Minute)
+	})
+}
+
+func TestEightPublishersCannotFillTheListOfAFilesHints(t *testing.T) {
+	known.Issue(t, "the file is hidden")
+	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+		for i := range 8 * blob.NotesPerPage {
+			addHinted(t, store.As(ring.ID(2+i%8)), []byte("ab"), fmt.Append(nil, "lie ", i))
+		}
+		want := addHinted(t, store.As(99), []byte("ab"), []byte("a"), []byte("b"))
+		if _, err := openWithin(t, 10*time.Second, library, want.Sum); err != nil {
+			t.Error("the file is hidden:", err)
+		}
 	})
 }
 

@@ -158,7 +158,7 @@
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
 - [A write-off passed over keepers with failing disks](a-write-off-passed-over-failing-disks.md)
 - [A zip broke off on a slow link](a-zip-broke-off-on-a-slow-link.md)
-- [A zip can break off for want of room (open)](a-zip-can-break-off-for-want-of-room.md)
+- [A zip can break off for want of room](a-zip-can-break-off-for-want-of-room.md)
 - [A zip could not be read as a stream](a-zip-could-not-be-read-as-a-stream.md)
 - [One zip of deep folders took 1.8 GB](a-zip-of-deep-folders-took-gigabytes.md)
 - [Advice that destroyed data, or a course's name](advice-that-destroyed-data.md)

@@ -6,6 +6,6 @@
 
 **Fix.** In package `room`, a request that has taken room never waits for more. Its first 32 KiB lie outside the pools, and small further takes may use a spare half of the limit that newcomers cannot. Beyond that it is refused at once. This also mends captions, `index.html` in a large folder, and LFS batches.
 
-**Cost.** Requests may hold 16 MiB more, and their slight takes no longer count against the others. Not measured. If others have used up the spare room too, a zip can still break off at a file of over a gigabyte, whose list of parts is not slight.
+**Cost.** Requests may hold 16 MiB more, and their slight takes no longer count against the others. Not measured.
 
 **Test.** `TestARequestThatHasRoomNeverWaitsForMore`, `TestAClassThatFillsTheNodesRoomIsServedInTurn`.

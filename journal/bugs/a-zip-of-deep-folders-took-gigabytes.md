@@ -8,4 +8,4 @@
 
 **Cost.** A zip may begin a second later. One whose folders take longer to fetch, and then pass the limit or find no room, is broken off instead of refused.
 
-**Test.** `TestAZipOfTooLongPathsIsRefusedAtOnce`.
+**Test.** `TestAZipOfSixtyMegabytesOfPathsDoesNotHoldThem`. Such a zip is [now served, in little memory](a-zip-can-break-off-for-want-of-room.md).

@@ -6,8 +6,8 @@
 
 **Fix.** An object is offered only if its blob has a holder or can be got, or if a hint for it leads to a manifest with its sum. Otherwise it gets 404, 410 or 503. If all of a batch are in doubt, it gets 429, and git-lfs asks again.
 
-**Still open.** A false hint passes, since to prove every object of a batch would read a whole clone twice, in silence. And an upload asks even for objects that are stored, so a clone that lacks some cannot push:
-only a put of the bytes proves three sound copies. The first is [fixed since](#the-two-that-were-left). The second is among the README's known issues, with `TestAnObjectThatIsStoredIsNotAskedFor`.
+**Left open at first.** A false hint passes, since to prove every object of a batch would read a whole clone twice, in silence. And an upload asks even for objects that are stored, so a clone that lacks some cannot push:
+only a put of the bytes proves three sound copies. The first is [fixed since](#the-two-that-were-left). So is [the second](#a-clone-that-lacks-objects).
 
 **Cost.** A look-up for each object before its download. One that stays in doubt for eight seconds, among others that do not, fails that pull, where git-lfs used to try it eight times more. No format or protocol changes.
 
@@ -41,3 +41,12 @@ For others that is a cost: they get 503 at that node's `/lfs` until repair has m
 
 **A count that failed** passed for no copies, so the hints then spoke for a blob that might have one, and a listing that was cut short passed for all of them. An independent check had read that in the code. Either is now a 503.
 `TestAFileIsNotCalledSafeWhileItsCopiesCannotBeCounted` shows it. The cost, reckoned: a large object whose last upload through that node was refused is not offered there while its keepers are out of reach.
+
+## A clone that lacks objects
+
+A push's batch now looks for each object, for five seconds at most. Three copies are not enough to skip one, since a refused upload can leave them unrecorded. So the node reads the object from the network, checks its sum, and puts it as it would the client's bytes.
+Only once that is acknowledged does it leave the request out. After any failure or doubt it asks, as before.
+
+**Cost,** reckoned. A look-up for each new object, and a download of each one that is pushed again.
+
+**Tests.** `TestAnObjectThatIsStoredIsNotAskedFor` failed without the fix. `TestAnObjectIsAskedForUnlessItsPutIsAcknowledged` guards the other side.

@@ -13,7 +13,9 @@ What would not do:
 - An early 200 and spaces, as a batch has. git-lfs takes the status for success, whatever follows.
 - A smaller window, or reading slowly. The sockets' buffers hold megabytes, which the client has sent long before the node has.
 
-**Still open.** A proxy holds back an unfinished header, and some take a 102 for the answer, so a request that was forwarded gets none (`TestGitLFSWaitsForASlowUploadThroughAProxy`).
+**Through a proxy.** A proxy holds back an unfinished header, and some take a 102 for the answer, so a request that was forwarded gets none. The node instead copies such an upload to a file with no name, and goes on with it after git-lfs has hung up.
+The next try begins with a batch, which waits for that upload with spaces, and asks for the object only if it failed. It costs a write to the node's disk, and is not done where that would leave under 2 GiB free.
+`TestGitLFSWaitsForASlowUploadThroughAProxy` demanded that one `PUT` be kept alive, which the three ways above rule out. It now plays the next try too, and demands the true outcome.
 
 **Cost.** Twenty bytes in ten seconds. No format or protocol between nodes changes.
 

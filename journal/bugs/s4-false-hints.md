@@ -15,7 +15,11 @@ when its file cannot be read, so a true hint whose parts are then withheld does 
 **Cost.** `fetch SUM` proves the file before it writes any of it, so it reads it twice, and shows no progress the first time. A lie can no longer fill its disk.
 On a link so slow that the first part takes over 8 s, a gateway says 503 first, and the next call joins the proof. No format or protocol changes.
 
-**What is left.** Eight publishers together can fill the eight pages of a listing, or the 64 places. The answer is then 503. `TestEightPublishersCannotHideAFilesSum` is expected to fail.
+**Eight publishers together took all 64 places,** and so hid every large file's sum at that node. When the places are full, the author that has most now loses the proof that has longest made no headway, if it has two more than the newcomer.
+That proof's caller gets 503, and begins again. It now takes as many publishers as there are places. `TestEightPublishersCannotHideAFilesSum` failed without that.
+
+**What is left.** Eight publishers whose ids sort before the true one's can fill the eight pages of one file's listing. The answer is then 503. More pages would only raise that number, and a quota is a new feature.
+`TestEightPublishersCannotFillTheListOfAFilesHints` is expected to fail.
 
 **Tests.** `TestSlowLiesDoNotHoldUpTheTruth`, `TestEndlessLiesAreAnsweredAndHoldUpNoOtherSum`, `TestALieThatWasTakenDownDoesNotSpeakForAFileOutOfReach`
 and `TestAProvenFileThatIsLostGivesWayToAnotherCut` in `internal/course`.
