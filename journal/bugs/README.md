@@ -401,6 +401,7 @@
 - [The hand-over filled the labs that stay on, and stopped puts for the night](the-hand-over-filled-the-labs-that-stay-on.md)
 - [Each evening's hand-over refused a few puts](the-hand-over-refused-puts.md)
 - [The judge gave a clone its original's vote](the-judge-gave-a-clone-its-originals-vote.md)
+- [The storms' judge missed a list that an old disk had brought back](the-judge-missed-a-list-from-an-old-disk.md)
 - [`ok-to-stop` judged only the last of two campuses](the-last-of-two-campuses.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)

@@ -112,8 +112,10 @@ func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 		if r.Machine == by.m || by.confirmedAt[r.Machine] >= max(began, r.first) {
 			confirmers = append(confirmers, write{r.lastProcess, r.latest})
 			for _, p := range partitionsOf(b) {
+				if lists = r.listsSince(lists, p, began); r.Process != nil { // an old disk brings a list back with no write
+					lists = withOpen(lists, p, r.Process.Storage.Index.Vote(p).History)
+				}
 				r.noteLists(b, p)
-				lists = r.listsSince(lists, p, began)
 			}
 		}
 	}

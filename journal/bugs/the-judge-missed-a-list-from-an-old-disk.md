@@ -1,0 +1,9 @@
+# The storms' judge missed a list that an old disk had brought back
+
+**How it showed** (simulated). Storm 70000089 broke "a put has a quorum" at c37befe8.
+
+**Cause.** The put had a quorum in its fallback partition, in a list with no margin that the whole campus had from rolled-back disks. The judge knew lists from writes, and from a blob's first record on each machine. A rollback is no write, and the alias was the second record. It also read the confirmers' present lists, but only for the next put.
+
+**Fix.** It counts those for this put too. The product is unchanged.
+
+**Test.** None yet: the seed has been dealt anew, so the story needs a script. Nobody else has checked this change.
