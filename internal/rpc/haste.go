@@ -13,7 +13,7 @@ func (e *Endpoint) hasten(now peer.Time, c *outgoing) {
 	if at >= c.began+firstWait {
 		return
 	}
-	moot := func() bool { return e.open[number] != c || c.heard || c.unwanted != nil && c.unwanted() }
+	moot := func() bool { return e.open[number] != c || c.heard || c.doubted || c.unwanted != nil && c.unwanted() }
 	e.Alarms.SetUnless(at, moot, func(now peer.Time) {
 		switch {
 		case !met && e.Peers.Met(now, c.to.Contact):

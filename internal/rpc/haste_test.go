@@ -30,3 +30,15 @@ func TestASlowPeerIsSeldomAskedTwice(t *testing.T) {
 		t.Errorf("%d of %d requests were repeated", repeats, calls)
 	}
 }
+
+func TestAPeerThatIsThoughtGoneIsAskedOnlyTwice(t *testing.T) {
+	m := newMesh(2, Ask, atOnce)
+	m.dead[2] = true
+	c := &Canvass[Raw, *Raw]{Endpoint: m.nodes[0], Kind: Ask, Request: func(peer.Contact) Message { return Raw{} }}
+	c.Heard = func(peer.Time, peer.Info, Raw, Reply) {}
+	c.Ask(m.now, member(2))
+	c.Doubt(member(2).Contact)
+	if m.run(5 * time.Second); m.datagrams[2] != 2 {
+		t.Errorf("it was asked %d times", m.datagrams[2])
+	}
+}

@@ -85,3 +85,23 @@ func TestACutOffCampusListsNoNoteThatALabHasMadeUp(t *testing.T) {
 		t.Errorf("the lab was asked: %v, and the listing has ended: %v", asked, answered)
 	}
 }
+
+func TestAHomeDoesNotRepeatASearchThatHasJustFailed(t *testing.T) {
+	h := hallOf(t, 4, 3, whole.Spec{})
+	if slices.ContainsFunc(h.labs, func(m *whole.Machine) bool { return m.Has(h.blob) }) {
+		t.Fatal("the campus has a copy")
+	}
+	heal := h.Sever(func(from, to *whole.Machine) bool { return (from.Campus == hallCampus) != (to.Campus == hallCampus) })
+	var waits []time.Duration
+	for i, student := range h.students[:2] {
+		student.Get(h.blob, func(a whole.Answer) { waits = append(waits, a.Wait) })
+		for len(waits) == i {
+			h.Run(100 * time.Millisecond)
+		}
+	}
+	if waits[1] > waits[0]/2 {
+		t.Errorf("the first reader was refused after %v, and the second after %v", waits[0], waits[1])
+	}
+	heal()
+	h.read(h.students[2]) // while the home still remembers
+}

@@ -1,6 +1,10 @@
 package campus
 
 import (
+	"maps"
+	"time"
+
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
@@ -11,6 +15,8 @@ const (
 	maxErrands = 256
 	// errandPrice is what one takes from its asker's quota of bytes, besides the body.
 	errandPrice = 16 << 10
+	// inVainFor is how long a search that found no holder stands for the next. Each reader still asks the holders itself.
+	inVainFor = 2 * time.Second
 )
 
 // relay lends a body, and first gets it if need be.
@@ -23,6 +29,10 @@ func (c *Campus) relay(now peer.Time, r request) {
 	switch {
 	case v != nil:
 		v.adopt(now, r.want)
+	case now < c.inVain[r.key]:
+		c.halls.leave(r.key, c.Self.ID)
+		r.answer(now, answer{verdict: missed})
+		return
 	case c.errands < maxErrands && c.Budget.Grant(now, r.from.ID, budget.Errands, errandPrice):
 		v = c.newVisit(r.key)
 		v.errand = r.from.ID
@@ -44,6 +54,16 @@ func (c *Campus) relay(now peer.Time, r request) {
 	}
 	if v.stage == unbegun { // the node is overloaded
 		v.End(now, false, func() {})
+	}
+}
+
+// noteIfInVain remembers an errand whose holders were all silent. A crowd's is left out: should the holders come back,
+// its readers would each fetch the body for themselves.
+func (v *Visit) noteIfInVain(now peer.Time) {
+	searched := v.errand != 0 && v.askedLabs && v.labsLeft == 0
+	if searched && len(v.borrowers) < crowd && v.fetch.Recorded() && !v.fetch.Denied() && v.fetch.FirstOffer == 0 && v.fetch.Size == 0 {
+		maps.DeleteFunc(v.inVain, func(_ blob.Key, until peer.Time) bool { return now >= until })
+		v.inVain[v.key] = now + inVainFor
 	}
 }
 

@@ -118,6 +118,7 @@ func (v *Visit) IsForOneOther() bool { return v.errand != 0 && len(v.borrowers) 
 // End tells the home, and those who wait for this node, how the get has ended. In between it calls done,
 // after which another get of the key may begin.
 func (v *Visit) End(now peer.Time, whole bool, done func()) {
+	v.noteIfInVain(now)
 	v.stage = ended
 	if v.hedged {
 		v.hedges--

@@ -194,10 +194,14 @@ func (f *Fetch) widen(now peer.Time) {
 		if !slow && f.askNearestLead(now) {
 			return
 		}
-		for _, to := range slices.Concat(f.leads, f.guesses) {
+		// While a home searches too, guesses are only for when those who were asked first have brought nothing.
+		if f.Hedge == nil || !hopeful && !f.placed {
+			f.leads, f.guesses = append(f.leads, f.guesses...), nil
+		}
+		for _, to := range f.leads {
 			f.Ask(now, to)
 		}
-		f.leads, f.guesses = nil, nil
+		f.leads = nil
 	}
 }
 

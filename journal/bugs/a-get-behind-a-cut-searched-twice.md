@@ -1,0 +1,20 @@
+# A get whose holders were cut off cost too many datagrams (open)
+
+Found by the trial `prices`, which allows such a get 40 datagrams. On seed 1 it took 37.8 at eae2c03a, 47.0 at 8ea8ecca, 50.9 at deeedfa4 and 34.1 at c37befe8. All figures are simulated, with 70 nodes. No answer was wrong.
+
+We first took this for a regression. It was mostly the deal: over nine seeds the mean was 37 at eae2c03a and 40 after deeedfa4, and single seeds lay between 11 and 67.
+
+**Causes.** A trace of every datagram showed three kinds of waste.
+
+| Waste | Fix | Test |
+|---|---|---|
+| A holder that is thought gone is to be asked twice. The early repeat for a lost datagram made that three times. | Such a peer gets no early repeat. | `TestAPeerThatIsThoughtGoneIsAskedOnlyTwice` |
+| A home made its whole search again for each reader, however lately that had failed. | For 2 s it says at once that it has missed, unless a crowd had waited. The reader still asks the holders itself. | `TestAHomeDoesNotRepeatASearchThatHasJustFailed` |
+| A reader whose home was slow asked every keeper that ranks high, even once the holders were named. | It keeps those guesses until it leaves its home. | The trial alone |
+
+Over seeds 1 to 12 at c37befe8 the mean fell from 40 to 33, and the seeds over 40 from six to three.
+
+**Cost.** A copy that no record names, and that turns up just after a failed search, is found up to 2 s later. Readers that come within 2 s of a failed search, after the cut has healed, each fetch the blob for themselves.
+
+**Still open.** Seeds 6, 11 and 12 took 43 to 48. On 11 and 12 the gets are of twenty different keys, and for each the home asks all the keepers that it can reach. On 6 the campus lacks some records, so readers make quorum reads.
+Both are how a get finds a copy that its record does not name, so we have not traded them for the figure.
