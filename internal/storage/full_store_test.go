@@ -93,3 +93,24 @@ func (b *bench) offer(blobs int) (keys []blob.Key) {
 	b.run(10 * time.Second)
 	return keys
 }
+
+// largerStore has twice the room of a smallStore.
+type largerStore struct{ *host }
+
+func (s largerStore) Space() (used, limit int64) { return int64(len(s.store)), 200 }
+
+func TestThirdCopiesHaveRoomAfterTwoLargerDisksDie(t *testing.T) {
+	known.Issue(t, "blobs have under three copies")
+	b := benchOf(15, 3)
+	each(b.hosts[3:], func(h *host) { h.env.Bodies = smallStore{h} })
+	each(b.hosts[:3], func(h *host) { h.env.Bodies = largerStore{h} })
+	b.run(time.Minute)
+	keys := b.offer(500)
+	if b.switchOff(2); 3*len(keys) > 12*100+200 {
+		t.Fatalf("there is no room for three copies of %d blobs", len(keys))
+	}
+	b.run(2 * time.Minute)
+	if blobs := b.health().Blobs; blobs.OneCopy+blobs.TwoCopies > 0 {
+		t.Errorf("%d of %d blobs have under three copies", blobs.OneCopy+blobs.TwoCopies, len(keys))
+	}
+}

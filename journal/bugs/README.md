@@ -165,6 +165,7 @@
 - [Advice that destroyed data, or a course's name](advice-that-destroyed-data.md)
 - ["All is well" just after every keeper had rebooted](all-is-well-after-every-reboot.md)
 - ["All is well" with dead disks, full disks, or no room for a put](all-is-well-with-failing-disks.md)
+- [An added lab stops all puts (open)](an-added-lab-stops-all-puts.md)
 - [An answer just after a write-off was forgotten](an-answer-just-after-a-write-off-was-forgotten.md)
 - [An assistant was refused on the word of an edition in doubt](an-assistant-was-refused-in-doubt.md)
 - [An assistant's edition changed its title (open)](an-assistants-edition-changed-its-title.md)
@@ -286,6 +287,7 @@
 - [`health`, `lost` and `ok-to-stop` missed the wrong labs](labs-were-missed-by-three-half-rules.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
 - [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
+- [Larger disks overrun the reserve for third copies (open)](larger-disks-overrun-the-reserve.md)
 - [Last copies starved beside TCP, and on a link that had just become slow](last-copies-starved-beside-tcp.md)
 - [Late 503s on a host that is many times overloaded (open)](late-503s-on-a-tiny-host.md)
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
@@ -414,6 +416,7 @@
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
+- [Two closing labs stopped all puts (open)](two-closing-labs-stopped-all-puts.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
 - [Two days off demoted a lab that has `--always-on`](two-days-off-demoted-a-lab.md)
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)

@@ -7,3 +7,5 @@
 **Fix.** It is rounded up. A machine that dies within that second is now waited for, like any silent lab, by a node that restarts.
 
 **Test.** `TestAnAnswerInTheSecondOfAWriteOffOutlastsARestart`.
+
+**A lead.** An independent test of repair read that the rounding adds a second at each load and save. Restarts could so carry a dead lab's last answer past its write-off.

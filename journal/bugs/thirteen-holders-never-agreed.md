@@ -11,3 +11,6 @@
 **Cost.** Eight bytes for each further holder. A blob with over 256 holders would still show the bug, and older programs cannot read a list of over eleven.
 
 **Test.** `TestOverTwelveHoldersAgreeOnWhatTheyShare`.
+
+**A lead, not traced.** With the fix and 300 blobs, the case that found the bug still failed, in its one run. Messages were down to 1,494 B/s at most, but the busiest journal changed by 1,023, 1,292 and 448 B/s in three successive minutes (measured).
+The case allows the third busiest 200 B/s in the last minute. The holders may only have been settling.

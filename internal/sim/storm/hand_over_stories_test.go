@@ -16,10 +16,15 @@ import (
 
 // ringOfLabs spaces labs evenly around the ring, on three campuses in turn. Those at the given places stay on.
 func ringOfLabs(t *testing.T, labs int, stayOn ...int) (s *storm, staying, nightly []*whole.Machine) {
+	return ringOn(t, func(place int) int { return place % 3 }, labs, stayOn...)
+}
+
+// ringOn is ringOfLabs with a choice of campuses.
+func ringOn(t *testing.T, campusOf func(place int) int, labs int, stayOn ...int) (s *storm, staying, nightly []*whole.Machine) {
 	s = storyOf(t, 1, 0, shape{Campuses: 3})
 	for i := range labs {
 		id := ring.ID(math.MaxUint64 / uint64(labs) * uint64(i+1))
-		m := s.AddWithID(id, whole.Spec{AlwaysOn: true, Campus: i % 3}, slices.Clone(s.Machines[:min(i, 3)])...)
+		m := s.AddWithID(id, whole.Spec{AlwaysOn: true, Campus: campusOf(i)}, slices.Clone(s.Machines[:min(i, 3)])...)
 		if m.Start(); slices.Contains(stayOn, i) {
 			staying = append(staying, m)
 		} else {
@@ -82,9 +87,7 @@ func (s *storm) closeWith(t *testing.T, nightly, laptops []*whole.Machine) {
 	s.Run(time.Minute)
 	each(slices.Concat(laptops, nightly), (*whole.Machine).CutPower)
 	s.Run(serviceTime)
-	if taken := len(s.putThrough(s.Members(), 20)); taken < 20 {
-		t.Fatalf("%d of 20 puts are taken at night", taken)
-	}
+	s.mustTakePuts(t, s.Members(), "at night")
 	s.mustServe()
 }
 
@@ -184,4 +187,38 @@ func TestTheNightsPutsLeaveRoomForThirdCopies(t *testing.T) {
 			t.Errorf("%v has no room left", m)
 		}
 	}
+}
+
+// mustTakePuts demands that each of twenty puts is acknowledged.
+func (s *storm) mustTakePuts(t *testing.T, through []*whole.Machine, when string) {
+	t.Helper()
+	if taken := len(s.putThrough(through, 20)); taken < 20 {
+		t.Fatalf("%d of 20 puts are taken %s", taken, when)
+	}
+}
+
+func TestTheHandOverOfTwoLabsLeavesRoomForPuts(t *testing.T) {
+	known.Issue(t, `of 20 puts are taken after the hand-over`)
+	s, staying, nightly := ringOn(t, func(place int) int { return max(0, place-2) }, 5, 0, 1, 2)
+	each(staying, func(m *whole.Machine) { m.StoreSize = 1000 * stockedBlob })
+	s.stocked(800)
+	s.mustTakePuts(t, staying, "by day")
+	each(nightly, s.openFor(placement.HandOver))
+	s.Run(2 * time.Minute)
+	s.mustTakePuts(t, staying, "after the hand-over")
+	s.Run(placement.HandOver - 3*time.Minute)
+	each(nightly, (*whole.Machine).CutPower)
+	s.Run(5 * time.Minute)
+	s.mustTakePuts(t, staying, "at night")
+}
+
+func TestAnAddedLabStopsNoPuts(t *testing.T) {
+	known.Issue(t, `of 20 puts are taken among five`)
+	s, labs, _ := ringOfLabs(t, 4, 0, 1, 2, 3)
+	each(labs, func(m *whole.Machine) { m.StoreSize = 1000 * stockedBlob })
+	s.stocked(750)
+	s.mustTakePuts(t, labs, "among four")
+	s.enrol(1, whole.Spec{AlwaysOn: true})
+	s.Run(time.Minute)
+	s.mustTakePuts(t, labs, "among five")
 }
