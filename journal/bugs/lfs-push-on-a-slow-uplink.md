@@ -20,3 +20,6 @@ The next try begins with a batch, which waits for that upload with spaces, and a
 **Cost.** Twenty bytes in ten seconds. No format or protocol between nodes changes.
 
 **Tests.** `TestGitLFSWaitsForAnUploadThatTakesTwentyMinutes`, `TestOnlyGitLFSItselfGetsAnInterimAnswer`.
+
+With real git-lfs and nginx at 1 MB/s, three uploads that were hung up on ended without being sent again. But the version before also finished those pushes, by trying again, and with files of 30 MiB it was quicker:
+its whole run took 115 s against 154, once each on a very busy machine. Eight files at 5 Mbit/s have not been tried on real nodes since.
