@@ -38,8 +38,11 @@ Where all keepers are known, turns now come twice as fast for 15 s after their n
 - `TestLabsThatRestartOneAfterAnotherReplaceNoCopies` is no regression. It failed on 3 seeds of 16 at a62d44f, with 20 to 57 copies where it allows 19, and on 1 of 16 at 146db3c, with 22.
 - `TestWhenAllKeepersDieTheListsEmptyAndFillAgain` fails on seeds 17 and 44 of the first 60 (at 75d90b8d). One guest is left with no live peer: its three join addresses and the twenty or so members that it remembers were all keepers, since the set-up has those join first.
   No member calls a guest. One found its way back after 22 s, and the other not in two minutes. The test asks too much of a guest that knows nobody alive, and has not been changed.
+  At 97733aec it fails on seeds 3, 29, 44, 54 and 59. On 44 one node's list has not emptied. On the others one or two guests learn of the new keepers after 11 to 23 s, where it allows 10.
 - `TestFleetsOfEverySizeFindOwnersAndWindows` fails on seeds 20 and 35 of those 60, also with no loss. It looks keys up under two seconds after the last join, when first successors are right but one node's ring view still ends in a member half a ring away.
   That node takes the far member for the owner of all between, and the far member sends the query back. Every attempt goes the same way, since `Table.Route` avoids no presumed owner. The lookup worked two and four seconds later, and no answer was false.
-  The fix to try is to route a query that has come back by the nearest node before its target.
+  Since d9e7b26e a query that has come back goes to the nearest node before its target. At 97733aec the test passes on all 60 seeds.
+- At 97733aec the trials `rush` and `roll-out` stay within their bounds on seeds 1 to 8. That is too few to call them mended.
+- The cold start of `searches` passes 5,000 B/s on two seeds of nine (5,035 and 6,313, at 97733aec), before any search is made. The other trials have a known bound for that phase, and this one has none.
 - `TestMostKeepersResignAfterABoot` passed on all 60.
 - Storm 3295's island was not looked at again.
