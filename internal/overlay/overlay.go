@@ -231,6 +231,7 @@ func (o *Overlay) Tick(now peer.Time) {
 func (o *Overlay) advance(now peer.Time) {
 	o.port.Alarm = peer.Never
 	o.clones.Tick(now)
+	o.insist(now)
 	o.reach.Tick(now)
 	if o.port.Standing == gossip.Member {
 		o.table.Ring.Tick(now)

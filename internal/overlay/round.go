@@ -78,6 +78,20 @@ func (o *Overlay) seek(now peer.Time) {
 	o.port.WakeAt(o.seekAt)
 }
 
+// insist keeps a newcomer's test from slowing down once a member has answered it. The network is there, so its requests are being lost.
+func (o *Overlay) insist(now peer.Time) {
+	if o.port.Standing != gossip.Untested || len(o.seeds.tried) == 0 || o.round <= 2 {
+		return
+	}
+	if now >= o.seekAt {
+		o.seekAt = now + seekPause
+		if granted := o.port.GrantHaste(now, true); granted {
+			o.reach.Hurry(now)
+		}
+	}
+	o.port.WakeAt(o.seekAt)
+}
+
 // retrySeed is for a guest that has lost all its fingers. No member will call it, and anybody picks mostly among those that it has just missed.
 func (o *Overlay) retrySeed(now peer.Time) {
 	if !o.Guest() || !o.routable {

@@ -30,7 +30,7 @@ func (Progress) Write(*wire.Writer) {}
 // Call sends a request, to this node itself if need be, and decodes its reply. It calls done once, and later: with the
 // reply, after about a second of silence, or when the peer's work has stalled. A malformed reply counts as none.
 func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kind Kind, request Message, done func(peer.Time, M, Reply)) {
-	e.begin(now, newCall[M, P](e, peer.Info{Contact: to}, kind, request, done))
+	e.afterRing(now, newCall[M, P](e, peer.Info{Contact: to}, kind, request, done))
 }
 
 // CallNear is Call to a machine of this campus, which is given up after a silence of only patience.

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"time"
+
 	"driftwood/internal/peer"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
@@ -60,6 +62,16 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 	e.Ceiling.Invite(t.cost)
 	e.begin(now, c)
 	return true
+}
+
+// afterRing begins a plain Call. While the ceiling yields to the ring, one of upkeep waits for a floor, however urgent it is.
+func (e *Endpoint) afterRing(now peer.Time, c *outgoing) {
+	competes := rules[c.kind].class == Maintenance && c.to.ID != e.Self.ID && e.Ceiling.Yields(now)
+	if granted := !competes || e.Ceiling.Grant(now, upkeep.Puts, onTheWire(len(c.request))); granted {
+		e.begin(now, c)
+	} else {
+		e.Alarms.Set(now+time.Second, func(now peer.Time) { e.afterRing(now, c) })
+	}
 }
 
 // MayMaintain reports whether Maintain would begin an exchange of so many bytes.

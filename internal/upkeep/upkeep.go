@@ -84,6 +84,8 @@ type Ceiling struct {
 	billing bool  // see Bill
 	shut    bool  // see Shut
 
+	yieldsUntil peer.Time
+
 	own, others floors // for the exchanges that this node begins, and for the rest
 	holds       map[ring.ID]hold
 
@@ -97,8 +99,19 @@ func (c *Ceiling) Room(now peer.Time, p Priority) int {
 		return -perMinute
 	}
 	c.refill(now)
-	return c.spare - int(c.seconds[0]) - leaves[p] - c.invited
+	room := c.spare - int(c.seconds[0]) - c.invited
+	if p > Ring && c.Yields(now) {
+		room = min(room, leaves[Holders])
+	}
+	return room - leaves[p]
 }
+
+// Yield leaves the priorities below Ring only their floors, until some time. A full link drops gossip as readily as the rest,
+// so the ring can go first only if the rest stays away.
+func (c *Ceiling) Yield(until peer.Time) { c.yieldsUntil = until }
+
+// Yields reports whether that time has yet to come.
+func (c *Ceiling) Yields(now peer.Time) bool { return now < c.yieldsUntil }
 
 // Fits reports whether this node has room for an exchange that costs so many bytes in all.
 func (c *Ceiling) Fits(now peer.Time, p Priority, bytes int) bool {

@@ -412,6 +412,7 @@
 - [The package's unit had three lines of a template](the-packages-unit-was-still-a-template.md)
 - [The page let in a name of another case](the-page-let-in-another-case.md)
 - [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)
+- [The ring behind busy uplinks](the-ring-behind-busy-uplinks.md)
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
@@ -436,6 +437,7 @@
 - [Unread S3 listings lay outside the bound on memory](unread-s3-listings-lay-outside-the-bound.md)
 - [`unshare` of no name withdrew a course](unshare-of-no-name-withdrew-a-course.md)
 - [Upkeep passes its limit as most labs hand over (open)](upkeep-as-most-labs-hand-over.md)
+- [Upkeep went whatever the debt (open)](upkeep-went-whatever-the-debt.md)
 - [`status` showed vanished copies only in a drain](vanished-copies-showed-only-in-a-drain.md)
 - [Visitors put firewalled laptops on the ring (open for two campuses)](visitors-probe-from-within-a-border.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)

@@ -61,7 +61,9 @@ Without room a node still knocks at only one answering door in five rounds, so m
 
 `TestOneRememberedPeerIsEnoughForANodeWithNoRoom` was the expected failure. `TestAStrangersTapsDrawNoMoreThanTheyAreAndTakeLittleRoom` guards the new datagram.
 
-## Behind busy uplinks (partly fixed)
+## Behind busy uplinks (fixed)
+
+This was the first half of the fix. [The second](the-ring-behind-busy-uplinks.md) has its own entry.
 
 The trial sizes each campus's uplink by the calm, at 4 to 12 KB/s, with a queue of 200 ms. Any burst is dropped and repeated, and from then on the uplinks are given 5 to 15 times what they carry.
 A short queue delays nothing, so few nodes took that for congestion. They evicted live neighbours after eight tries, and spent more on meeting them again. Only the first two tries carried a summary, so most answers taught nothing.
@@ -94,8 +96,6 @@ It now keeps the referrals among its seeds until it can route. Whether a peer ma
 
 ## Still open
 
-- **Behind busy uplinks.** In the one late run a successor was wrong. The uplinks are still given 3 to 13 times what they carry, about half of the datagrams being storage's upkeep.
-  The next thing to try is to have that upkeep yield to loss. `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` now plays all 16 seeds, and allows the four that were late before.
 - **After extreme churn.** At 400% a minute among 100 nodes, 3 seeds of 14 ended without one ring. In each, one node was alone. In two of them no live node knew its address, and it knew
   none that was live, so no protocol could have helped. The third was the case of the second address.
   So it is with `driftwood-sim --nodes 2000 --churn 256 --duration 30s --seed 2`: three newcomers never get ready. The three addresses of each are dead, and no running node has its own. All else is one ring.

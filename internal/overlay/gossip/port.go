@@ -44,6 +44,7 @@ type Port struct {
 	Fingered peer.Allowance
 	Credit   Credit
 	Loss     Loss
+	LinkLoss Loss          // leaves out peers that have just restarted, and so may have been down
 	Traffic  [Kinds]uint64 // IP bytes, sent plus received
 
 	// Alarm is the earliest time that a layer has asked to be woken at.

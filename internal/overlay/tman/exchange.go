@@ -27,6 +27,9 @@ const (
 	silentTries = 3
 	// Under heavy loss a peer is asked for up to so long, or the views would lose the living, and spend yet more on meeting them again.
 	lossyPatience = 20 * time.Second
+	// If the links are to blame, the two nearest are asked every lossyGap, however long the queues make a round trip.
+	// Whenever one of them misses a row of requests, the node's other upkeep makes way for rightOfWay.
+	lossyGap, rightOfWay = 350 * time.Millisecond, 20 * time.Second
 	// populationSteps to each doubling put a population of up to 2^31 in a byte, to within 5%.
 	populationSteps = 8
 )
@@ -83,6 +86,9 @@ func (v *View) step(now peer.Time) {
 
 // mayHurry reports whether an exchange can be afforded out of the calm's turn.
 func (v *View) mayHurry(now peer.Time, partner *Entry) bool {
+	if v.port.Ceiling.Yields(now) && !v.leads(partner) {
+		return false
+	}
 	if v.Kind == gossip.Finger || now >= v.calmAt {
 		return v.port.Affords(now, upkeep.Ring)
 	}
@@ -109,9 +115,15 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	// The waits grow, so that eight tries take nearly four seconds.
 	e.retryAt = now + v.port.Patience(e.Campus)*time.Duration(1+e.tries/3)
 	lossy := v.port.Loss.Heavy(now)
-	if (lossy || e.tries >= v.Tries) && v.leads(e) {
+	switch {
+	case v.port.LinkLoss.Heavy(now) && v.leads(e):
+		e.retryAt = now + min(v.port.Patience(e.Campus), lossyGap)
+		if e.tries > silentTries {
+			v.port.Ceiling.Yield(now + rightOfWay)
+		}
+	case (lossy || e.tries >= v.Tries) && v.leads(e):
 		e.retryAt = now + v.port.Patience(e.Campus)
-	} else if lossy {
+	case lossy:
 		e.retryAt = now + v.port.Round*time.Duration(1+e.tries/3)
 	}
 	v.port.WakeAt(e.retryAt)

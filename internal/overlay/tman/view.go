@@ -122,10 +122,16 @@ func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 			v.doubt(now, e)
 		}
 	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) && v.hearsay.Find(self, d.ID) == nil &&
-		!v.graves.Refuses(now, &d) && v.hearsay.count(func(e *Entry) bool { return e.source == source }) < v.hearsayShare {
+		(v.doubtsGraves(now) || !v.graves.Refuses(now, &d)) &&
+		v.hearsay.count(func(e *Entry) bool { return e.source == source }) < v.hearsayShare {
 		v.ranking.insert(&v.hearsay, Entry{Descriptor: d, source: source})
 		v.hurry(now)
 	}
+}
+
+// doubtsGraves reports whether the ring's view may have given up on the living. One of them may be the successor.
+func (v *View) doubtsGraves(now peer.Time) bool {
+	return v.Kind == gossip.Ring && v.port.LinkLoss.Heavy(now)
 }
 
 func (v *View) wants(info *peer.Info) bool {
@@ -141,6 +147,9 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 			// A peer that misses requests is often heard by one of its own first, and must count all the same.
 			if missed := e.Missed() || !heard.answered && now-e.askedAt > v.port.Patience(e.Campus); missed || heard.answered {
 				v.port.Loss.Note(now, missed)
+				if !m.Restarting {
+					v.port.LinkLoss.Note(now, missed)
+				}
 			}
 		}
 	}
@@ -160,7 +169,7 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 		if m.Kind == v.Kind+1 && len(v.hearsay) > 0 { // the hearsay may have waited for this answer
 			v.hurry(now)
 		}
-	case m.Answers() || m.Kind == v.Kind && v.Kind != gossip.Finger && (m.Restarting || !v.graves.Has(heard.ID)):
+	case m.Answers() || m.Kind == v.Kind && v.Kind != gossip.Finger && (m.Restarting || v.doubtsGraves(now) || !v.graves.Has(heard.ID)):
 		// One that asks as a neighbour is taken at its word, which spares both an exchange. Any other
 		// must show that it can hear us, and so must a process that has fallen silent before.
 		v.merge(now, heard)

@@ -88,7 +88,6 @@ func (s *strained) healUnderLoad() error {
 
 func TestOneRingWithinFortyRoundsOfAHealBehindUplinksThatTheCalmKeepsBusy(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `rounds after the heal`)
 	search(t, func(f *fleet) error {
 		s := f.strain()
 		defer s.calm((*strained).uplinks, true)()
@@ -96,27 +95,16 @@ func TestOneRingWithinFortyRoundsOfAHealBehindUplinksThatTheCalmKeepsBusy(t *tes
 	})
 }
 
-// On wider uplinks about one seed in sixteen is late, so on some deals none is.
 func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
 	t.Parallel()
-	const mostLate = 4
 	// allUplinks was 70% busy in the calm before there were homes. It is fixed, so that a cheaper calm does not shrink the links under the same failures.
 	const allUplinks = 57_000
-	var late []error
 	search(t, func(f *fleet) error {
 		s := f.strain()
 		defer s.calm((*strained).uplinks, true)()
 		s.resizeUplinks(allUplinks)
-		if err := s.healUnderLoad(); err != nil {
-			late = append(late, err)
-		}
-		return nil
+		return s.healUnderLoad()
 	})
-	var misses []known.Miss
-	if late != nil {
-		misses = append(misses, known.Miss{What: fmt.Sprint(late), Figure: float64(len(late)), Bound: mostLate})
-	}
-	known.Bounded(t, "known issue", false, misses)
 }
 
 func TestUpkeepSettlesBehindACutBetweenTwoCampuses(t *testing.T) {

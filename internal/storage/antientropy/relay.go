@@ -80,7 +80,7 @@ func (r *Relay) Announce(record keyindex.Record, voters int) {
 
 // Flush sends what waits, if it is time: one batch to each keeper, whichever lists they share.
 func (r *Relay) Flush(now peer.Time) {
-	if r.waiting.Len() == 0 || now < r.at {
+	if r.waiting.Len() == 0 || now < r.at || r.Ceiling.Yields(now) {
 		return
 	}
 	var keepers []peer.Contact

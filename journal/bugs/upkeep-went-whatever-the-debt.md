@@ -1,0 +1,28 @@
+# Upkeep went whatever the debt (open)
+
+**Who found it.** An independent check of the promises, on real processes: 13 KB/s after flapping cuts among 27 nodes.
+
+**Cause.** Work on configurations and key records waited 2 to 40 s for room, and then took 24 KB whatever the debt, again and again. `Vital` work does not wait at all.
+
+**Tried, and taken back (c37befe8).** The overdue work of leaders and of pulls needed room like work for which puts wait. To make up for that, the urgent priorities kept 800 B/s for the seconds to come, where the rest keep 1,500. So they had more at once, and no more in a minute.
+`TestOverdueWorkTakesNoMinutePastTheLimit` passed. But overdue work could wait for up to a minute in a full account, and had only its floor while other work kept the account full.
+That commit also held the ring's fix, and [two trials and two storms failed with it](the-ring-behind-busy-uplinks.md#taken-back-once). Only the ring's fix has returned. The bound was never tried alone, so it is not shown to have caused them.
+
+**Still open.** `TestOverdueWorkTakesNoMinutePastTheLimit` is marked, since all overdue work goes whatever the debt. So does `Vital` work: first configurations and [heads](heads-spend-without-a-bound.md), changes after reboots and write-offs, and the comparison of copies after a suspected restart. A change that has begun is seen through, and relays do not wait for room.
+
+Measured once on 27 real processes, the worst minute after flapping cuts fell from 9,377 to 7,675 B/s, in a build with the bound, on members' reports too. Today's program has no such bound.
+
+The worst minutes in B/s, simulated on one to four seeds. The flapping cuts have 24 labs and 6 puts a second. In the power cuts a campus of eight reboots every 11 s, under 12 puts a second.
+
+| | Flapping cuts | Power cuts | Puts and 404s in the power cuts |
+|---|---|---|---|
+| Before | 11,149 | 13,883 | 94%, 93% |
+| Early forms of the bound, with [the ring's](the-ring-behind-busy-uplinks.md) | 5,000 to 6,600 | 10,900 to 11,700 | 95%, 90% |
+| `Vital` work needs room at its caller too | 5,300 to 6,200 | 6,800 to 7,300 | 69%, 27% |
+| Every call of upkeep waits in `rpc` until both ends have room, holders' checks too | 5,500 to 5,600 | 6,200 to 6,600 | 63%, 20% |
+
+None was kept. The last two both left gaps beside crash loops, and obeyed a write-off late. With the last, busy labs had no votes 80 s after a vouch, and rolled-back copies went unnoticed for over a minute.
+The likely reason is that a change needs fresh reports from a whole list, so calls that trickle go stale, and are made again.
+
+With the bound, the largest parts after flapping cuts were gossip (1,900 to 2,600) and holders' checks (1,500 to 2,400). Many of those checks are `Vital`, because a partner that falls silent with news pending counts as restarted.
+In the power cuts, configurations take 5,500. One change of every list costs a keeper 35 KB, so five a minute cannot fit beside the gossip. Changes must become cheaper or fewer.
