@@ -417,7 +417,7 @@
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
-- [Two closing labs stopped all puts (open)](two-closing-labs-stopped-all-puts.md)
+- [Two closing labs stopped all puts](two-closing-labs-stopped-all-puts.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
 - [Two days off demoted a lab that has `--always-on`](two-days-off-demoted-a-lab.md)
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)

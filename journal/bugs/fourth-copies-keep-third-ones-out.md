@@ -16,6 +16,6 @@ In an overload such leftovers had also gone ahead of acknowledged blobs.
 **Cost.** Puts are refused at 95% full among twelve keepers or more, at 94% among ten, 89% among eight, 80% among six and 71% among five. The reserve is not sized for the loss of a campus.
 
 **Still open.** A hand-over fills the labs that stay on to 99% with copies of blobs that have under three awake, and puts must go on at night. Holding those copies to 94% left blobs at two copies after two campuses were lost at night (simulated).
-So there is no reserve while many labs are closed. To keep one, a store would have to count the night's copies apart.
+So there is no reserve while [two or more labs](two-closing-labs-stopped-all-puts.md) are closed. To keep one, a store would have to count the night's copies apart.
 
 **Tests.** `TestFourthCopiesMakeWayForThirdOnes`, `TestRefusedPutsLeaveTheRoomForThirdCopiesFree`, and `TestTheNightsPutsLeaveRoomForThirdCopies`, which is marked.

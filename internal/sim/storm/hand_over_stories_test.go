@@ -198,7 +198,6 @@ func (s *storm) mustTakePuts(t *testing.T, through []*whole.Machine, when string
 }
 
 func TestTheHandOverOfTwoLabsLeavesRoomForPuts(t *testing.T) {
-	known.Issue(t, `of 20 puts are taken after the hand-over`)
 	s, staying, nightly := ringOn(t, func(place int) int { return max(0, place-2) }, 5, 0, 1, 2)
 	each(staying, func(m *whole.Machine) { m.StoreSize = 1000 * stockedBlob })
 	s.stocked(800)

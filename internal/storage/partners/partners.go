@@ -241,15 +241,18 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 }
 
 // Reserve is placement.Reserve for a store of some size near this node.
-// There is none while many labs are closed. The night's copies have then taken it until the morning, and puts must go on.
+// There is none while many labs are closed, or two have left at their hour. The night's copies have then taken it until the morning, and puts must go on.
 func (t *Table) Reserve(limit int64) int64 {
-	closed := 0
+	closed, onTime, wall := 0, 0, t.Wall(t.now)
 	for _, p := range t.list {
 		if p.absentFrom != 0 && (p.off != 0 || p.told.Until != 0) {
 			closed++
+			if h := p.habit(); h.ExpectsOff(wall) && h.ExpectsOff(wall.Add(p.absentFrom-t.now)) {
+				onTime++
+			}
 		}
 	}
-	if closed >= max(fewLosses, len(t.list)/4) {
+	if closed >= max(fewLosses, len(t.list)/4) || placement.Copies-onTime < placement.SafeCopies {
 		return 0
 	}
 	return placement.Reserve(limit, max(len(t.list)+1, len(t.Overlay.Keepers().List)))
