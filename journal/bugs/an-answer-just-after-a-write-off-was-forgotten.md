@@ -8,4 +8,5 @@
 
 **Test.** `TestAnAnswerInTheSecondOfAWriteOffOutlastsARestart`.
 
-**A lead.** An independent test of repair read that the rounding adds a second at each load and save. Restarts could so carry a dead lab's last answer past its write-off.
+**A bug of that fix.** An independent test of repair read that the rounding added a second at each load and save. Restarts could so carry a dead lab's last answer past its write-off.
+A whole second is now saved as it is, at no cost. `TestRestartsDoNotCarryALastAnswerPastAWriteOff` fails without that.

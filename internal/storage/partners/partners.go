@@ -386,7 +386,7 @@ func (p *partner) entry(now peer.Time) wire.Writer {
 	p.Info.Write(&w)
 	w.U32(uint32(p.off))
 	w.Uvarint(uint64(waited / time.Second))
-	w.Uvarint(uint64(max(0, p.heardAt.Unix()+1))) // rounded up, or an answer just after a write-off would seem to come before it
+	w.Uvarint(uint64(max(0, p.heardAt.Add(time.Second-1).Unix()))) // rounded up, or an answer just after a write-off would seem to come before it
 	writeClosure(&w, p.told)
 	return w
 }
