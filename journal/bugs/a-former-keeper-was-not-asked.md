@@ -36,3 +36,13 @@ We had meant to offer histories, as after a write-off. That would not do: the re
 A node that has records all round a large ring asks one leader after another, and all 404s wait for it. So they do for a member that may store and never finishes, until it is revoked or the operator vouches. No call-up was run among thousands.
 
 **Tests.** The second row's, `TestACallUpFindsAFormerKeeperAmongLaptopsAndReaders` and `TestAFormerKeeperThatMissedTheCallUpBringsItsRecordsOnItsReturn`. The case on real processes passes on three seeds. The judge is unchanged.
+
+## What the fix broke, and what it missed
+
+An independent test of the call-up found both on real processes. The times above are from before these changes.
+
+**A call-up never ended where some members could not reach each other,** such as laptops on Wi-Fi that isolates them. Any member could be an inner node of the tree, and repeated a failed lookup for ever.
+Only keepers divide arcs now, and each asks the laptops after it in turn. After two failed lookups it goes on with the next keeper in its view. `TestACallUpEndsThoughSomeMembersCannotReachEachOther` shows it.
+
+**A former keeper that reached only one campus brought nothing.** The call-up missed it, and it tried only three keepers. It now tries twelve, favours the last that took anything, and goes on for a minute after any failure or change of its view.
+Until it has got through, the keepers that it reaches can still deny its keys. `TestAFormerKeeperThatReachesOneCampusBringsItsRecordsThere` allows 80 s for that.

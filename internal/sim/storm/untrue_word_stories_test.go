@@ -171,6 +171,41 @@ func TestACallUpFindsAFormerKeeperAmongLaptopsAndReaders(t *testing.T) {
 	})
 }
 
+func TestACallUpEndsThoughSomeMembersCannotReachEachOther(t *testing.T) {
+	t.Parallel()
+	for name, apart := range map[string]func(a, b *whole.Machine) bool{
+		"laptops":      func(a, b *whole.Machine) bool { return a != b && !a.AlwaysOn && !b.AlwaysOn },
+		"two campuses": func(a, b *whole.Machine) bool { return a.Campus+b.Campus == 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			campuses(t, []int{7, 7, 7}, func(t *testing.T, s *storm) {
+				s.enrol(12, whole.Spec{})
+				s.Machines[0].Process.VouchStanding(true)
+				s.Run(30 * time.Second)
+				defer s.Sever(apart)()
+				s.reboot(s.Machines[:21])
+				s.Run(whole.RingTime)
+				for range 20 {
+					if err := s.answerOf(s.Machines[2].Get, s.NewBlob(1)); !errors.Is(err, env.ErrNotFound) {
+						t.Fatal(err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAFormerKeeperThatReachesOneCampusBringsItsRecordsThere(t *testing.T) {
+	campuses(t, []int{4, 4, 2}, func(t *testing.T, s *storm) {
+		near := s.onCampus(2)
+		blobs := s.restoreAllButAFormerKeeper(false)
+		isFar := func(a, b *whole.Machine) bool { return a == s.Machines[10] && a != b && !slices.Contains(near, b) }
+		defer s.Sever(func(a, b *whole.Machine) bool { return isFar(a, b) || isFar(b, a) })()
+		s.Run(whole.RingTime)
+		s.denyNothing(t, near, blobs)
+	})
+}
+
 func TestAFormerKeeperThatMissedTheCallUpBringsItsRecordsOnItsReturn(t *testing.T) {
 	t.Parallel()
 	for name, leave := range map[string]func(*storm, *whole.Machine) (back func()){

@@ -10,7 +10,6 @@ import (
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/placement"
 	"driftwood/internal/wire"
 )
 
@@ -25,7 +24,7 @@ func (m receipt) Write(w *wire.Writer) { w.Flags(m.taken, m.refused) }
 func (m *receipt) Read(r *wire.Reader) { r.Flags(&m.taken, &m.refused) }
 
 // bringTries is how often a list may fail to take some records, before it counts as out of reach.
-const bringTries = 6
+const bringTries = peer.WindowSize / 2
 
 // bringFrom has the leaders pull this node's records of all that it does not keep, from a partition on.
 func (r *Reconfigurer) bringFrom(now peer.Time, from partition.ID, tries int, done func(peer.Time)) {
@@ -35,13 +34,19 @@ func (r *Reconfigurer) bringFrom(now peer.Time, from partition.ID, tries int, do
 		return
 	}
 	span := partition.Span{First: first, Last: r.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Last}
+	var to peer.Info
 	next := func(now peer.Time, m receipt, reply rpc.Reply) {
-		if !reply.OK || m.refused {
+		if m.taken {
+			r.lastTaker = to.ID
+		} else if !reply.OK || m.refused {
 			tries++
+		}
+		if tries == bringTries {
+			r.unsureUntil = now + budget.Refresh
 		}
 		switch {
 		case !m.taken && tries < bringTries:
-			r.Alarms.Set(now+budget.Call, func(now peer.Time) { r.bringFrom(now, first, tries, done) })
+			r.Alarms.Set(now+budget.Call/2, func(now peer.Time) { r.bringFrom(now, first, tries, done) })
 		case span.Last == partition.Everything.Last:
 			done(now)
 		default:
@@ -49,16 +54,32 @@ func (r *Reconfigurer) bringFrom(now peer.Time, from partition.ID, tries int, do
 		}
 	}
 	take := func(now peer.Time, found directory.Located) {
+		if len(found.Keepers) == 0 { // its lookups may all end behind a cut
+			found.Keepers = r.membersInReach(now, first)
+		}
 		if len(found.Keepers) == 0 {
 			next(now, receipt{}, rpc.Reply{})
 			return
 		}
-		to := leaderOf(found.Keepers[tries/2%len(found.Keepers):])
+		to = leaderOf(found.Keepers[tries%len(found.Keepers):]) // any will do, since a reader asks them all
+		if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return k.ID == r.lastTaker }); i >= 0 && tries > 0 && r.Peers.Silent(now, to.ID) {
+			to = found.Keepers[i]
+		}
 		mine := r.compose(partition.LedFrom(first, found.Keepers[0].ID), nil)
 		span, mine.located, mine.runs = mine.span, keyset.Digest{}, []run{{Span: mine.span}}
 		rpc.Call(r.Calls, now, to.Contact, rpc.Bring, mine, next)
 	}
 	r.Ceiling.Bill(func() { r.Directory.Leader(now, first, take) })
+}
+
+// membersInReach lists the others of a partition's last configuration whose addresses this node has.
+func (r *Reconfigurer) membersInReach(now peer.Time, p partition.ID) (keepers []peer.Info) {
+	for _, m := range r.Index.Vote(p).History.Current().Members {
+		if addr, _ := r.Directory.Address(now, m.ID); addr.IsValid() && m.ID != r.Self.ID {
+			keepers = append(keepers, peer.Info{Contact: peer.Contact{ID: m.ID, Addr: addr}})
+		}
+	}
+	return keepers
 }
 
 // firstUnkept finds the next partition that this node has records of, though it is not on the preference list.
@@ -101,13 +122,16 @@ func (r *Reconfigurer) serveBring(now peer.Time, from peer.Identity, body rpc.Ra
 	}
 }
 
-// bringIfMissed brings the records unasked after a sleep, and once a keeper has come into view, since either may have been away.
+// bringIfMissed brings the records unasked for a minute after a sleep, a failure or a change of the keepers in view,
+// since this node or those may have been away.
 func (r *Reconfigurer) bringIfMissed(now peer.Time) {
 	view := r.Overlay.Keepers().List
-	r.mayHaveMissed = r.mayHaveMissed || now-r.awakeAt > budget.Call || slices.ContainsFunc(view, func(k peer.Info) bool { return !placement.Includes(r.lastView, k.ID) })
+	if now-r.awakeAt > budget.Call || !slices.EqualFunc(view, r.lastView, func(a, b peer.Info) bool { return a.ID == b.ID }) {
+		r.unsureUntil = now + budget.Refresh
+	}
 	r.lastView, r.awakeAt = append(r.lastView[:0], view...), now
-	if r.mayHaveMissed && now >= r.bringAt {
-		r.mayHaveMissed, r.bringAt = false, now+budget.Refresh/2
+	if now < r.unsureUntil && now >= r.bringAt {
+		r.bringAt = now + budget.Refresh/2
 		r.join(now, &r.bringing, 0, func(peer.Time) {})
 	}
 }

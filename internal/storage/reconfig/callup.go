@@ -13,7 +13,7 @@ import (
 )
 
 // A call-up has every member on the ring bring its old records to their keepers (bring.go). It goes down a tree:
-// the first member of an arc answers for all of it, and divides the rest. Thousands of leaders may need one at once,
+// the first keeper of an arc answers for the rest of it, and divides that. Thousands of leaders may need one at once,
 // so their requests go up another tree, and each node on the way passes one on for all who have asked it.
 
 // A task is one node's part in a call-up.
@@ -32,6 +32,9 @@ type callUp struct {
 
 // A ticket is the number of a round. As a reply, zero says that the round is over.
 type ticket uint64
+
+// onlySelf is the last reply of a member that is no keeper, and leaves the rest to its caller. Laptops may not reach each other.
+const onlySelf ticket = math.MaxUint32
 
 func (m ticket) Write(w *wire.Writer) { w.Uvarint(uint64(m)) }
 func (m *ticket) Read(r *wire.Reader) { *m = ticket(r.Uvarint()) }
@@ -127,12 +130,12 @@ func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
 	}
 }
 
-// assign has the first member of an arc that answers, and may store, do a task. It calls done after that, or if there is none.
+// assign asks the members of an arc in turn, until a keeper does the task. It calls done after that, or if there is none.
 func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(peer.Time)) {
 	var ask func(peer.Time, peer.Contact, ticket)
 	ask = func(now peer.Time, to peer.Contact, earlier ticket) {
 		rpc.Call(r.Calls, now, to, rpc.CallUp, callUp{t, earlier}, func(now peer.Time, round ticket, reply rpc.Reply) {
-			switch answered := reply.OK && reply.From.MayStore; {
+			switch answered := reply.OK && reply.From.MayStore && round != onlySelf; {
 			case answered && round != 0, !answered && to.ID == r.Self.ID:
 				r.Alarms.Set(now+budget.Call, func(now peer.Time) { ask(now, to, round) })
 			case answered, to.ID == arc.Last:
@@ -142,25 +145,46 @@ func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(pee
 			}
 		})
 	}
-	take := func(now peer.Time, found peer.Found) {
+	r.findFirst(now, arc, 0, func(now peer.Time, first peer.Contact) {
 		switch {
-		case !found.OK:
-			r.Alarms.Set(now+budget.Call, func(now peer.Time) { r.assign(now, arc, t, done) })
-		case arc.Contains(found.Owner.ID):
-			ask(now, found.Owner.Contact, 0)
+		case arc.Contains(first.ID):
+			ask(now, first, 0)
 		case arc.Contains(r.Self.ID): // the ring has yet to show it
 			ask(now, r.Overlay.Self().Contact, 0)
 		default:
 			done(now)
+		}
+	})
+}
+
+// findFirst finds the first member from an arc's start, which may lie beyond its end. Lookups that end behind a cut always fail.
+// It then makes do with the first keeper in its view, or beyond that moves on by about one member.
+func (r *Reconfigurer) findFirst(now peer.Time, arc ring.Arc, failed int, done func(peer.Time, peer.Contact)) {
+	take := func(now peer.Time, found peer.Found) {
+		view := r.Overlay.Keepers()
+		rest := ring.Arc{First: arc.First + ring.ID(failed/2)*(ring.Whole.Last/ring.ID(2+r.Overlay.Population())), Last: arc.Last}
+		switch {
+		case found.OK:
+			done(now, found.Owner.Contact)
+		case failed > 0 && view.Arc.Contains(arc.First) && len(view.From(arc.First, 1)) > 0:
+			done(now, view.From(arc.First, 1)[0].Contact)
+		case !arc.Contains(rest.First):
+			done(now, r.Overlay.Self().Contact)
+		default:
+			r.Alarms.Set(now+budget.Answer, func(now peer.Time) { r.findFirst(now, rest, (failed+1)%3, done) })
 		}
 	}
 	r.Ceiling.Bill(func() { r.Overlay.Lookup(now, arc.First, false, take) })
 }
 
 func (r *Reconfigurer) serveCallUp(now peer.Time, from peer.Identity, m callUp, respond rpc.Respond) {
-	if !r.Self.MayStore {
-		respond(now, ticket(0))
-		return
+	over := ticket(0)
+	if !r.Role.Current().Keeper && from.ID != r.Self.ID {
+		if m.level > 0 || r.Index.Len() == 0 {
+			respond(now, onlySelf)
+			return
+		}
+		m.task, over = task{last: r.Self.ID}, onlySelf
 	}
 	if len(r.tasks) == maxTasks {
 		maps.DeleteFunc(r.tasks, func(_ task, its *rounds) bool { return its.wanted == its.ended })
@@ -179,6 +203,6 @@ func (r *Reconfigurer) serveCallUp(now peer.Time, from peer.Identity, m callUp, 
 			respond(now, round)
 		}
 	}
-	round := r.join(now, its, m.ticket, func(now peer.Time) { answer(now, 0) })
+	round := r.join(now, its, m.ticket, func(now peer.Time) { answer(now, over) })
 	r.Alarms.SetUnless(now+rollTime, func() bool { return answered }, func(now peer.Time) { answer(now, round) })
 }

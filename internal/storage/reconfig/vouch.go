@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -16,8 +17,9 @@ type standingVouch struct {
 	tasks    map[task]*rounds // see callup.go
 
 	bringing         rounds // see bring.go
+	lastTaker        ring.ID
 	lastView         []peer.Info
-	mayHaveMissed    bool
+	unsureUntil      peer.Time
 	bringAt, awakeAt peer.Time
 	pulled           map[pulled]bool
 }
