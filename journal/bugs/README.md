@@ -463,6 +463,7 @@
 - [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
 - [`ok-to-stop --waves` planned on a fleet that was not yet back](waves-planned-too-soon.md)
 - [wget joined two editions of a zip](wget-joined-two-editions-of-a-zip.md)
+- [What a new deal of the seeds showed (open)](what-a-new-deal-of-seeds-showed.md)
 - [What lay beneath a late mount outlived takedowns and unfollows](what-lies-beneath-a-mount-stays.md)
 - [Three faults where the fixes for names and for reboots met](where-the-fixes-met.md)
 - [Why the founder stopped](why-the-founder-stopped.md)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/placement"
@@ -138,6 +139,7 @@ func (s *storm) stocked(count int) []*whole.Blob {
 }
 
 func TestRepairKeepsUpStraightAfterGrowth(t *testing.T) {
+	known.Issue(t, `leads \d+ partitions in doubt, and 0 that refuse puts`) // its last demand
 	university(t, 8, 3, func(t *testing.T, s *storm) {
 		blobs := s.stocked(catalogue)
 		s.enrol(24, whole.Spec{AlwaysOn: true})

@@ -140,7 +140,6 @@ func TestUpkeepSettlesBehindACutThatOneKeeperBridges(t *testing.T) {
 // The simulator has no TCP. But these guests have the addresses that a lab gives its tunnels, and so their datagrams have that price.
 func TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `a node takes \d+ B/s`)
 	search(t, func(f *fleet) error {
 		f.labs(2, 2, 2)
 		p := f.begin("the guests come")
@@ -154,6 +153,9 @@ func TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP(t *testing.T) {
 		}
 		if f.Run(2 * time.Minute); p.over > 0 {
 			return fmt.Errorf("a node takes %.0f B/s", p.busiest.Rate())
+		}
+		if left := f.Select(func(m *whole.Machine) bool { return !m.Process.Overlay.Ready() }); len(left) > 0 {
+			return fmt.Errorf("%d nodes are not ready", len(left))
 		}
 		return nil
 	})

@@ -1,0 +1,11 @@
+# What a new deal of the seeds showed (open)
+
+When every node began to ask several campuses whether they can dial it, all simulated runs changed, and three tests failed. None has been traced or fixed. Each is marked with its symptom, and keeps its limits and its seed.
+
+| Test | Symptom | Seeds that fail now | At eae2c03a |
+|---|---|---|---|
+| `TestRepairKeepsUpStraightAfterGrowth` | Partitions are still in doubt 75 s after the last repair. | 2 of 10 | 3 of 10 |
+| `TestALaptopListsNoDrainedMachineAsMissing` | One laptop lists the drained lab. | 1 of 20 | 1 of 20 |
+| The trial `searches` | Its cold start takes 5,035 B/s. | 2 of 9 | Not measured |
+
+`TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP` began to pass on all its sixteen seeds, and is unmarked. We do not know which change did that.
