@@ -8,4 +8,4 @@ When every node began to ask several campuses whether they can dial it, all simu
 | `TestALaptopListsNoDrainedMachineAsMissing` | One laptop lists the drained lab. | 1 of 20 | 1 of 20 |
 | The trial `searches` | Its cold start takes 5,035 B/s. | 2 of 9 | Not measured |
 
-`TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP` began to pass on all its sixteen seeds, and is unmarked. We do not know which change did that.
+`TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP` began to pass, and we took its mark off too soon. The simulator's new IPv6 had swallowed the guests' stand-in addresses, so none joined. That is mended, the test now demands that all are ready, and it is marked again.

@@ -125,7 +125,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		from.pinholes[addr] = w.now
 	}
 	source := from.addr
-	if addr.Addr().Is6() {
+	if ipv6.Contains(addr.Addr()) {
 		source, addr = asIPv6(source), asIPv4(addr)
 	}
 	to := w.byAddr[addr]
