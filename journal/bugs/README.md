@@ -40,7 +40,7 @@
 - [A followed course could not be listed on a slow link](a-followed-course-could-not-be-listed.md)
 - [A follower kept the first keepers of a mass start](a-follower-kept-the-first-keepers.md)
 - [A form that was cut short was published](a-form-cut-short-was-published.md)
-- [A former keeper that knew the key was not asked](a-former-keeper-was-not-asked.md)
+- [A former keeper that knew the key was not asked (partly open)](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A get whose holders were cut off cost too many datagrams (open)](a-get-behind-a-cut-searched-twice.md)

@@ -1,4 +1,4 @@
-# A former keeper that knew the key was not asked
+# A former keeper that knew the key was not asked (partly open)
 
 **How it shows** (simulated). Storm 51102035, at a8926124 and at 4089f070. Under a standing vouch, all 13 members of a list go back to old disks, and a blob that was put 21 s before gets 404.
 The operator's word was untrue. But the contract counts such a 404 apart only if every node that recorded the key is silent, emptied or rolled back.
@@ -45,4 +45,4 @@ An independent test of the call-up found both on real processes. The times above
 Only keepers divide arcs now, and each asks the laptops after it in turn. After two failed lookups it goes on with the next keeper in its view. `TestACallUpEndsThoughSomeMembersCannotReachEachOther` shows it.
 
 **A former keeper that reached only one campus brought nothing.** The call-up missed it, and it tried only three keepers. It now tries twelve, favours the last that took anything, and goes on for a minute after any failure or change of its view.
-Until it has got through, the keepers that it reaches can still deny its keys. `TestAFormerKeeperThatReachesOneCampusBringsItsRecordsThere` allows 80 s for that.
+Until it has got through, the keepers that it reaches can still deny its keys. `TestAFormerKeeperThatReachesOneCampusBringsItsRecordsThere` allows 80 s for that. `TestAFormerKeeperThatReachesOneCampusIsNeverDeniedThere` allows none, and is marked.

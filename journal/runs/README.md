@@ -34,6 +34,7 @@
 - [Lecture halls on real processes](halls.md)
 - [Health, lost blobs and ok-to-stop, against the disks](health.md)
 - [Homes and the one account, on 6,000 real nodes](homes-on-6000.md)
+- [Three independent tests of eae2c03a, and their leads](independent-tests-of-eae2c03a.md)
 - [Three independent tests of 83ccac27, and their leads](independent-tests-of-v0.3.0.md)
 - [The public port and S3, measured](public-and-s3.md)
 - [Publish and fetch, before and after the second reading and the receipts](publish-and-fetch-before-and-after.md)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 )
@@ -196,12 +197,21 @@ func TestACallUpEndsThoughSomeMembersCannotReachEachOther(t *testing.T) {
 }
 
 func TestAFormerKeeperThatReachesOneCampusBringsItsRecordsThere(t *testing.T) {
+	askBesideAHalfReachedKeeper(t, whole.RingTime)
+}
+
+func TestAFormerKeeperThatReachesOneCampusIsNeverDeniedThere(t *testing.T) {
+	known.Issue(t, "gets of acknowledged blobs were denied")
+	askBesideAHalfReachedKeeper(t, 0)
+}
+
+func askBesideAHalfReachedKeeper(t *testing.T, after time.Duration) {
 	campuses(t, []int{4, 4, 2}, func(t *testing.T, s *storm) {
 		near := s.onCampus(2)
 		blobs := s.restoreAllButAFormerKeeper(false)
 		isFar := func(a, b *whole.Machine) bool { return a == s.Machines[10] && a != b && !slices.Contains(near, b) }
 		defer s.Sever(func(a, b *whole.Machine) bool { return isFar(a, b) || isFar(b, a) })()
-		s.Run(whole.RingTime)
+		s.Run(after)
 		s.denyNothing(t, near, blobs)
 	})
 }
