@@ -49,6 +49,7 @@
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A journal that was cut short passed for sound if its mark was damaged too](a-journal-without-its-mark.md)
+- [A lab named an edition that it knew to be withdrawn](a-lab-named-a-withdrawn-edition.md)
 - [A lab that drops large packets counts as live (open)](a-lab-that-drops-large-packets.md)
 - [A lab without its disk said that it was empty](a-lab-without-its-disk-said-it-was-empty.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)

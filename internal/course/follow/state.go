@@ -81,8 +81,9 @@ type followed struct {
 
 	mu         sync.Mutex
 	saved      saved
-	confirmed  bool  // the last lookup has proved that Wanted is the newest
-	requested  chore // of the next round
+	newest     names.Resolved // that a lookup has found since the start
+	confirmed  bool           // the last lookup has proved that Wanted is the newest
+	requested  chore          // of the next round
 	state      client.FollowState
 	problem    error // while it is stalled
 	size, have int64

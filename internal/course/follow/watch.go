@@ -83,6 +83,7 @@ func (c *followed) round(ctx context.Context, work chore) error {
 		}
 	}
 	unfound := c.lookUp(ctx)
+	c.dropProofs()
 	if unfound != nil && !c.snapshot().Wanted.exists() { // with no network, what is whole stays so
 		return unfound
 	}
@@ -91,7 +92,6 @@ func (c *followed) round(ctx context.Context, work chore) error {
 		return err
 	}
 	if errors.Is(unfound, names.ErrWithdrawn) {
-		c.dropProofs()
 		return unfound
 	}
 	state := c.snapshot()

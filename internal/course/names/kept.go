@@ -38,12 +38,15 @@ type Follower interface {
 	Kept(Name) Kept
 	// Heard tells of an edition that a reader's lookup has found, or that this node has published.
 	Heard(Edition)
+	// Sighted tells of the newest record that any lookup has found, which says what is withdrawn.
+	Sighted(Resolved)
 }
 
 type noFollower struct{}
 
-func (noFollower) Kept(Name) Kept { return Kept{} }
-func (noFollower) Heard(Edition)  {}
+func (noFollower) Kept(Name) Kept   { return Kept{} }
+func (noFollower) Sighted(Resolved) {}
+func (noFollower) Heard(Edition)    {}
 
 // Peek is Resolve for a Follower, and also returns the signed record. The edition does not count as served,
 // so the name may go on leading to an older one while this one is fetched.

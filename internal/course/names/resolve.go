@@ -158,6 +158,7 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 		found.newest, unread = seconds.newest(listing, found.newest, read)
 		found.weigh(listing, unread)
 	}
+	g.Follower.Sighted(found.resolved(found.newest))
 	if found.inDoubt && forgotten != nil {
 		return sighting{}, forgotten
 	}

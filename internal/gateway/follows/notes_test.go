@@ -37,3 +37,32 @@ func TestALabMachineNamesNoCourseThatWasWithdrawn(t *testing.T) {
 		}
 	})
 }
+
+// A file of the successor is out of reach, so the withdrawn edition stays the whole one.
+func TestALabMachineNamesNoWithdrawnEditionWhileItLacksTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		claims := blob.LabelFor(blob.ExclusivePrefix + "course/algebra")
+		l := newLaptop(t, vfs.NewMem(1<<30))
+		l.publish(l.network.AddSmallFile("exam", "with answers"))
+		l.follow("algebra")
+		time.Sleep(time.Minute)
+		video := l.network.AddSmallFile("video", "a long one")
+		video.Key = blob.KeyOf([]byte("out of reach"))
+		l.publish(video)
+		demandClaims := func(want int) {
+			t.Helper()
+			for range 2 {
+				time.Sleep(15 * time.Minute)
+				if got, whole := len(l.follower.Proofs(claims)), l.follower.List()[0].Whole.Number; got != want || whole != 1 {
+					t.Fatalf("it has %d claims for edition %d, want %d for edition 1", got, whole, want)
+				}
+				l.restart(l.disk)
+			}
+		}
+		demandClaims(1)
+		if _, err := l.lecturer.WithdrawEdition(t.Context(), names.Name{Title: "algebra"}, 1, nil); err != nil {
+			t.Fatal(err)
+		}
+		demandClaims(0)
+	})
+}
