@@ -7,8 +7,10 @@
 - [A large file that had been taken down was acknowledged again](a-banned-file-was-acknowledged.md)
 - [A blank line in a list took a whole course down](a-blank-line-took-a-course-down.md)
 - [The page publishes what a linked ignore file lists (open)](a-browser-hides-a-linked-ignore-file.md)
+- [Some gets of a burst on a slow link are refused (open)](a-burst-on-a-slow-link-is-refused.md)
 - [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
 - [Thirty downloads of one zip deadlocked the node](a-class-downloading-a-zip-broke-it.md)
+- [A class leaves a sound lab (open)](a-class-leaves-a-sound-lab.md)
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)

@@ -212,3 +212,18 @@ func TestALabWhoseLinkHasBecomeSlowServesItsOwnUser(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAClassOnSlowLinksStaysWithItsSoundLab(t *testing.T) {
+	known.Issue(t, "crossings at most")
+	h := hallOf(t, 1, 12, whole.Spec{Guest: true})
+	each(h.students, func(m *whole.Machine) { m.LimitDownload(slowLink) })
+	h.demandRead(h.blob, 3*time.Second, 2, h.students...)
+}
+
+func TestAClassOfGuestsBehindAFullUplinkStaysWithItsSoundLab(t *testing.T) {
+	known.Issue(t, "crossings at most")
+	h := hallReading(t, 2*lecture, 1, 12, whole.Spec{Guest: true})
+	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
+	h.Uplinks[hallCampus].In.Rate = 2 * slowLink
+	h.demandRead(h.blob, 3*time.Second, 2*1.5, h.students...) // crossings count in usual lectures
+}
