@@ -9,3 +9,5 @@ When every node began to ask several campuses whether they can dial it, all simu
 | The trial `searches` | Its cold start takes 5,035 B/s. | 2 of 9 | Not measured |
 
 `TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP` began to pass, and we took its mark off too soon. The simulator's new IPv6 had swallowed the guests' stand-in addresses, so none joined. That is mended, the test now demands that all are ready, and it is marked again.
+
+Storm 100000028 ends with a node that still takes 5,082 B/s. It is not traced, and runs as the marked `TestTrafficDiesDownAfterStorm100000028`.
