@@ -107,7 +107,7 @@ func (c courseListCommand) Run(ctx context.Context) error {
 	case !own.Complete:
 		fmt.Fprintln(os.Stderr, "driftwood: too few machines answer, so these are only the courses that this node remembers")
 	case len(own.Courses) == 0:
-		fmt.Fprintln(os.Stderr, "This node has published no course. One that is unlisted, or shared with you, shows here once you have opened it on this machine.")
+		fmt.Fprintln(os.Stderr, "You have published no course. One that is shared with you shows here once you have opened it.")
 	}
 	if c.JSON {
 		return printJSON(own)

@@ -2,7 +2,10 @@ package member
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/ed25519"
+	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/pem"
 	"errors"
@@ -126,6 +129,15 @@ func ParseCredential(text []byte) (c Credential, err error) {
 
 // PublicKeyOf returns the public half of a key.
 func PublicKeyOf(key ed25519.PrivateKey) PublicKey { return PublicKey(key[ed25519.SeedSize:]) }
+
+// Lock returns a cipher that only this member's machines have, for one purpose. It chooses its own nonces.
+func (c Credential) Lock(purpose string) cipher.AEAD {
+	// None of these can fail with a key of this length.
+	key, _ := hkdf.Key(sha256.New, c.PrivateKey.Seed(), nil, purpose, 32)
+	block, _ := aes.NewCipher(key)
+	lock, _ := cipher.NewGCMWithRandomNonce(block)
+	return lock
+}
 
 // ErrForged means that a proof is not a member's, or not for this record.
 var ErrForged = errors.New("it is not signed by a member of this network")

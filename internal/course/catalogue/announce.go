@@ -5,16 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
-	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/names"
-	"driftwood/internal/ring"
 )
 
 const (
@@ -24,14 +20,14 @@ const (
 	markerFile = "announced"
 )
 
-func drawerLabel(author ring.ID) string { return "catalogue/drawer/" + author.String() }
-
 // announcer keeps the catalogue's drawer of this member in step with the editions that its node remembers.
 // Those are on the disk before a change is acknowledged, so an announcement that a crash has cut short is made at the next start.
 type announcer struct {
 	network
 	names     *names.Registry
 	announced func()
+	// open has the drawer that the catalogue has. sealed has the courses that were never in it, which are nobody else's business.
+	open, sealed cabinet
 
 	wake, mayFold chan struct{}
 	mu            sync.Mutex
@@ -46,7 +42,9 @@ type attempt struct {
 func newAnnouncer(net network, registry *names.Registry, announced func()) *announcer {
 	return &announcer{
 		network: net, names: registry, announced: announced,
-		wake: make(chan struct{}, 1), mayFold: make(chan struct{}, 1), next: &attempt{ended: make(chan struct{})},
+		open:   cabinet{net, "catalogue/drawer/" + net.self.String(), nil},
+		sealed: cabinet{net, "catalogue/sealed/" + net.self.String(), registry.Self.Lock("sealed drawer 1")},
+		wake:   make(chan struct{}, 1), mayFold: make(chan struct{}, 1), next: &attempt{ended: make(chan struct{})},
 	}
 }
 
@@ -111,7 +109,7 @@ func (a *announcer) isUpToDate(ctx context.Context) bool {
 }
 
 func (a *announcer) markOf(cards []Card) []byte {
-	return []byte(blob.KeyOf(volume{a.self: newDrawer(a.self, cards)}.encode()).String())
+	return fmt.Append(nil, "filed ", blob.KeyOf(volume{a.self: newDrawer(a.self, cards)}.encode()))
 }
 
 // runFolds takes this member's turn at folding after each announcement. If that fails, the next publisher has a turn.
@@ -135,13 +133,13 @@ func (a *announcer) announce(ctx context.Context) error {
 	var last checkpoint
 	var beside sync.WaitGroup
 	beside.Go(func() { last = a.newDescent().newest(ctx) })
-	next, err := a.file(ctx, remembered)
+	next, hidden, err := a.fileOpenly(ctx, remembered)
 	beside.Wait()
 	if err == nil {
 		err = a.append(ctx, last.end, next.version, next.text)
 	}
 	if err == nil {
-		err = a.checkAlone(ctx, next)
+		err = a.open.checkAlone(ctx, next)
 	}
 	if err == nil || errors.Is(err, errUnfolded) {
 		signal(a.mayFold)
@@ -149,83 +147,47 @@ func (a *announcer) announce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_ = a.names.Disk.Write(markerFile, mark) // or else it is announced again
 	a.announced()
+	if err := a.fileSealed(ctx, hidden); err != nil {
+		return err
+	}
+	_ = a.names.Disk.Write(markerFile, mark) // or else it is announced again
 	return nil
 }
 
-// A filing is a version of this member's drawer, and the notes of the versions that it has taken in.
-type filing struct {
-	version uint32
-	text    []byte
-	from    []blob.Key
-}
-
-// file stores the next version of this member's drawer under its own label, where its other machines find it.
-func (a *announcer) file(ctx context.Context, remembered []Card) (filing, error) {
-	filed, notes, err := a.filed(ctx)
+// fileOpenly files the cards that the catalogue may have, and returns those of this member's that it may not.
+func (a *announcer) fileOpenly(ctx context.Context, remembered []Card) (next filing, hidden []Card, err error) {
+	filed, notes, err := a.open.filed(ctx)
 	if err != nil {
-		return filing{}, err
+		return filing{}, nil, err
 	}
-	isNobodysBusiness := func(c Card) bool {
-		_, wasFiled := filed[c.Name]
-		isOthers := c.Name.Publisher != a.self && c.Second != a.self
-		return isOthers || c.Unlisted && !wasFiled
+	var shown []Card
+	for _, card := range remembered {
+		switch _, wasFiled := filed[card.Name]; {
+		case card.Name.Publisher != a.self && card.Second != a.self:
+		case card.Unlisted && !wasFiled:
+			hidden = append(hidden, card)
+		default:
+			shown = append(shown, card)
+		}
 	}
-	next := filing{version: 1, from: notes}
-	if len(notes) > 0 {
-		next.version += notes[0].Serial()
+	next, err = a.open.file(ctx, merge(filed, shown), notes)
+	return next, hidden, err
+}
+
+func (a *announcer) fileSealed(ctx context.Context, hidden []Card) error {
+	if len(hidden) == 0 {
+		return nil
 	}
-	next.text, err = a.noteOf(ctx, newDrawer(a.self, merge(filed, slices.DeleteFunc(remembered, isNobodysBusiness))))
+	filed, notes, err := a.sealed.filed(ctx)
 	if err != nil {
-		return filing{}, err
+		return err
 	}
-	return next, a.patient.PostNote(ctx, drawerLabel(a.self), next.version, next.text)
-}
-
-// checkAlone fails if another of this member's machines has filed a drawer meanwhile. The next try takes that in.
-func (a *announcer) checkAlone(ctx context.Context, own filing) error {
-	known := append(own.from, blob.NoteKey(blob.NewNote(blob.LabelFor(drawerLabel(a.self)), a.self, own.version, own.text)))
-	notes, err := a.versions(ctx)
-	if slices.ContainsFunc(notes, func(key blob.Key) bool { return key.Serial()+1 >= own.version && !slices.Contains(known, key) }) {
-		return fmt.Errorf("%w: another machine is announcing this member's courses too", client.ErrRetryLater)
+	next, err := a.sealed.file(ctx, merge(filed, hidden), notes)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// versions lists the notes of this member's last drawers, the newest first.
-func (a *announcer) versions(ctx context.Context) ([]blob.Key, error) {
-	listing, _ := a.store.Notes(ctx, drawerLabel(a.self), a.self)
-	if !listing.Final() {
-		return nil, listing.Err()
-	}
-	return listing.By(a.self), nil
-}
-
-// filed returns the cards of this member's last drawer, or drawers if two machines have filed one version.
-// An earlier one will do only if those are proved lost.
-func (a *announcer) filed(ctx context.Context) (cards map[names.Name]Card, notes []blob.Key, err error) {
-	cards = map[names.Name]Card{}
-	notes, err = a.versions(ctx)
-	var read uint32
-	for _, key := range notes {
-		if key.Serial() < read {
-			break
-		}
-		v, err := a.readDrawer(ctx, key)
-		if err != nil && !errors.Is(err, client.ErrLost) {
-			return cards, nil, err
-		}
-		if d, found := v[a.self]; found {
-			read = key.Serial()
-			d.each(a.self, func(c Card, _ drawer) {
-				if c.Number >= cards[c.Name].Number {
-					cards[c.Name] = c.whole()
-				}
-			})
-		}
-	}
-	return cards, notes, err
+	return a.sealed.checkAlone(ctx, next)
 }
 
 func (a *announcer) remembered(ctx context.Context) (cards []Card, _ error) {
@@ -236,20 +198,15 @@ func (a *announcer) remembered(ctx context.Context) (cards []Card, _ error) {
 	return cards, err
 }
 
-// merge returns the newer card of each course. It changes filed.
-func merge(filed map[names.Name]Card, remembered []Card) []Card {
-	for _, card := range remembered {
-		if card.Number >= filed[card.Name].Number {
-			filed[card.Name] = card
-		}
-	}
-	return slices.SortedFunc(maps.Values(filed), newestFirst)
-}
-
-// Own returns the courses that this member may publish, each as it last knew it, and the withdrawn ones too.
-// complete is false if those that it has published from another machine are out of reach.
+// Own returns the courses that this member has published, and those that this node knows to be shared with it: each as
+// it last knew it, and the withdrawn ones too. complete is false if those from another machine are out of reach.
 func (c *Catalogue) Own(ctx context.Context) (cards []Card, complete bool, err error) {
 	remembered, err := c.announcer.remembered(ctx)
-	filed, _, unread := c.announcer.filed(ctx)
-	return merge(filed, remembered), unread == nil, err
+	var hidden map[names.Name]Card
+	var unopened error
+	var beside sync.WaitGroup
+	beside.Go(func() { hidden, _, unopened = c.announcer.sealed.filed(ctx) })
+	filed, _, unread := c.announcer.open.filed(ctx)
+	beside.Wait()
+	return merge(filed, merge(hidden, remembered)), unread == nil && unopened == nil, err
 }

@@ -188,8 +188,8 @@ func TestAPublisherHasItsCoursesOnANewMachineAndAnOldDiskUndoesNothing(t *testin
 		alice = w.start(w.Context(), fresh)
 		w.change(alice)(alice.names.Withdraw(w.Context(), ended.Name, nil))
 		cards, complete, _ := alice.Own(w.Context())
-		if got := slices.Sorted(slices.Values(namesOf(Results{Cards: cards}))); !complete || !slices.Equal(got, []string{"ended", "first"}) {
-			w.Errorf("the network knows that she has %v", got)
+		if got := slices.Sorted(slices.Values(namesOf(Results{Cards: cards}))); !complete || !slices.Equal(got, []string{"ended", "first", "secret-exam"}) {
+			w.Errorf("her new machine lists %v", got)
 		}
 		time.Sleep(time.Minute)
 		w.publish(w.start(w.Context(), old), "third", "")
@@ -204,7 +204,7 @@ func TestADrawerIsGivenUpOnlyIfItIsLost(t *testing.T) {
 			ctx, stop := context.WithCancel(w.Context())
 			old := w.start(ctx, config)
 			w.publish(old, "algebra", "")
-			drawers, _ := old.announcer.versions(ctx)
+			drawers, _ := old.announcer.open.versions(ctx)
 			stop()
 			w.Before(func(call coursetest.Call) error {
 				switch {

@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,7 +9,6 @@ import (
 
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
-	"driftwood/internal/known"
 )
 
 func TestASearchForgivesHowPeopleType(t *testing.T) {
@@ -148,14 +148,29 @@ func TestTheCourseThatAWordNamesIsFoundOnceOnASlowNetwork(t *testing.T) {
 }
 
 func TestANewLaptopListsACourseThatWasNeverInTheCatalogue(t *testing.T) {
-	known.Issue(t, "the complete list lacks it")
 	inWorld(t, func(w world) {
-		ann := w.member()
-		w.change(ann)(ann.names.Revise(w.Context(), names.Name{Title: "exam"}, names.Revision{Key: new(randomKey()), Unlisted: new(true)}))
-		laptop := ann.names.Config
-		laptop.Disk = w.config().Disk
-		if cards, complete, _ := w.start(w.Context(), laptop).Own(w.Context()); complete && len(cards) == 0 {
-			w.Error("the complete list lacks it")
+		machine := w.member()
+		for i, title := range []string{"exam", "resit"} {
+			w.change(machine)(machine.names.Revise(w.Context(), names.Name{Title: title}, names.Revision{Key: new(randomKey()), Unlisted: new(true)}))
+			laptop := machine.names.Config
+			laptop.Disk = w.config().Disk
+			machine = w.start(w.Context(), laptop)
+			if cards, complete, _ := machine.Own(w.Context()); !complete || len(cards) != i+1 {
+				w.Fatalf("after %s it lists %v, complete %v", title, cards, complete)
+			}
+		}
+		stranger := w.member().announcer
+		for _, own := range []cabinet{machine.announcer.open, machine.announcer.sealed} {
+			notes, _ := own.versions(w.Context())
+			for _, key := range notes {
+				if text, err := stranger.store.ReadNote(w.Context(), key); err != nil || bytes.Contains(text, []byte("exam")) {
+					w.Errorf("a stranger reads %q, %v", text, err)
+				}
+			}
+		}
+		w.Outage()
+		if _, complete, _ := machine.Own(w.Context()); complete {
+			w.Error("the list is complete in an outage")
 		}
 	})
 }

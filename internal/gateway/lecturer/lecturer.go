@@ -55,25 +55,26 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if complete {
-		g.refreshShared(r.Context(), cards)
+		g.refresh(r.Context(), cards)
 	}
 	return api.WriteJSON(w, http.StatusOK, client.Courses{Courses: search.Describe(cards), Total: len(cards), Complete: complete})
 }
 
-// refreshShared takes up the editions that another member has made. A card stays as it is if its name cannot be looked up soon.
-func (g gateway) refreshShared(ctx context.Context, cards []catalogue.Card) {
+// refresh takes up the editions that another member has made, and the descriptions that a drawer leaves out.
+// A card stays as it is if its name cannot be looked up soon.
+func (g gateway) refresh(ctx context.Context, cards []catalogue.Card) {
 	const patience, atOnce = 2 * time.Second, 16
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var lookups errgroup.Group
 	lookups.SetLimit(atOnce)
 	for i, card := range cards {
-		if card.SharedWith == 0 {
+		if card.SharedWith == 0 && !(card.Unlisted && card.HasStubs) {
 			continue
 		}
 		lookups.Go(func() error {
 			newest, err := g.Names().Resolve(ctx, card.Name)
-			if err == nil && newest.Number > card.Number {
+			if err == nil && newest.Number >= card.Number {
 				cards[i] = catalogue.CardOf(newest)
 			}
 			return nil
