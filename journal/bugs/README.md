@@ -74,7 +74,7 @@
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
 - [A lab that never held a blob could not be drained](a-new-lab-never-drained.md)
-- [A new laptop's `course list` omits unlisted courses (open)](a-new-laptop-omits-unlisted-courses.md)
+- [A new laptop's `course list` omitted unlisted courses](a-new-laptop-omits-unlisted-courses.md)
 - [A publish from a new laptop undid a withdrawal](a-new-laptop-undid-a-withdrawal.md)
 - [The write-off of a newcomer ended all 404s](a-newcomers-write-off-ended-all-404s.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
@@ -85,7 +85,7 @@
 - [A run note passed a restored folder off as a restart](a-note-vouched-for-other-files.md)
 - [Others' queues brought a keeper's pace down to nothing](a-pace-that-spiralled-down.md)
 - [A padded number withdrew another edition](a-padded-number-withdrew-another-edition.md)
-- [A page made the browser call other sites without consent](a-page-called-other-sites-without-consent.md)
+- [A page made the browser call other sites without consent (open in Firefox)](a-page-called-other-sites-without-consent.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
 - [A pause dropped a course from the catalogue](a-pause-dropped-a-course-from-the-catalogue.md)
 - [A pinned link fetched another edition](a-pinned-link-fetched-another-edition.md)
@@ -177,7 +177,7 @@
 - [An ignore file above the published folder was passed over](an-ignore-file-above-was-passed-over.md)
 - [An ignore line matched less than in Git, so solutions were published](an-ignore-line-matched-less-than-in-git.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
-- [An offline follower continues a newer edition's file with its own (open)](an-offline-follower-continues-a-newer-edition.md)
+- [An offline follower continued a newer edition's file with its own](an-offline-follower-continues-a-newer-edition.md)
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
 - [An old list of members passed for the original (open for a folder that has served)](an-old-list-of-members-passed-for-the-original.md)
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)

@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
+	"driftwood/internal/known"
 )
 
 func TestScriptsRunOnlyWithConsentForThatCourse(t *testing.T) {
@@ -65,5 +66,13 @@ func TestAPageWithoutConsentNamesNoSiteToConnectToEarly(t *testing.T) {
 func TestTheLinkToConsentKeepsThePagesScheme(t *testing.T) {
 	if got := shown(t, "a.html", "<script></script>"); !strings.Contains(got, `href="//127.0.0.1:`) {
 		t.Error(got)
+	}
+}
+
+// Firefox ignores Connection-Allowlist, and connects to whatever such a tag names.
+func TestAPageCannotHideASiteToConnectToEarly(t *testing.T) {
+	known.Issue(t, "the browser is given")
+	if got := shown(t, "a.xhtml", `<link xmlns="http://www.w3.org/1999/xhtml" rel="preconnect" href="//example.org"/>`); strings.Contains(got, "example.org") {
+		t.Error("the browser is given", got)
 	}
 }
