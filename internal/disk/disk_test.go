@@ -106,3 +106,13 @@ func TestAFullDiskIsTakenOver(t *testing.T) {
 		t.Errorf("Claim = %v, leaving %q", err, text)
 	}
 }
+
+// A program of format 5 takes a history that names its founding for damage, and writes the journal anew without it.
+func TestAFolderOfFormat5IsMarkedSoThatItsProgramRefusesIt(t *testing.T) {
+	mem := vfs.NewMem(1 << 20)
+	vfs.WriteFile(mem, formatFile, []byte(strings.Repeat("driftwood data format 5\n", 2)))
+	_, err := Claim(mem)
+	if text, _ := vfs.ReadFile(mem, formatFile, blockSize); err != nil || formatOf(string(text)) <= 5 || strings.Contains(string(text), "5") {
+		t.Errorf("Claim = %v, leaving %q", err, text)
+	}
+}

@@ -88,6 +88,8 @@ func TestFoldersOfOldProgramsOpenWithNothingLost(t *testing.T) {
 		"format-4-restarted":   client.ErrNotFound,
 		"format-4-night":       client.ErrNotFound,
 		"format-4-written-off": client.ErrGapAfterWriteOff,
+		"format-5":             client.ErrNotFound,
+		"format-5-written-off": client.ErrGapAfterWriteOff,
 	} {
 		t.Run(archive, func(t *testing.T) {
 			t.Parallel()
