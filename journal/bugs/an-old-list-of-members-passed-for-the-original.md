@@ -1,4 +1,4 @@
-# An old list of members passed for the original (open for a folder that has served)
+# An old list of members passed for the original
 
 **How it showed** (measured, on real processes, by an independent test of [the roll call](../decisions/the-gap-comes-first.md)). `members.log` was damaged, and the operator copied an early backup over it, as the error advised.
 A true write-off behind a cut then took its roll for complete without `--not-restored`, and the later keepers denied 16 of 16 blobs.
@@ -8,9 +8,12 @@ A true write-off behind a cut then took its roll for complete without `--not-res
 **Fix.** A tally beside the seal gets a byte for each line, and a list with fewer lines is no original. It needs no lock, and unlike a length it still tells once the list has grown again.
 The command also asks for `--not-restored` if a machine that answers, or that a history names, is not on the list.
 
-A folder that was copied to an enrolment server also stayed the original while the copy admitted members. Now one that has made tokens which may store, and has never redeemed any, is no original.
+A folder that was copied to an enrolment server also stayed the original while the copy admitted members. Now one that has made tokens which may store is the original only while `authority serve` holds a lock in it, and has redeemed one.
+Our first rule asked only for a redemption, and missed a folder that served and was then copied. To doubt every unused token would have burdened the folder that does serve.
 
-**What is left.** If only the copy made tokens, no byte of the original differs from one that was never copied. Nor does one if it served before it was copied. Only a stranger in reach shows that, so the manual says which folder to use. The same goes for a tally that is put back with the list.
+**Cost.** While the enrolment server is down, a write-off that replaces a quorum needs `--not-restored`.
+
+**What cannot be mended.** If only the copy ever made such tokens, or the server has come back to the old folder, that folder is byte for byte one that was never copied, and must work. It is a restored authority, which only a stranger in reach shows. The same goes for a tally that is put back with the list.
 
 **Tests.** `TestAListOfMembersThatIsPutBackInPlaceIsNoOriginal`, `TestAFolderWhoseTokensMayBeRedeemedAtACopyIsNoOriginal` and `TestAStrangerShowsThatTheAuthoritysListIsOld`.
-`TestAFolderThatServedBeforeItWasCopiedIsNoOriginal` is marked. To doubt every folder that has an unused token would pass it, but the folder that `init` made, and that serves, must need no `--not-restored`.
+`TestAFolderThatServedBeforeItWasCopiedIsNoOriginal` was marked.

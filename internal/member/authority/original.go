@@ -3,11 +3,13 @@ package authority
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"driftwood/internal/host/fileid"
+	"driftwood/internal/host/filelock"
 	"driftwood/internal/host/seal"
 	"driftwood/internal/member/keyfile"
 )
@@ -20,10 +22,12 @@ const (
 	unfoundedFile = "unfounded"
 	// tallySeal has a byte for each line of the list of members, which keeps its identity if an older one is written over it.
 	tallySeal = "members"
+	// servingSeal is locked while a server admits members from this folder.
+	servingSeal = "serving"
 )
 
 // ErrMayBeACopy is why the folder's records prove nothing without the operator's word.
-var ErrMayBeACopy = errors.New("the authority's folder may be an old copy, since it was copied, restored or altered, its machine has rebooted, or its tokens are redeemed elsewhere")
+var ErrMayBeACopy = errors.New("the authority's folder may be an old copy, since it was copied, restored or altered, its machine has rebooted, or its tokens are not being redeemed here")
 
 func (a *Authority) sealOriginal() error {
 	unfounded := filepath.Join(a.dir, unfoundedFile)
@@ -65,16 +69,35 @@ func (a *Authority) IsOriginal() bool {
 	return errors.Join(err, tallyErr, listErr) == nil && string(given) == current && bytes.Count(members, []byte("\n")) >= len(tally) && !a.admitsElsewhere()
 }
 
-// admitsElsewhere reports whether the folder has invited machines to store, and has never redeemed a token. The server may then run on a copy.
-func (a *Authority) admitsElsewhere() (mayDo bool) {
+// Serving marks the folder as the one that admits members, until the result is closed or the process ends.
+func (a *Authority) Serving() (io.Closer, error) {
+	file, err := os.OpenFile(a.sealPath(servingSeal), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := filelock.Lock(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// admitsElsewhere reports whether a server may run on a copy: the folder has invited machines to store,
+// and is not being served now, or has never redeemed a token.
+func (a *Authority) admitsElsewhere() bool {
 	entries, err := os.ReadDir(filepath.Join(a.dir, "invitations"))
+	invited, redeemed := err != nil && !errors.Is(err, fs.ErrNotExist), false
 	for _, entry := range entries {
 		dir := filepath.Join(a.dir, "invitations", entry.Name())
 		terms, err := readInvitation(filepath.Join(dir, "terms"), "it was withdrawn")
-		if err == nil && spent(dir, terms.Uses) > 0 {
-			return false
-		}
-		mayDo = mayDo || err != nil || terms.MayStore
+		invited, redeemed = invited || err != nil || terms.MayStore, redeemed || err == nil && spent(dir, terms.Uses) > 0
 	}
-	return mayDo || err != nil && !errors.Is(err, fs.ErrNotExist)
+	return invited && !(redeemed && a.isServed())
+}
+
+func (a *Authority) isServed() bool {
+	claim, err := a.Serving()
+	if err == nil {
+		defer claim.Close()
+	}
+	return errors.Is(err, filelock.ErrLocked)
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
 )
@@ -73,6 +72,10 @@ func TestAFolderWhoseTokensMayBeRedeemedAtACopyIsNoOriginal(t *testing.T) {
 	if _, err := a.Invite(terms); err != nil || !a.IsOriginal() {
 		t.Fatalf("a token for readers has cast doubt on it (%v)", err)
 	}
+	serving, err := a.Serving()
+	if err != nil {
+		t.Fatal(err)
+	}
 	terms.MayStore = true
 	secret, err := a.Invite(terms)
 	if err != nil || a.IsOriginal() {
@@ -81,10 +84,12 @@ func TestAFolderWhoseTokensMayBeRedeemedAtACopyIsNoOriginal(t *testing.T) {
 	if _, err := a.Redeem(secret, member.PublicKey{1}, time.Now()); err != nil || !a.IsOriginal() {
 		t.Errorf("it admits them, and passes for a copy (%v)", err)
 	}
+	if serving.Close(); a.IsOriginal() {
+		t.Error("its server has moved to a copy, where the token has 19 uses left, and it passes for the original")
+	}
 }
 
 func TestAFolderThatServedBeforeItWasCopiedIsNoOriginal(t *testing.T) {
-	known.Issue(t, "it passes for the folder")
 	a := found(t)
 	terms := Invitation{Campus: "north", MayStore: true, Uses: 20, RedeemBy: time.Now().Add(time.Hour), Lease: time.Hour}
 	secret, err := a.Invite(terms)

@@ -294,3 +294,12 @@ func FuzzParseToken(f *testing.F) {
 		}
 	})
 }
+
+func TestTheFolderThatIsServedIsTheOriginal(t *testing.T) {
+	o := openOffice(t)
+	o.member()
+	_, err := o.Authority.Invite(authority.Invitation{Campus: "north", MayStore: true, Uses: 1, RedeemBy: o.Now().Add(day), Lease: day})
+	if err != nil || !o.Authority.IsOriginal() {
+		t.Errorf("it passes for a copy (%v)", err)
+	}
+}

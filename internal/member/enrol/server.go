@@ -55,6 +55,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	if serving, err := s.Authority.Serving(); err == nil { // or else a write-off from this folder takes the operator's word
+		defer serving.Close()
+	}
 	config.ClientAuth = tls.RequireAnyClientCert
 	mux := http.NewServeMux()
 	mux.Handle("POST "+joinPath, s.granting("joined", s.join))
