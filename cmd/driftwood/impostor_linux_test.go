@@ -121,7 +121,7 @@ func newServiceNode(t *testing.T) serviceNode {
 // start passes it sockets as systemd does, and returns its API's address and a way to kill it.
 func (s serviceNode) start(t *testing.T, api string, sockets ...*os.File) (string, func()) {
 	node := exec.Command("/bin/sh", "-c", `LISTEN_PID=$$ exec "$0" node --json --api "$1"`, string(s.program), api)
-	node.Env = []string{"DRIFTWOOD_HOME=" + s.home, "DRIFTWOOD_RUN_DIR=" + filepath.Join(s.home, "run"), fmt.Sprint("LISTEN_FDS=", len(sockets))}
+	node.Env = []string{"HOME=" + filepath.Join(s.home, "account"), "DRIFTWOOD_HOME=" + s.home, "DRIFTWOOD_RUN_DIR=" + filepath.Join(s.home, "run"), fmt.Sprint("LISTEN_FDS=", len(sockets))}
 	node.Dir, node.ExtraFiles, node.Stderr = "/", sockets, t.Output()
 	node.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: listeningUser, Gid: listeningUser}}
 	output, _ := node.StdoutPipe()

@@ -162,6 +162,9 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit),
 		Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.LogLevel})),
 	}
+	if home, err := os.UserHomeDir(); err == nil {
+		config.SpareMountsFile = filepath.Join(home, ".local", "state", "driftwood", credential.ID.String()+".mounts")
+	}
 	for _, addr := range c.Join {
 		config.Join = append(config.Join, netip.AddrPort(addr))
 	}

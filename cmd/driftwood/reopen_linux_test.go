@@ -15,7 +15,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
-	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -179,7 +178,6 @@ func TestAReaderTakesItsCoursesAndEditionsAlongToALateDisk(t *testing.T) {
 func TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown(t *testing.T) {
 	m := members{T: t}
 	m.mount(t.TempDir(), t.TempDir())
-	known.Issue(t, "stays beneath the mount")
 	s, key := newServiceNode(t), blob.KeyOf([]byte("a copy"))
 	_, kill := s.start(t, "127.0.0.1:0")
 	kill()
@@ -188,10 +186,40 @@ func TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown(t *
 	disk := t.TempDir()
 	m.must(os.Chown(disk, listeningUser, listeningUser))
 	m.mount(disk, filepath.Join(s.home, "data"))
+	for range 2 { // a restart forgets nothing
+		addr, kill := s.start(t, "127.0.0.1:0")
+		if status := succeed(t, s.program, "", "status", "--json", "--api", addr); !strings.Contains(status, "mount the disk again while it runs") {
+			t.Fatal("it takes the copy beneath the mount for gone: ", status)
+		}
+		kill()
+	}
+	m.must(unix.Unmount(filepath.Join(s.home, "data"), 0))
 	addr, _ := s.start(t, "127.0.0.1:0")
-	status := succeed(t, s.program, "", "status", "--json", "--api", addr)
-	if _, err := os.Stat(file); err != nil && !strings.Contains(status, "vanished") {
-		t.Error("the copy stays beneath the mount")
+	m.mount(disk, filepath.Join(s.home, "data"))
+	localtest.Eventually(t, func() error {
+		if status := s.program.Run(t, "", "status", "--json", "--api", addr); status.Code != 0 || strings.Contains(status.Stdout, "vanished") {
+			return fmt.Errorf("after following its advice: %+v", status)
+		}
+		_, err := os.Stat(file)
+		return err
+	})
+}
+
+func TestANodeThatMayNotWriteBesideItsCredentialRemembersItsDiskAtHome(t *testing.T) {
+	t.Parallel()
+	m, s, disk := members{T: t}, newServiceNode(t), t.TempDir()
+	for _, dir := range []string{"data", "run", "account"} {
+		m.must(os.Mkdir(filepath.Join(s.home, dir), 0o700))
+		m.must(os.Chown(filepath.Join(s.home, dir), listeningUser, listeningUser))
+	}
+	m.must(errors.Join(os.Chown(disk, listeningUser, listeningUser), os.Chown(s.home, 0, 0), os.Chmod(s.home, 0o755)))
+	m.mount(disk, filepath.Join(s.home, "data"))
+	_, kill := s.start(t, "127.0.0.1:0")
+	kill()
+	m.must(unix.Unmount(filepath.Join(s.home, "data"), 0))
+	addr, _ := s.start(t, "127.0.0.1:0")
+	if status := succeed(t, s.program, "", "status", "--json", "--api", addr); !strings.Contains(status, "is not mounted") {
+		t.Error("it has forgotten its disk: ", status)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"math"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -39,9 +38,11 @@ type folder struct {
 	store *store.Store
 	cache *cache.Cache
 
-	diskless bool                  // it is only the mount point of the node's disk, so that nothing is known of the copies
-	isFirst  bool                  // the machine knows of no earlier run of this node
-	failure  atomic.Pointer[error] // of the latest check
+	diskless   bool                  // it is only the mount point of the node's disk, so that nothing is known of the copies
+	isFirst    bool                  // the machine knows of no earlier run of this node
+	mountsFile string                // Config.MountsFile, or its spare
+	covers     atomic.Bool           // it has a coversFile, so that any blob may have a copy beneath
+	failure    atomic.Pointer[error] // of the latest check
 
 	mu     sync.Mutex
 	claim  io.Closer
@@ -62,30 +63,6 @@ func openFolder(config Config) (*folder, error) {
 		})
 	}
 	return f, nil
-}
-
-// recallMounts finds out whether the folder lacks its disk, or else notes the disks that it has for the next start.
-func (f *folder) recallMounts(file string) error {
-	outside, err := vfs.OS(filepath.Dir(file))
-	if err != nil {
-		return err
-	}
-	name := filepath.Base(file)
-	_, unnoted := vfs.Identify(outside, name)
-	last, own := disk.ReadMounts(outside, name), disk.ReadMounts(f.fs, vfs.MountMark)
-	f.mount = f.mount.Expecting(last)
-	f.diskless = f.mount.Check() != nil
-	now := f.mount.Record()
-	if f.check() != nil || now == last && now == own && unnoted == nil {
-		return nil
-	}
-	err = vfs.WriteFile(outside, name, []byte(now))
-	if f.isFirst = err == nil && errors.Is(unnoted, fs.ErrNotExist); now != own {
-		err = errors.Join(err, vfs.WriteFile(f.fs, vfs.MountMark, []byte(now)))
-	} else if now == last { // no disk will be forgotten
-		return nil
-	}
-	return err
 }
 
 // isAnothers reports whether another process runs on a data folder.
@@ -125,6 +102,7 @@ func (f *folder) check() error {
 		err = cmp.Or(f.mount.Check(), err, vfs.ErrMoved)
 	}
 	if err == nil && !f.fs.Hangs() {
+		f.reviewCover()
 		err = f.keepLocked()
 	}
 	f.failure.Store(&err)

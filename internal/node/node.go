@@ -45,7 +45,8 @@ type Config struct {
 	// DataDir is made if need be.
 	DataDir string
 	// MountsFile, if set, is a file on another disk, in which the node remembers that it has run, and whether DataDir has a disk of its own.
-	MountsFile string
+	// SpareMountsFile, if set, takes its place where it cannot be written.
+	MountsFile, SpareMountsFile string
 	// RunDir is a folder that a reboot empties, and is made if need be. Without one, every start counts as a reboot.
 	RunDir string
 	// KernelLog is snapshot.KernelLog, or else empty.
@@ -143,8 +144,8 @@ func start(config Config, left legacy) (_ *Node, err error) {
 		return nil, fmt.Errorf("cannot use the data folder %s: %w (put that right, or choose another with --data)", config.DataDir, err)
 	}
 	if config.MountsFile != "" && config.Credential.MayStore {
-		if err := n.folder.recallMounts(config.MountsFile); err != nil {
-			n.log.Info("cannot note that the data folder has a disk of its own, so never start this node without that", "err", err)
+		if err := n.folder.recallMounts(config, left.folder != nil); err != nil {
+			n.log.Warn("cannot note that the data folder has a disk of its own, so never start this node without that", "err", err)
 		}
 	}
 	if err := left.handOver(n.folder); err != nil {
@@ -229,7 +230,7 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 	n.core.Storage.Health.RecallLabs(remembered.Labs)
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
-	n.core.Storage.Blobs.Fetcher.IsAway = func(key blob.Key) bool { return n.folder.diskless || n.shelf.IsAway(key) }
+	n.core.Storage.Blobs.Fetcher.IsAway = func(key blob.Key) bool { return n.folder.diskless || n.folder.covers.Load() || n.shelf.IsAway(key) }
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.core.Storage.Restore)
 	if err != nil {

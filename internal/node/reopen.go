@@ -119,6 +119,10 @@ func (l legacy) handOver(to *folder) error {
 		_, cached := l.folder.cache.Usage()
 		errs = append(errs, from.Do(func() error { return l.folder.cache.Yield(cached) }))
 	}
+	if covered && l.folder.diskless { // so it was the mount point of this very disk
+		errs = append(errs, vfs.RemoveIfThere(to.fs, coversFile))
+		to.reviewCover()
+	}
 	if covered && l.standing.HasVotes {
 		errs = append(errs, journal.Move(from, to.fs, journalFile))
 	}

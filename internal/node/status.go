@@ -149,7 +149,7 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	}
 	const unmounted = "the disk of %s is not mounted, so this node takes no copies: mount it; if it is gone for good, mount another, or delete %s and restart the node"
 	if err := n.folder.lost(); err == vfs.ErrUnmounted {
-		add("disk", unmounted, "the data folder", n.config.MountsFile)
+		add("disk", unmounted, "the data folder", n.folder.mountsFile)
 	} else if n.folder.store.IsUnmounted() && !n.shelf.Writable() {
 		add("disk", unmounted, "the store", filepath.Join(n.config.DataDir, store.MountsFile))
 	} else if err != nil {
@@ -167,6 +167,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	}
 	if files := n.folder.store.Stranded(); files > 0 {
 		add("vanished", "%d copies have yet to come from the former data folder, which only this process may be able to read: do not kill it, and see that the store has room and takes writes", files)
+	} else if n.folder.covers.Load() {
+		add("vanished", "a new disk covers the former data folder, whose copies this account can neither read nor take down: stop the node, unmount the disk, "+
+			"start the node, and mount the disk again while it runs; if nothing lies beneath, delete %s", filepath.Join(n.config.DataDir, coversFile))
 	} else if files := n.folder.store.Unaccounted(); files > 0 {
 		add("vanished", "%d copies have gone from the store, and a drain waits until three other machines are found to have each: if `driftwood health` misses blobs, "+
 			"mount this machine's disk or put the files back (after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT); "+

@@ -12,7 +12,6 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/outage"
@@ -296,13 +295,27 @@ func TestANodeWhoseCredentialsFolderIsReadOnlyRemembersItsDisk(t *testing.T) {
 		t.Skip("needs the right to mount: ", err)
 	}
 	defer unix.Unmount(settings, unix.MNT_DETACH)
-	known.Issue(t, "it has forgotten its disk")
 	f := newFleet(t)
 	config := f.config()
 	config.Disk, config.DataDir, config.MountsFile = nil, t.TempDir(), filepath.Join(settings, "mounts")
+	config.SpareMountsFile = filepath.Join(t.TempDir(), "state", "mounts")
 	f.must(unix.Mount(t.TempDir(), config.DataDir, "", unix.MS_BIND, ""))
 	f.must(f.start(config).Close(), unix.Unmount(config.DataDir, unix.MNT_DETACH))
 	if !troubled(f.start(config), "disk") {
 		t.Error("it has forgotten its disk")
+	}
+}
+
+func TestANodeThatCoversItsFormerFolderCallsNoBlobLostUntilItIsToldThatNothingLiesThere(t *testing.T) {
+	f := newFleet(t)
+	n := f.start(f.config())
+	isAway := n.core.Storage.Blobs.Fetcher.IsAway
+	f.must(vfs.WriteFile(n.folder.fs, coversFile, nil))
+	n.folder.covers.Store(true)
+	if f.must(n.folder.check()); !isAway(blob.Key{}) {
+		t.Error("it says that it has no copy")
+	}
+	if f.must(n.folder.fs.Remove(coversFile), n.folder.check()); isAway(blob.Key{}) || troubled(n, "vanished") {
+		t.Error("it still waits for the folder")
 	}
 }

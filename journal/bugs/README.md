@@ -109,7 +109,7 @@
 - [A disk that was mounted over another was mishandled](a-replaced-disk-was-called-unmounted.md)
 - [A snapshot that the kernel reported passed for a pause (open for plain accounts)](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
-- [A restart forgot that a volume was missing (open with a read-only credential)](a-restart-forgets-a-missing-volume.md)
+- [A restart forgot that a volume was missing](a-restart-forgets-a-missing-volume.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
 - [A restore of every disk undid orders](a-restore-of-every-disk-undid-orders.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
@@ -135,7 +135,7 @@
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
 - [Through a stale node, `fetch` and rclone deleted a newer edition's files](a-stale-node-deleted-newer-files.md)
 - [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
-- [A node that ended just after a late mount left copies beneath it (open without root)](a-stop-left-copies-beneath-a-mount.md)
+- [A node that ended just after a late mount left copies beneath it](a-stop-left-copies-beneath-a-mount.md)
 - [A fresh disk at `store/` was called foreign, and a link there got an obscure error](a-store-on-another-disk-was-refused.md)
 - [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
 - [A storm counted the room of laptops that are no keepers](a-storm-counted-the-room-of-laptops.md)
@@ -179,7 +179,7 @@
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
 - [An offline follower continued a newer edition's file with its own](an-offline-follower-continues-a-newer-edition.md)
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
-- [An old list of members passed for the original (open for a folder that has served)](an-old-list-of-members-passed-for-the-original.md)
+- [An old list of members passed for the original](an-old-list-of-members-passed-for-the-original.md)
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
 - [An old write-off undid a withdrawal (open once all keepers are replaced)](an-old-write-off-undid-a-withdrawal.md)
 - [An older fetch undid a newer one](an-older-fetch-undid-a-newer-one.md)
@@ -415,6 +415,7 @@
 - [The package's unit had three lines of a template](the-packages-unit-was-still-a-template.md)
 - [The page let in a name of another case](the-page-let-in-another-case.md)
 - [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)
+- [Version 0.3.0 destroyed the journals of later versions](the-release-destroyed-newer-journals.md)
 - [The ring behind busy uplinks](the-ring-behind-busy-uplinks.md)
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)

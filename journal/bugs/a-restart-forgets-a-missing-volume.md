@@ -1,4 +1,4 @@
-# A restart forgot that a volume was missing (open with a read-only credential)
+# A restart forgot that a volume was missing
 
 **How it showed.** An independent test restarted four labs whose disks had dropped off. They took puts on the bare mount points, `health` was content, and the next boot hid those copies.
 By reading, such holders also let a get say "lost", past which a publisher signs.
@@ -13,6 +13,6 @@ The lists of keys that a node left on the mount point, in the run folder and in 
 
 **Cost.** A restart no longer gives up a disk, nor one that was mounted by mistake. One more `statx` for each copy on a volume at `store/`, not measured.
 
-**Limits.** Only Linux tells. If the credential's folder is read-only, a restart forgets the data folder's disk, and the log says so: `TestANodeWhoseCredentialsFolderIsReadOnlyRemembersItsDisk` is marked. No other place outlasts a reboot without the disk. Btrfs and old kernels were not run: a test reads their tables.
+**Limits.** Only Linux tells. If the credential's folder is read-only, the count is kept in the account's `~/.local/state/driftwood`: `TestANodeWhoseCredentialsFolderIsReadOnlyRemembersItsDisk` and `TestANodeThatMayNotWriteBesideItsCredentialRemembersItsDiskAtHome`. A process that can write to neither has nothing that outlasts a reboot without the disk, and warns at its start. Btrfs and old kernels were not run: a test reads their tables.
 
 **Tests.** `TestANodeThatIsRestartedWithoutItsVolumeStillMissesIt`, `TestANodeThatStartsWithoutItsDiskTakesNoPutAndMayNotBeWiped`, `TestAFolderThatWasMovedOffItsDiskDoesWithoutIt` and `TestDisksAreCountedByTheFoldersThatTheyShow`.

@@ -1,4 +1,4 @@
-# A node that ended just after a late mount left copies beneath it (open without root)
+# A node that ended just after a late mount left copies beneath it
 
 **How it showed.** An independent test of the fix for [late mounts](a-disk-that-was-mounted-late.md) mounted four labs' disks, and restarted the nodes while they copied. Up to 267 of 400 acknowledged blobs got 503, and nothing said where they were.
 
@@ -12,8 +12,11 @@ The keys that it lacks are in its log before the first is copied. It reports `va
 **After a kill,** a process with the right to mount looks beneath at its start. One thread takes a private copy of the mounts, and unmounts them there one by one. Folders of another network, or of a node that runs, are left alone.
 A covered volume that has copies stays busy while the node runs.
 
-**Open.** The kernel shows nothing beneath a mount to the service, which has no such right. Since [a node takes no copy without its disk](a-restart-forgets-a-missing-volume.md), this now takes a disk that it has never had.
-Its unit could give it a view, by `BindPaths=` with `norbind`. That was not tried, since the test machine does not boot with systemd. Followed courses are not fetched from beneath after a kill.
+**Without that right** the kernel shows nothing beneath a mount, by design: a user namespace locks the mounts that it inherits, and opening by handle takes a capability. So no such process can fetch or erase those files by itself.
+It used to take the new disk for an emptied one, said nothing, and let its blobs be called lost. Now the count beside the credential also notes a folder with no disk. If the count has grown and the folder has no journal, the node writes `covers` there.
+While that file exists it reports `vanished`, and answers for every blob that its copy may be out of reach. The advice is to unmount, start the node and mount again, after which it fetches the copies and deletes the file.
+
+**Limits.** Until the operator has done that, takedowns do not reach beneath, and no blob among its neighbours is called lost. A disk that has a journal of its own is taken for the folder's copy. Followed courses are not fetched from beneath after a kill.
 
 **Tests.** `TestANodeThatIsStoppedJustAfterAMountBringsItsCopiesAlong`, `TestTheNextProcessKnowsWhichCopiesWereNotRescued`, `TestANodeThatIsKilledJustAfterAMountFindsItsCopies` and `TestOnlyANodesOwnCopiesAreFetchedFromBeneathAMount`.
-`TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown` is marked.
+`TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown` follows the advice on a real process. `TestANodeThatCoversItsFormerFolderCallsNoBlobLostUntilItIsToldThatNothingLiesThere` has the verdict.

@@ -48,16 +48,30 @@ func (m Mount) Record() string {
 	if m.disks <= 0 {
 		return ""
 	}
-	return fmt.Sprintln(m.disks, m.path)
+	return m.FullRecord()
 }
+
+// FullRecord also tells of a directory that has no disk.
+func (m Mount) FullRecord() string { return fmt.Sprintln(m.disks, m.path) }
 
 // Expecting returns a Mount that also needs the disks of an earlier Record of the same path.
 func (m Mount) Expecting(record string) Mount {
-	number, path, _ := strings.Cut(record, " ")
-	if disks, err := strconv.Atoi(number); err == nil && path == m.path+"\n" && disks > m.disks && !m.shows(record) {
+	if disks, ok := m.disksIn(record); ok && disks > m.disks && !m.shows(record) {
 		m.disks, m.named = disks, ""
 	}
 	return m
+}
+
+// Exceeds reports whether m has more disks than an earlier FullRecord of the same path.
+func (m Mount) Exceeds(record string) bool {
+	disks, ok := m.disksIn(record)
+	return ok && m.disks > disks
+}
+
+func (m Mount) disksIn(record string) (disks int, ok bool) {
+	number, path, _ := strings.Cut(record, " ")
+	disks, err := strconv.Atoi(number)
+	return disks, err == nil && path == m.path+"\n"
 }
 
 func (m Mount) shows(record string) bool {
