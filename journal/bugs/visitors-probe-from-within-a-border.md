@@ -15,4 +15,6 @@ A guest must pass the same test before it joins. Silence still makes no guest. N
 **Tests.** `TestVisitorsPutNoLaptopBehindABorderOnTheRing` had 13 of 40 laptops on the ring, and has none (simulated). Storms from seed 100,000,000 on can have border firewalls and visitors.
 
 **Still open.** If every campus that a node asks has a visitor within its border, those can keep each other on the ring. That is likely only where there are two campuses. The storms found it, and `TestVisitorsBetweenTwoCampusesPutNoLaptopOnTheRing` is its marked test.
-Until it is mended, a storm's calm does not judge such laptops. A fix could have a member of so small a network be reached by two machines of each campus.
+Until it is mended, a storm's calm does not judge such laptops. A member of so small a network could be made to hear from two machines of each campus.
+
+**That was tried, and failed.** It left 16 of 40 laptops on the ring, since a node asks anew after each miss until it finds a visitor. Letting one probe make up for only one miss, and asking for the second probes 15 s later, left up to 8, and some on 30 simulated seeds of 40. The share of visitors among the members rises as the others leave. Neither change was kept.

@@ -14,7 +14,7 @@ import (
 func (f *Follower) Proofs(label blob.Label) map[blob.Key][]byte {
 	proofs := map[blob.Key][]byte{}
 	for _, c := range f.all() {
-		if c.isWithdrawn() {
+		if !c.mayName() {
 			continue
 		}
 		for text, proof := range c.snapshot().Whole.Proofs {
@@ -33,9 +33,6 @@ func (c *followed) keepNotes(ctx context.Context, e edition, p *plan) map[string
 		return nil
 	}
 	proofs := map[string][]byte{}
-	if e.is(c.snapshot().Whole) && c.isWithdrawn() {
-		return nil
-	}
 	for _, note := range names.NotesOf(c.Names.Self.Network, e.Kept) {
 		key := blob.NoteKey(note)
 		if course.CheckKey(ctx, c.Store, key) != nil || p.need(key, 0) != nil || p.put(key, note) != nil {
@@ -50,29 +47,26 @@ func (c *followed) keepNotes(ctx context.Context, e edition, p *plan) map[string
 	return proofs
 }
 
-// Sighted implements names.Follower. Only a quorum can lead back to an older record.
+// Sighted implements names.Follower.
 func (f *Follower) Sighted(found names.Resolved) {
 	if c := f.named(found.Name.String()); c != nil {
-		c.change(func() {
-			if found.Confirmed || found.Number >= c.newest.Number {
-				c.newest = found
-			}
-		})
+		c.sight(found)
 	}
 }
 
-// isWithdrawn reports whether this node has seen that the name may no longer lead to the whole edition.
-func (c *followed) isWithdrawn() bool {
+// sight takes note of a record. Only a quorum can lead back to an older one.
+func (c *followed) sight(found names.Resolved) {
+	c.change(func() {
+		if found.Confirmed || found.Number >= c.newest.Number {
+			c.newest = found
+		}
+	})
+}
+
+// mayName reports whether the newest record that this node knows of lets the name lead to the whole edition.
+func (c *followed) mayName() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	whole := names.Edition{Key: c.saved.Whole.Key, Number: c.saved.Whole.Number}
-	return c.newest.Number > 0 && (c.newest.IsWithdrawal() || c.newest.Withdraws(whole))
-}
-
-// dropProofs keeps a withdrawn edition from being named to others after a restart.
-func (c *followed) dropProofs() {
-	if c.isWithdrawn() && c.snapshot().Whole.Proofs != nil {
-		c.change(func() { c.saved.Whole.Proofs = nil })
-		_ = c.snapshot().saveTo(c.shelf) // or else a restart learns of the withdrawal again
-	}
+	return c.newest.Number > 0 && !c.newest.IsWithdrawal() && !c.newest.Withdraws(whole)
 }

@@ -81,7 +81,7 @@ type followed struct {
 
 	mu         sync.Mutex
 	saved      saved
-	newest     names.Resolved // that a lookup has found since the start
+	newest     names.Resolved // that this node remembers, or that a lookup has found
 	confirmed  bool           // the last lookup has proved that Wanted is the newest
 	requested  chore          // of the next round
 	state      client.FollowState

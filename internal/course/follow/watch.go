@@ -27,6 +27,9 @@ func pauseAfter(age time.Duration) time.Duration {
 // watch runs the rounds of a course.
 func (c *followed) watch(ctx context.Context) {
 	defer close(c.stopped)
+	if name, err := names.Parse(c.shelf.Name()); err == nil {
+		c.sight(c.Names.Remembered(ctx, name))
+	}
 	var recounted, failingSince time.Time
 	for ctx.Err() == nil {
 		work := c.nextChore(recounted)
@@ -83,7 +86,6 @@ func (c *followed) round(ctx context.Context, work chore) error {
 		}
 	}
 	unfound := c.lookUp(ctx)
-	c.dropProofs()
 	if unfound != nil && !c.snapshot().Wanted.exists() { // with no network, what is whole stays so
 		return unfound
 	}

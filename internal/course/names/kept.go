@@ -67,6 +67,16 @@ func (g *Registry) Peek(ctx context.Context, asked Name) (Resolved, []byte, erro
 	return found.resolved(found.newest), found.newest.proof(), err
 }
 
+// Remembered returns the newest record of a course that this node has served or kept. Every withdrawal that a lookup
+// has found counts as served. It asks no other node, and returns the zero Resolved if the disk cannot tell.
+func (g *Registry) Remembered(ctx context.Context, name Name) Resolved {
+	served, err := g.recall(ctx, servedSlot(name))
+	if err != nil {
+		return Resolved{}
+	}
+	return join(served, g.kept(ctx, name)).resolved(false)
+}
+
 // kept returns the record of a course's whole edition, unless it has been taken down.
 func (g *Registry) kept(ctx context.Context, name Name) record {
 	r := parseProof(g.Self.Network, g.Follower.Kept(name).Record)

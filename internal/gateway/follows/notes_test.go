@@ -1,11 +1,14 @@
 package follows_test
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/disk/vfs"
 )
@@ -64,5 +67,44 @@ func TestALabMachineNamesNoWithdrawnEditionWhileItLacksTheNext(t *testing.T) {
 			t.Fatal(err)
 		}
 		demandClaims(0)
+	})
+}
+
+func TestALabMachineThatRestartsKnowsAWithdrawalThatOnlyItsUserSaw(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		claims := blob.LabelFor(blob.ExclusivePrefix + "course/algebra")
+		l := newLaptop(t, vfs.NewMem(1<<30))
+		l.publish(l.network.AddSmallFile("exam", "with answers"))
+		l.follow("algebra")
+		time.Sleep(time.Hour)
+		claimsAfterARestart := func() int {
+			l.network.Before(func(coursetest.Call) error {
+				time.Sleep(5 * time.Second)
+				return client.ErrRetryLater
+			})
+			l.restart(l.disk)
+			time.Sleep(time.Second)
+			return len(l.follower.Proofs(claims))
+		}
+		if got := claimsAfterARestart(); got != 1 {
+			t.Fatalf("cut off, it has %d claims", got)
+		}
+		video := l.network.AddSmallFile("video", "a long one")
+		l.network.Before(func(call coursetest.Call) error {
+			if call.Key == video.Key {
+				time.Sleep(time.Hour)
+			}
+			return nil
+		})
+		l.publish(video)
+		time.Sleep(15 * time.Minute) // the follower is fetching that, and looks for nothing newer
+		if _, err := l.lecturer.Withdraw(t.Context(), names.Name{Title: "algebra"}, nil); err != nil {
+			t.Fatal(err)
+		}
+		l.isRefused("algebra/exam", http.StatusGone)
+		if claimsAfterARestart() > 0 {
+			t.Error("it names the course again")
+		}
+		time.Sleep(time.Minute)
 	})
 }
