@@ -1,7 +1,9 @@
 package overlay_test
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +44,35 @@ func TestAHintFromASecondAddressDrawsNoHint(t *testing.T) {
 }
 
 func TestLaptopsThatOnlyTheirOwnCampusCanDialAreGuests(t *testing.T) { behindBorders(t, 3, false) }
+
+func TestACampusWhoseProbesCannotGetOutMakesNoGuestsOfOthers(t *testing.T) {
+	for _, campuses := range []int{2, 3} {
+		t.Run(fmt.Sprint(campuses), func(t *testing.T) {
+			w := newWorld(t, 1, 0)
+			var labs []*fleet.Node
+			for i := range 4 * campuses {
+				n := w.NewMember()
+				n.Host.Campus, n.Host.OnePort = i/4, i/4 == campuses-1
+				if labs = append(labs, n); i == 0 {
+					w.Start(n, nil, nil)
+				} else {
+					w.join(n)
+				}
+				w.Run(time.Second)
+			}
+			for range 15 * 60 { // each member tests itself again meanwhile
+				w.Run(time.Second)
+				if slices.ContainsFunc(labs, func(n *fleet.Node) bool { return n.Overlay.Guest() }) {
+					t.Fatal("a lab that all can dial is a guest")
+				}
+			}
+			laptop := w.NewMember()
+			laptop.Host.Campus, laptop.Host.Firewall = 0, new(network.Firewall)
+			w.join(laptop)
+			w.within(30*time.Second, "a laptop behind a NAT is a guest", laptop.Overlay.Guest)
+		})
+	}
+}
 
 func TestVisitorsPutNoLaptopBehindABorderOnTheRing(t *testing.T) {
 	behindBorders(t, 3, true)

@@ -148,6 +148,10 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		if !m.Refused || m.Kind == gossip.DialSent || m.Standing == gossip.Untested {
 			o.reach.Receive(now, &m)
 		}
+	case gossip.DialCheck, gossip.DialChecked:
+		if !m.Refused || m.Kind == gossip.DialChecked {
+			o.reach.Receive(now, &m)
+		}
 	default:
 		o.table.Receive(now, &m)
 	}

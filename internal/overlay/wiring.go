@@ -78,9 +78,8 @@ func (w *wiring) Keeper() (peer.Contact, bool) {
 
 func (w *wiring) Owns(addr netip.AddrPort) bool { return w.owns == nil || w.owns(addr) }
 
-func (w *wiring) Third(outside peer.Campus) (peer.Contact, bool) {
-	d, ok := (*Overlay)(w).preferMember(func(p peer.Info) bool { return p.Campus != outside })
-	return d.Contact, ok
+func (w *wiring) Third(outside peer.Campus) (peer.Info, bool) {
+	return (*Overlay)(w).preferMember(func(p peer.Info) bool { return p.Campus != outside })
 }
 
 func (w *wiring) SendProbe(to netip.AddrPort, datagram []byte) { w.sendProbe(to, datagram) }

@@ -4,8 +4,9 @@
 
 **Cause.** A follower stopped naming its whole edition only if the entire course was withdrawn.
 
-**Fix.** Every lookup tells the follower of the newest record, and the follower names no edition which that withdraws. So a reader's lookup counts too, while the follower is busy fetching. Its next round erases the proofs from the disk.
+**Fix.** Every lookup tells the follower of the newest record, and the follower names no edition which that withdraws. So a reader's lookup counts too, while the follower is busy fetching.
+At first its next round erased the proofs from the disk, so a restart before that named the edition again. Now a follower begins with the newest record that the node remembers, which has every withdrawal that it has seen.
 
 **Cost.** Until the lab has the next edition, its cut-off campus gets 503 for that name.
 
-**Test.** `TestALabMachineNamesNoWithdrawnEditionWhileItLacksTheNext`.
+**Test.** `TestALabMachineNamesNoWithdrawnEditionWhileItLacksTheNext`, and `TestALabMachineThatRestartsKnowsAWithdrawalThatOnlyItsUserSaw`. Both failed before.

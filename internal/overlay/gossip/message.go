@@ -42,6 +42,8 @@ const (
 	// Nor have these.
 	CopyNews
 	Notice
+	DialCheck
+	DialChecked
 
 	Kinds // how many there are
 )

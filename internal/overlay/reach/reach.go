@@ -56,7 +56,7 @@ type Host interface {
 	// Owns reports whether the link answers calls to an address.
 	Owns(netip.AddrPort) bool
 	// Third picks a live member to send a probe for somebody else: one outside that node's campus, if it knows any.
-	Third(outside peer.Campus) (peer.Contact, bool)
+	Third(outside peer.Campus) (peer.Info, bool)
 	// SendProbe sends from the second socket.
 	SendProbe(to netip.AddrPort, datagram []byte)
 	// Judged gives the outcome of each test. For a member, addr is where the probe reached it.
@@ -68,6 +68,7 @@ type Tester struct {
 	port    *gossip.Port
 	host    Host
 	relayed []relayed // others' tests
+	outlet  outlet
 
 	reachedAt    netip.AddrPort
 	reachedBy    []peer.Info // there, each from another campus, since it was last a guest
@@ -189,6 +190,7 @@ func (t *Tester) ask(now peer.Time) {
 func (t *Tester) AskAlso(now peer.Time, helper peer.Contact) {
 	if t.unconfirmed > 0 {
 		e := errand{nonce: t.nonce, alone: t.stage == byCampuses || t.unconfirmed > lonelyAfter && t.port.Rand.IntN(2) == 0}
+		e.first = t.evidence == 0 && t.port.Standing != gossip.Guest
 		t.port.Send(now, helper, gossip.DialAsk, e.write)
 	}
 }
@@ -221,14 +223,17 @@ func (t *Tester) conclude(now peer.Time, standing gossip.Standing, addr netip.Ad
 // IsProbe reports whether a datagram is a probe.
 func IsProbe(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == probeMark }
 
-// ReceiveProbe takes a datagram from anybody. Only one with the test's secret nonce has any effect.
+// ReceiveProbe takes a datagram from anybody. Only one with the test's secret nonce counts for the test.
 // The helper knows the nonce, and may be any member. So the address must be one that the link vouches for, and
 // a guest wants a second opinion: its firewall lets in a probe that the helper sends from its usual port.
 func (t *Tester) ReceiveProbe(now peer.Time, datagram []byte) {
 	r := wire.NewReader(datagram)
 	mark, nonce, addr := r.U8(), r.U64(), r.Addr()
 	switch {
-	case !r.OK() || mark != probeMark || t.nonce == 0 || nonce != t.nonce || !gossip.Dialable(addr) || !t.host.Owns(addr):
+	case !r.OK() || mark != probeMark:
+	case t.nonce == 0 || nonce != t.nonce:
+		t.outlet.noteStray(nonce)
+	case !gossip.Dialable(addr) || !t.host.Owns(addr):
 	case t.port.Standing == gossip.Guest && t.stage == byAnybody:
 		t.repeat(now, byKeepers)
 	case t.stage == byCampuses:

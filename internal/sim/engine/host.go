@@ -30,6 +30,7 @@ type Host struct {
 	Campus   int
 	Side     int               // for Engine.Blocked to use as it likes
 	Firewall *network.Firewall // nil for none
+	OnePort  bool              // its campus lets out nothing from the second socket
 	Bytes    uint64            // IP bytes sent plus received
 
 	engine  *Engine
@@ -106,6 +107,9 @@ func (h *Host) send(port uint16, to netip.AddrPort, datagram []byte) {
 	e := h.engine
 	receiver := e.HostAt(to)
 	if receiver == nil || len(datagram) == 0 || e.Blocked != nil && e.Blocked(h, receiver) {
+		return
+	}
+	if h.OnePort && port == sparePort && receiver.Campus != h.Campus {
 		return
 	}
 	if delay, arrives := e.Network.Carry(h.Campus, receiver.Campus, h.shard.random); arrives {
