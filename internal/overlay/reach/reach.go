@@ -88,7 +88,7 @@ type currentTest struct {
 	witness     ring.ID
 	seconded    bool // the evidence is from more than one helper
 	stage       stage
-	asked       peer.Info // last, for a probe of its own
+	asked       map[uint64]peer.Info // for probes of their own, by a nonce each, since one may come after the next was asked for
 }
 
 // A stage says who helps. Each but the first repeats a test that was passed.
@@ -181,26 +181,35 @@ func (t *Tester) ask(now peer.Time) {
 	}
 	t.unconfirmed++
 	t.nextAt = now + min(askPatience*time.Duration(1+t.unconfirmed/lonelyAfter), t.port.Round)
-	if helper, ok := t.helper(); ok {
-		t.AskAlso(now, helper)
+	if t.stage != byCampuses {
+		if helper, ok := t.helper(); ok {
+			t.AskAlso(now, helper)
+		}
+	} else if prober, ok := t.host.Prober(t.reachedBy); ok {
+		nonce := t.nonce + 2*uint64(len(t.asked))
+		t.asked[nonce] = prober
+		t.request(now, prober.Contact, errand{nonce: nonce, alone: true})
 	}
 }
 
 // AskAlso sends the request that is under way to one more helper.
 func (t *Tester) AskAlso(now peer.Time, helper peer.Contact) {
-	if t.unconfirmed > 0 {
-		e := errand{nonce: t.nonce, alone: t.stage == byCampuses || t.unconfirmed > lonelyAfter && t.port.Rand.IntN(2) == 0}
-		e.first = t.evidence == 0 && t.port.Standing != gossip.Guest
-		t.port.Send(now, helper, gossip.DialAsk, e.write)
+	if t.unconfirmed > 0 && t.stage != byCampuses {
+		t.request(now, helper, errand{nonce: t.nonce, alone: t.unconfirmed > lonelyAfter && t.port.Rand.IntN(2) == 0})
 	}
 }
 
+func (t *Tester) request(now peer.Time, helper peer.Contact, e errand) {
+	e.first = t.evidence == 0 && t.port.Standing != gossip.Guest
+	t.port.Send(now, helper, gossip.DialAsk, e.write)
+}
+
+func (t *currentTest) has(nonce uint64) bool {
+	_, isProbers := t.asked[nonce]
+	return isProbers || t.nonce != 0 && nonce == t.nonce
+}
+
 func (t *Tester) helper() (peer.Contact, bool) {
-	if t.stage == byCampuses {
-		prober, ok := t.host.Prober(t.reachedBy)
-		t.asked = prober
-		return prober.Contact, ok
-	}
 	if t.stage == byKeepers && t.unconfirmed <= lonelyAfter {
 		if keeper, ok := t.host.Keeper(); ok {
 			return keeper, true
@@ -231,13 +240,13 @@ func (t *Tester) ReceiveProbe(now peer.Time, datagram []byte) {
 	mark, nonce, addr := r.U8(), r.U64(), r.Addr()
 	switch {
 	case !r.OK() || mark != probeMark:
-	case t.nonce == 0 || nonce != t.nonce:
+	case !t.has(nonce):
 		t.outlet.noteStray(nonce)
 	case !gossip.Dialable(addr) || !t.host.Owns(addr):
 	case t.port.Standing == gossip.Guest && t.stage == byAnybody:
 		t.repeat(now, byKeepers)
 	case t.stage == byCampuses:
-		if t.reachedBy = append(t.reachedBy, t.asked); !t.crossCheck(now) {
+		if t.reachedBy = append(t.reachedBy, t.asked[nonce]); !t.crossCheck(now) {
 			t.conclude(now, gossip.Member, t.reachedAt)
 		}
 	default:
@@ -265,13 +274,13 @@ func (t *Tester) crossCheck(now peer.Time) bool {
 }
 
 func (t *Tester) repeat(now peer.Time, by stage) {
-	t.currentTest = currentTest{stage: by}
+	t.currentTest = currentTest{stage: by, asked: map[uint64]peer.Info{}}
 	t.ask(now)
 	t.port.WakeAt(t.nextAt)
 }
 
 func (t *Tester) confirmed(now peer.Time, m *gossip.Message, e *errand) {
-	if t.nonce == 0 || e.nonce != t.nonce || t.unconfirmed == 0 {
+	if !t.has(e.nonce) || t.unconfirmed == 0 {
 		return
 	}
 	t.seconded = t.seconded || t.evidence > 0 && m.From.ID != t.witness

@@ -3,7 +3,9 @@ package reach
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -22,6 +24,8 @@ type subject struct {
 	*Tester
 	asked    peer.Contact
 	verdicts []netip.AddrPort
+	probers  []peer.Info // each is picked once
+	nonces   []uint64    // of its requests
 }
 
 func newSubject(standing gossip.Standing) *subject {
@@ -36,14 +40,24 @@ func (s *subject) Helper() (peer.Contact, bool)  { return reader, true }
 func (s *subject) Keeper() (peer.Contact, bool)  { return keeper, true }
 func (s *subject) Owns(addr netip.AddrPort) bool { return addr == home }
 
-func (s *subject) Prober([]peer.Info) (peer.Info, bool) { return peer.Info{}, false }
+func (s *subject) Prober([]peer.Info) (peer.Info, bool) {
+	if len(s.probers) == 0 {
+		return peer.Info{}, false
+	}
+	next := s.probers[0]
+	s.probers = s.probers[1:]
+	return next, true
+}
 
 func (s *subject) Judged(_ peer.Time, _ gossip.Standing, addr netip.AddrPort) {
 	s.verdicts = append(s.verdicts, addr)
 }
 
-func (s *subject) Send(_ peer.Time, to peer.Contact, _ []byte) int {
-	s.asked = to
+func (s *subject) Send(_ peer.Time, to peer.Contact, message []byte) int {
+	var m gossip.Message
+	s.port.Open(0, peer.Identity{Contact: to}, message, &m)
+	e, _ := readErrand(&m.Body)
+	s.asked, s.nonces = to, append(s.nonces, e.nonce)
 	return 0
 }
 
@@ -83,5 +97,17 @@ func TestAMemberInDoubtAsksAKeeper(t *testing.T) {
 	s.Doubt(0)
 	if s.Tick(0); s.asked != keeper {
 		t.Errorf("it last asked %v", s.asked)
+	}
+}
+
+func TestALateProbeCountsForTheCampusThatSentIt(t *testing.T) {
+	s := newSubject(gossip.Member)
+	s.probed(s.nonce, home)
+	inside, outside := peer.Info{Contact: keeper, Campus: 1}, peer.Info{Contact: reader, Campus: 2}
+	s.probers, s.nonces, s.port.Round = []peer.Info{inside, inside, outside}, nil, time.Second
+	s.Tick(time.Second)
+	s.Tick(time.Second + askPatience)
+	if s.probed(s.nonces[0], home); len(s.nonces) != 2 || !slices.Equal(s.reachedBy, []peer.Info{inside}) {
+		t.Errorf("after %d requests it was reached by %v", len(s.nonces), s.reachedBy)
 	}
 }
