@@ -50,3 +50,6 @@ Only once that is acknowledged does it leave the request out. After any failure 
 **Cost,** reckoned. A look-up for each new object, and a download of each one that is pushed again.
 
 **Tests.** `TestAnObjectThatIsStoredIsNotAskedFor` failed without the fix. `TestAnObjectIsAskedForUnlessItsPutIsAcknowledged` guards the other side.
+
+**On a slow link that still failed.** An independent test of the clients pushed such a clone at 4 Mbit/s, and git called large objects missing. The node read each only once, and took a passing 503 for a reason to ask the client. A push now tries again by the same rule as a pull, so a batch can wait four minutes for an object that is out of reach. `TestABatchRidesOutALinkThatDropsDuringItsProofs` failed without that.
+The tester also measured the download: a second push of 144 MB took 134 s at 5 Mbit/s, where 83ccac27 took 3 s.

@@ -22,6 +22,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/lfs"
+	"driftwood/internal/member"
 )
 
 // listener hears only what is flushed.
@@ -111,6 +112,15 @@ func TestManyBatchesAtOnceMakeFewCalls(t *testing.T) {
 }
 
 func TestABatchRidesOutALinkThatDropsDuringItsProofs(t *testing.T) {
+	if got := batchAcrossADrop(t, "download"); !strings.Contains(got, "href") {
+		t.Errorf("a pull gets %s", got)
+	}
+	if got := batchAcrossADrop(t, "upload"); strings.Contains(got, "href") || !strings.Contains(got, "oid") {
+		t.Errorf("a push gets %s", got)
+	}
+}
+
+func batchAcrossADrop(t *testing.T, operation string) (text string) {
 	synctest.Test(t, func(t *testing.T) {
 		store, data := coursetest.NewStore(), coursetest.Random(1, 5<<20)
 		file, back := store.AddFile(data, data[:3<<20], data[3<<20:]), time.Now().Add(3*time.Minute)
@@ -121,13 +131,14 @@ func TestABatchRidesOutALinkThatDropsDuringItsProofs(t *testing.T) {
 			}
 			return nil
 		})
-		server, answer := api.New(nil, ""), httptest.NewRecorder()
-		lfs.Register(server, files.NewCourses(names.Config{Store: store}))
-		request := httptest.NewRequest("POST", "http://localhost/lfs/objects/batch", strings.NewReader(fmt.Sprintf(`{"operation":"download","objects":[{"oid":"%s","size":%d}]}`, file.Sum, file.Size)))
+		server, answer := api.New(nil, "token"), httptest.NewRecorder()
+		lfs.Register(server, files.NewCourses(names.Config{Store: store, Self: member.Credential{Certificate: member.Certificate{Terms: member.Terms{MayPublish: true}}}}))
+		request := httptest.NewRequest("POST", "http://localhost/lfs/objects/batch", strings.NewReader(fmt.Sprintf(`{"operation":%q,"objects":[{"oid":"%s","size":%d}]}`, operation, file.Sum, file.Size)))
 		request.RemoteAddr = "127.0.0.1:1"
-		if server.ServeHTTP(answer, request); !strings.Contains(answer.Body.String(), "href") {
-			t.Errorf("got %s", answer.Body)
-		}
+		request.Header.Set("Authorization", "Bearer token")
+		server.ServeHTTP(answer, request)
+		text = answer.Body.String()
 		time.Sleep(time.Hour)
 	})
+	return text
 }

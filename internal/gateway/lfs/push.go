@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -92,6 +93,7 @@ func (g gateway) spool(w http.ResponseWriter, r *http.Request, oid blob.Key) err
 // Copies alone prove nothing, since a refused upload can leave three. So this node puts their bytes again.
 func (g gateway) skipStored(ctx context.Context, objects []object) {
 	var puts errgroup.Group
+	var isHopeless atomic.Bool
 	turns := make(chan struct{}, maxProofs)
 	checking, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
@@ -107,7 +109,7 @@ func (g gateway) skipStored(ctx context.Context, objects []object) {
 				err = pending.(*spooled).wait(ctx)
 			} else if err == nil {
 				turns <- struct{}{}
-				err = g.putAgain(ctx, oid, o.Size)
+				err = persist(ctx, &isHopeless, func() error { return g.putAgain(ctx, oid, o.Size) })
 				<-turns
 			}
 			if err == nil {
