@@ -6,13 +6,16 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/host/service"
 	"driftwood/internal/member"
 	"driftwood/internal/storage/env"
 )
@@ -190,5 +193,30 @@ func TestAHardLinkToASpentFoundingRecordFoundsNothing(t *testing.T) {
 	}
 	if order, err := readFounding(linked, issuer.Issue(member.Terms{Campus: "north", MayStore: true})); order != nil || err != nil {
 		t.Errorf("the link gives %v, %v", order, err)
+	}
+}
+
+// Root prepares the folder, and the service's account must read all that is in it.
+func TestTheServiceIsHandedEveryFileOfAPreparedFolder(t *testing.T) {
+	plan, err := service.For(service.Target{System: "linux", UID: "0", Program: "/usr/bin/driftwood"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var handed []string
+	for _, file := range plan.Files {
+		handed = append(handed, strings.Fields(strings.Join(regexp.MustCompile(`(?m)^ExecStartPre=.*chown .*$`).FindAllString(file.Content, -1), " "))...)
+	}
+	folder := vfs.NewMem(1 << 30)
+	if err := Prepare(folder, member.Order{}); err != nil {
+		t.Fatal(err)
+	}
+	files := 0
+	err = folder.List(".", func(name string) {
+		if files++; !slices.Contains(handed, "/var/lib/driftwood/"+name) {
+			t.Errorf("%s stays root's", name)
+		}
+	})
+	if err != nil || files == 0 {
+		t.Fatal(files, err)
 	}
 }

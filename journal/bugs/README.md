@@ -9,6 +9,7 @@
 - [The page publishes what a linked ignore file lists (open)](a-browser-hides-a-linked-ignore-file.md)
 - [Some gets of a burst on a slow link are refused (open)](a-burst-on-a-slow-link-is-refused.md)
 - [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
+- [One campus's firewall made guests of the others' labs](a-campus-whose-probes-cannot-get-out.md)
 - [Thirty downloads of one zip deadlocked the node](a-class-downloading-a-zip-broke-it.md)
 - [A class leaves a sound lab (open)](a-class-leaves-a-sound-lab.md)
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
@@ -61,6 +62,7 @@
 - [A late disk that took no copy hid those beneath it](a-late-disk-without-room.md)
 - [A late mount made a node delete its whole store](a-late-mount-deleted-the-store.md)
 - [A node went back an edition when its disk was mounted late](a-late-mount-went-back-an-edition.md)
+- [A late probe counted for another campus](a-late-probe-counted-for-another-campus.md)
 - [A keeper fetched a lecture twice](a-lecture-was-fetched-twice.md)
 - [A life that was lost before the upgrade was missed at a second start](a-life-lost-before-the-upgrade.md)
 - [A link from the browser's address bar was refused](a-link-from-the-address-bar-was-refused.md)
@@ -84,6 +86,7 @@
 - [A note that could not be erased passed a backup off as a restart](a-note-that-could-not-be-erased.md)
 - [A run note passed a restored folder off as a restart](a-note-vouched-for-other-files.md)
 - [Others' queues brought a keeper's pace down to nothing](a-pace-that-spiralled-down.md)
+- [A founder that ran as the service passed for a copy](a-packaged-founder-passed-for-a-copy.md)
 - [A padded number withdrew another edition](a-padded-number-withdrew-another-edition.md)
 - [A page made the browser call other sites without consent (open in Firefox)](a-page-called-other-sites-without-consent.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
