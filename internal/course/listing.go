@@ -4,15 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
 )
-
-// maxPages bounds a listing of all authors. One that floods a label costs it one page.
-const maxPages = 8
 
 // Listing is the keys of some notes of one label: by author, and each author's highest serial first.
 type Listing struct {
@@ -50,22 +50,57 @@ func (l Listing) EndsAmid(author ring.ID) bool {
 
 // ListAuthors lists the first notes of every author under a label. It is incomplete if a page fails.
 func ListAuthors(ctx context.Context, store Store, label string) Listing {
-	all, from := Listing{Complete: true}, ring.ID(0)
-	for range maxPages {
-		page, err := store.Notes(ctx, label, from)
-		if err != nil {
-			break
-		}
-		if all.Final() && !page.Complete { // the least sure page speaks for all
-			all.Complete, all.Gap, all.Doubt = false, page.Gap, page.Doubt
-		}
-		all.Keys = append(all.Keys, page.Keys...)
-		if len(page.Keys) < blob.NotesPerPage {
-			return all
-		}
-		if from = page.Keys[len(page.Keys)-1].Author() + 1; from == 0 {
-			return all
-		}
+	return (&lister{store: store, label: label}).between(ctx, 0, math.MaxUint64)
+}
+
+// ListManyAuthors is ListAuthors for a label that is likely to fill more than a page. It saves a round trip then.
+func ListManyAuthors(ctx context.Context, store Store, label string) Listing {
+	return (&lister{store: store, label: label}).halves(ctx, 0, math.MaxUint64)
+}
+
+// maxPages ends a listing for which a keeper keeps making authors up.
+const maxPages = 1024
+
+type lister struct {
+	store Store
+	label string
+	pages atomic.Int32
+}
+
+// between lists the halves of what a full page has left side by side. So a crowd costs few round trips,
+// and an author that floods the label costs one.
+func (l *lister) between(ctx context.Context, first, last ring.ID) Listing {
+	if l.pages.Add(1) > maxPages {
+		return Listing{}
 	}
-	return Listing{Keys: all.Keys}
+	page, err := l.store.Notes(ctx, l.label, first)
+	if err != nil {
+		return Listing{}
+	}
+	page.Keys = slices.DeleteFunc(page.Keys, func(key blob.Key) bool { return key.Author() > last })
+	if len(page.Keys) < blob.NotesPerPage || page.Keys[len(page.Keys)-1].Author() == last {
+		return page
+	}
+	return page.then(l.halves(ctx, page.Keys[len(page.Keys)-1].Author()+1, last))
+}
+
+func (l *lister) halves(ctx context.Context, first, last ring.ID) Listing {
+	middle, upper := first+(last-first)/2, Listing{Complete: true}
+	var beside sync.WaitGroup
+	if middle < last {
+		beside.Go(func() { upper = l.between(ctx, middle+1, last) })
+	}
+	lower := l.between(ctx, first, middle)
+	beside.Wait()
+	return lower.then(upper)
+}
+
+// then appends the next keys, and lets the less sure listing speak for both.
+func (l Listing) then(next Listing) Listing {
+	both := l
+	if l.Final() && !next.Complete {
+		both = next
+	}
+	both.Keys = slices.Concat(l.Keys, next.Keys)
+	return both
 }

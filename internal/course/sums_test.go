@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/room"
 )
@@ -161,7 +160,6 @@ func TestEightPublishersCannotHideAFilesSum(t *testing.T) {
 }
 
 func TestEightPublishersCannotFillTheListOfAFilesHints(t *testing.T) {
-	known.Issue(t, "the file is hidden")
 	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
 		for i := range 8 * blob.NotesPerPage {
 			addHinted(t, store.As(ring.ID(2+i%8)), []byte("ab"), fmt.Append(nil, "lie ", i))
@@ -332,5 +330,18 @@ func TestAFileIsNotCalledSafeWhileItsCopiesCannotBeCounted(t *testing.T) {
 				t.Errorf("with %s in doubt: %v", doubt, err)
 			}
 		})
+	}
+}
+
+// endlessNotes fills every page with authors that it makes up.
+type endlessNotes struct{ course.Store }
+
+func (endlessNotes) Notes(_ context.Context, label string, from ring.ID) (course.Listing, error) {
+	return course.Listing{Complete: true, Keys: slices.Repeat([]blob.Key{blob.LabelFor(label).KeyAt(from, 0)}, blob.NotesPerPage)}, nil
+}
+
+func TestAListingOfMadeUpAuthorsEnds(t *testing.T) {
+	if course.ListAuthors(t.Context(), endlessNotes{}, "label").Complete {
+		t.Error("it passes for complete")
 	}
 }

@@ -18,8 +18,8 @@ On a link so slow that the first part takes over 8 s, a gateway says 503 first, 
 **Eight publishers together took all 64 places,** and so hid every large file's sum at that node. When the places are full, the author that has most now loses the proof that has longest made no headway, if it has two more than the newcomer.
 That proof's caller gets 503, and begins again. It now takes as many publishers as there are places. `TestEightPublishersCannotHideAFilesSum` failed without that.
 
-**What is left.** Eight publishers whose ids sort before the true one's can fill the eight pages of one file's listing. The answer is then 503. More pages would only raise that number, and a quota is a new feature.
-`TestEightPublishersCannotFillTheListOfAFilesHints` is expected to fail.
+**Eight publishers also filled the eight pages of one file's listing,** and their revocation did not end that. The catalogue already had a listing with no such bound, which takes the halves of what is left side by side. That is now the only one, so each publisher that floods a label costs a page or two. It ends after 1,024 pages, since a keeper could make authors up, so some hundreds of publishers together could still fill it.
+`TestEightPublishersCannotFillTheListOfAFilesHints` failed before.
 
 **Tests.** `TestSlowLiesDoNotHoldUpTheTruth`, `TestEndlessLiesAreAnsweredAndHoldUpNoOtherSum`, `TestALieThatWasTakenDownDoesNotSpeakForAFileOutOfReach`
 and `TestAProvenFileThatIsLostGivesWayToAnotherCut` in `internal/course`.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -105,15 +104,15 @@ func (d *descent) expect(ctx context.Context, end uint32) {
 }
 
 func (d *descent) listing(ctx context.Context, at place) <-chan course.Listing {
-	label, list := at.label(), d.list
+	label, list := at.label(), course.ListAuthors
 	if begun := d.listings[label]; begun != nil {
 		return begun
 	}
 	if at.level >= baseTier { // a newcomer's fetch waits for these, and their signposts may fill a page and a half
-		list = d.listHalves
+		list = course.ListManyAuthors
 	}
 	listed := make(chan course.Listing, 1)
-	go func() { listed <- list(ctx, label, 0, math.MaxUint64) }()
+	go func() { listed <- list(ctx, d.store, label) }()
 	d.listings[label] = listed
 	return listed
 }

@@ -3,14 +3,12 @@ package catalogue
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
-	"driftwood/internal/ring"
 )
 
 const (
@@ -35,7 +33,7 @@ type batch struct {
 func (b batch) isFull() bool { return len(b.Keys) >= batchAuthors }
 
 func (n network) batch(ctx context.Context, number uint32) batch {
-	listing := n.list(ctx, batchLabel(number), 0, math.MaxUint64)
+	listing := course.ListAuthors(ctx, n.store, batchLabel(number))
 	listing.Keys = slices.CompactFunc(listing.Keys, func(a, b blob.Key) bool { return a.Author() == b.Author() })
 	return batch{number, listing}
 }
@@ -62,39 +60,6 @@ func (n network) batchesFrom(ctx context.Context, first uint32, limit int) (batc
 type tail []batch
 
 func (t tail) last() batch { return t[len(t)-1] }
-
-// list returns the first notes of each author in a range. After a full page it lists the halves of what is left side
-// by side, so that a crowd costs few round trips, and an author that floods the label costs one.
-func (n network) list(ctx context.Context, label string, first, last ring.ID) course.Listing {
-	all, _ := n.store.Notes(ctx, label, first) // one that failed shows nothing and proves nothing
-	all.Keys = slices.DeleteFunc(all.Keys, func(key blob.Key) bool { return key.Author() > last })
-	if len(all.Keys) < blob.NotesPerPage || all.Keys[len(all.Keys)-1].Author() == last {
-		return all
-	}
-	return joined(all, n.listHalves(ctx, label, all.Keys[len(all.Keys)-1].Author()+1, last))
-}
-
-func (n network) listHalves(ctx context.Context, label string, first, last ring.ID) course.Listing {
-	middle := first + (last-first)/2
-	upper := course.Listing{Complete: true}
-	var beside sync.WaitGroup
-	if middle < last {
-		beside.Go(func() { upper = n.list(ctx, label, middle+1, last) })
-	}
-	lower := n.list(ctx, label, first, middle)
-	beside.Wait()
-	return joined(lower, upper)
-}
-
-// joined lets the less sure speak for both.
-func joined(lower, upper course.Listing) course.Listing {
-	both := lower
-	if lower.Final() && !upper.Complete {
-		both = upper
-	}
-	both.Keys = slices.Concat(lower.Keys, upper.Keys)
-	return both
-}
 
 // append posts a drawer's note to the end of the log, which is known to reach from.
 //
