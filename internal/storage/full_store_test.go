@@ -94,20 +94,38 @@ func (b *bench) offer(blobs int) (keys []blob.Key) {
 	return keys
 }
 
-// largerStore has twice the room of a smallStore.
-type largerStore struct{ *host }
+// sizedStore has room for so many blobs of one byte.
+type sizedStore struct {
+	*host
+	limit int64
+}
 
-func (s largerStore) Space() (used, limit int64) { return int64(len(s.store)), 200 }
+func (s sizedStore) Space() (used, limit int64) { return int64(len(s.store)), s.limit }
 
-func TestThirdCopiesHaveRoomAfterTwoLargerDisksDie(t *testing.T) {
-	known.Issue(t, "blobs have under three copies")
-	b := benchOf(15, 3)
-	each(b.hosts[3:], func(h *host) { h.env.Bodies = smallStore{h} })
-	each(b.hosts[:3], func(h *host) { h.env.Bodies = largerStore{h} })
+func TestThirdCopiesHaveRoomAfterTwoLargerDisksDie(t *testing.T) { loseTwoLargerDisks(t, 15, 3, 200) }
+
+func TestThirdCopiesHaveRoomWhateverTheDisks(t *testing.T) {
+	for _, c := range []struct{ labs, larger, room int }{{15, 3, 400}, {9, 2, 300}, {12, 6, 200}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			loseTwoLargerDisks(t, c.labs, c.larger, c.room)
+		})
+	}
+}
+
+// loseTwoLargerDisks fills a fleet in which some labs have more room than a smallStore.
+func loseTwoLargerDisks(t *testing.T, labs, larger, room int) {
+	b := benchOf(labs, 3)
+	each(b.hosts[larger:], func(h *host) { h.env.Bodies = smallStore{h} })
+	each(b.hosts[:larger], func(h *host) { h.env.Bodies = sizedStore{h, int64(room)} })
 	b.run(time.Minute)
 	keys := b.offer(500)
-	if b.switchOff(2); 3*len(keys) > 12*100+200 {
+	left := (labs-larger)*100 + (larger-2)*room
+	if b.switchOff(2); 3*len(keys) > left {
 		t.Fatalf("there is no room for three copies of %d blobs", len(keys))
+	}
+	if 3*len(keys) < left/2 {
+		t.Fatalf("only %d puts were taken", len(keys))
 	}
 	b.run(2 * time.Minute)
 	if blobs := b.health().Blobs; blobs.OneCopy+blobs.TwoCopies > 0 {

@@ -122,7 +122,7 @@ func New(c Config) *Node {
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
 		Campus: n.Campus, Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
 	})
-	n.Health = health.New(health.Parts{Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig, Role: n.Role})
+	n.Health = health.New(health.Parts{Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig, Role: n.Role, Reserve: n.intake.Reserve})
 	n.Blobs.IsFinal = n.Health.IsFinal
 	n.Outage = outage.New(outage.Parts{
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Role: n.Role, Health: n.Health, Reconfig: n.reconfig,

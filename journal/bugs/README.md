@@ -171,7 +171,7 @@
 - [Advice that destroyed data, or a course's name](advice-that-destroyed-data.md)
 - ["All is well" just after every keeper had rebooted](all-is-well-after-every-reboot.md)
 - ["All is well" with dead disks, full disks, or no room for a put](all-is-well-with-failing-disks.md)
-- [An added lab stops all puts (open)](an-added-lab-stops-all-puts.md)
+- [An added lab stopped all puts](an-added-lab-stops-all-puts.md)
 - [An answer just after a write-off was forgotten](an-answer-just-after-a-write-off-was-forgotten.md)
 - [An assistant was refused on the word of an edition in doubt](an-assistant-was-refused-in-doubt.md)
 - [An assistant's edition changed its title (open)](an-assistants-edition-changed-its-title.md)
@@ -240,7 +240,7 @@
 - [`follow` said "whole" of what did not open offline](follow-said-whole-of-what-did-not-open.md)
 - [The founder was asked again too late](founder-asked-too-late.md)
 - [The manual promised puts to four spread keepers that lose a campus](four-spread-keepers-and-a-lost-campus.md)
-- [In a full fleet, fourth copies kept third ones out, and at night still can (open)](fourth-copies-keep-third-ones-out.md)
+- [In a full fleet, fourth copies kept third ones out](fourth-copies-keep-third-ones-out.md)
 - [A node whose disk is full opens no new edition by name (open)](full-disk-and-names.md)
 - [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
@@ -293,7 +293,7 @@
 - [`health`, `lost` and `ok-to-stop` missed the wrong labs](labs-were-missed-by-three-half-rules.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
 - [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
-- [Larger disks overrun the reserve for third copies (open)](larger-disks-overrun-the-reserve.md)
+- [Larger disks overran the reserve for third copies](larger-disks-overrun-the-reserve.md)
 - [Last copies starved beside TCP, and on a link that had just become slow](last-copies-starved-beside-tcp.md)
 - [Late 503s on a host that is many times overloaded (open)](late-503s-on-a-tiny-host.md)
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)

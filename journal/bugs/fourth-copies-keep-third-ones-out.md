@@ -1,4 +1,4 @@
-# In a full fleet, fourth copies kept third ones out, and at night still can (open)
+# In a full fleet, fourth copies kept third ones out
 
 **Found by** an independent test of the core, on real processes.
 
@@ -13,9 +13,17 @@ Among n machines, two crashes leave 12/(n(n-1)) of the blobs with two copies, so
 Six real labs that had acknowledged 308 blobs held 352, and 57 stayed at two copies. So a blob of which nothing shows that it ever had three copies now takes none of the reserve. Its repair is routine work for a holder that saw its put go unrecorded.
 In an overload such leftovers had also gone ahead of acknowledged blobs.
 
-**Cost.** Puts are refused at 95% full among twelve keepers or more, at 94% among ten, 89% among eight, 80% among six and 71% among five. The reserve is not sized for the loss of a campus.
+**That formula was replaced.** It assumed equal machines, so it [fell short beside larger disks](larger-disks-overrun-the-reserve.md) and [jumped when a fifth lab joined](an-added-lab-stops-all-puts.md). And it was [switched off at night](two-closing-labs-stopped-all-puts.md), when puts could use the room up.
+Now each sweep of repair measures the room of the blobs that the store shares with each pair of other machines, and the store keeps free what it shares with the worst pair. A blob with only three copies counts twice.
+Each blob that two crashes leave at two copies has two surviving holders, so the reserves add up to twice the need. A store keeps no more than the blobs that it lacks would take, and 5%. A reply to a repair tells the reserve, in an optional last field.
 
-**Still open.** A hand-over fills the labs that stay on to 99% with copies of blobs that have under three awake, and puts must go on at night. Holding those copies to 94% left blobs at two copies after two campuses were lost at night (simulated).
-So there is no reserve while [two or more labs](two-closing-labs-stopped-all-puts.md) are closed. To keep one, a store would have to count the night's copies apart.
+**Wrong guesses on the way** (simulated). To count only the keepers that answer ended the reserve just when two of five had crashed. The leftovers of refused puts passed for blobs that the store no longer lacked, and so shrank the reserve that was to keep them out.
+Other copies may still fill any store to 80%, since a fourth copy saves as much as it takes. Such leftovers may not.
 
-**Tests.** `TestFourthCopiesMakeWayForThirdOnes`, `TestRefusedPutsLeaveTheRoomForThirdCopiesFree`, and `TestTheNightsPutsLeaveRoomForThirdCopies`, which is marked.
+**What no reserve can do.** The contract has a put taken while three machines have room. If three disks are large enough and all others refuse puts, the fleet so takes more than the others could hold after two of the three have crashed.
+Three labs of 150 and three of 100 took 143 blobs, and 13 stayed at two copies (simulated).
+
+**Cost.** Reckoned for equal disks, puts are refused at 95% full among twelve keepers or more, or a little sooner, at 87% among eight, and at about 76% among five or six. A small disk that shares all its blobs with two large ones is only half used.
+Where a hand-over fills four or more labs that stay on beyond their reserve, puts are now refused until the morning. The reserve is not sized for the loss of a campus.
+
+**Tests.** `TestFourthCopiesMakeWayForThirdOnes`, `TestRefusedPutsLeaveTheRoomForThirdCopiesFree` and `TestTheNightsPutsLeaveRoomForThirdCopies`.

@@ -8,8 +8,6 @@
 
 **Fix.** Puts may also use it while two partners are away that left at their closing time and are not yet due back. Two are the fewest that leave a blob under three copies awake. Two crashes by day do not count.
 
-**Cost.** The open bug that the night's puts can use up the reserve now also reaches fleets in which only a few labs close.
-
-**A lead, by reading.** In the morning a store deletes surplus copies only down to 80%. Among five keepers that is [still too full for puts](an-added-lab-stops-all-puts.md).
+**Since replaced.** That let the night's puts use up the reserve. [The reserve is now measured](fourth-copies-keep-third-ones-out.md), and stands at night too, unless only three keepers stay on.
 
 **Test.** `TestTheHandOverOfTwoLabsLeavesRoomForPuts` fails without the fix.

@@ -164,7 +164,7 @@ func (s *storage) candidates(b *sample) (keepers []peer.Info) {
 func (s *storage) target(m *machine, b *sample, need placement.Need, copies []placement.Copy) *machine {
 	takes := func(k peer.Info) bool {
 		other := s.machineOf(k)
-		return other.live && placement.Takes(need.Reason, s.size, other.used, other.disk, placement.Reserve(other.disk, peer.WindowSize))
+		return other.live && placement.Takes(need.Reason, s.size, other.used, other.disk, placement.Reserve(other.disk, 0, 0, peer.WindowSize))
 	}
 	view := s.fleet.viewFrom(m).List
 	for _, keepers := range [][]peer.Info{placement.Widen(s.candidates(b), view, copies), view} {

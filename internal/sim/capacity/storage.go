@@ -68,7 +68,7 @@ func newStorage(f *fleet, random *rand.Rand) *storage {
 		b := &s.samples[i]
 		b.key = blob.KeyOf(binary.BigEndian.AppendUint64(nil, random.Uint64()))
 		for _, k := range placement.Rank(b.key, s.candidates(b), nil, placement.SafeCopies) {
-			if m := s.machineOf(k); placement.Takes(placement.Put, s.size, m.used, m.disk, placement.Reserve(m.disk, peer.WindowSize)) {
+			if m := s.machineOf(k); placement.Takes(placement.Put, s.size, m.used, m.disk, placement.Reserve(m.disk, 0, 0, peer.WindowSize)) {
 				s.add(b, m)
 			}
 		}

@@ -172,7 +172,6 @@ func TestLaptopsTakeNoVotesAlongWhereLabsStayOnAtTwoCampuses(t *testing.T) {
 }
 
 func TestTheNightsPutsLeaveRoomForThirdCopies(t *testing.T) {
-	known.Issue(t, `has no room left`)
 	s, staying, nightly := ringOfLabs(t, 9, 0, 1, 2, 3, 4)
 	each(staying, func(m *whole.Machine) { m.StoreSize = 100 * stockedBlob })
 	s.stocked(60)
@@ -212,7 +211,6 @@ func TestTheHandOverOfTwoLabsLeavesRoomForPuts(t *testing.T) {
 }
 
 func TestAnAddedLabStopsNoPuts(t *testing.T) {
-	known.Issue(t, `of 20 puts are taken among five`)
 	s, labs, _ := ringOfLabs(t, 4, 0, 1, 2, 3)
 	each(labs, func(m *whole.Machine) { m.StoreSize = 1000 * stockedBlob })
 	s.stocked(750)

@@ -31,6 +31,8 @@ type Parts struct {
 	Directory *directory.Directory
 	Reconfig  *reconfig.Reconfigurer
 	Role      *role.Role
+	// Reserve is the room in the store that puts may not take.
+	Reserve func() int64
 }
 
 // Machine is what only the host knows.
@@ -117,7 +119,7 @@ func (s *Service) describe(now peer.Time, a *audit) Sum {
 	own := Campus{ID: s.Self.Campus, Name: s.Self.CampusName, Keepers: 1, Used: used, Limit: limit}
 	own.Versions = Groups{{Name: machine.Version, Count: 1}}
 	sum := Sum{Campuses: []Campus{own}, RefusingPuts: int64(waits.RefusingPuts), InDoubt: int64(waits.InDoubt), AwaitingVouch: int64(waits.AwaitingVouch)}
-	if limit -= s.Partners.Reserve(limit); limit-used < min(lecturePart, limit/2) || limit == 0 || !s.Bodies.Writable() {
+	if limit -= s.Reserve(); limit-used < min(lecturePart, limit/2) || limit == 0 || !s.Bodies.Writable() {
 		machine.Troubles = append(machine.Troubles, NoRoom)
 	}
 	sum.Troubles = s.troubles(machine.Troubles)

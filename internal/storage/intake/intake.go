@@ -45,6 +45,9 @@ type Intake struct {
 	RepairedCopies, RepairedBytes int64
 	// Placed is to be set, and is told of each copy that arrives for a put.
 	Placed func(peer.Time, blob.Key)
+	// These are to be kept up to date: the share of the store's placement.Exposure, and its copies that have no record here.
+	Exposed    float64
+	Unrecorded int
 
 	arriving map[blob.Key][]*arrival
 	putBy    map[blob.Key]ring.ID  // of the copies whose put has yet to end
@@ -209,6 +212,7 @@ func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Reques
 		}
 		if waiting--; waiting == 0 {
 			m.Used, m.Limit = n.Bodies.Space()
+			m.Reserve = n.Reserve()
 			respond(now, m)
 			n.Calls.Wasted(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
 		}
@@ -264,6 +268,16 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
 	return count < min(places, n.Peers.Leeway(now, class, wanted)) && bytes < room && own < maxPerSender
 }
 
+// Reserve is the room that only blobs with under three live copies may take. The blobs that the store lacks
+// are those that it has only a record of, and are taken to be as large as its own.
+func (n *Intake) Reserve() int64 {
+	used, limit := n.Bodies.Space()
+	held := n.Inventory.Len()
+	lacking := used / int64(max(held, 1)) * int64(max(n.Index.Len()-(held-n.Unrecorded), 0))
+	keepers := max(len(n.Overlay.Keepers().List), 1+n.Partners.NotClosed()) // those that have crashed still count
+	return placement.Reserve(limit, int64(n.Exposed*float64(used)), lacking, keepers)
+}
+
 // refusal is Stored if there is none.
 func (n *Intake) refusal(r Request) Receipt {
 	used, limit := n.Bodies.Space()
@@ -277,7 +291,7 @@ func (n *Intake) refusal(r Request) Receipt {
 		return Banned
 	case !n.Role.TakesCopies():
 		return NotKeeper
-	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit, n.Partners.Reserve(limit))):
+	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit, n.Reserve())):
 		return NoRoom
 	}
 	return Stored

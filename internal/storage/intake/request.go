@@ -115,6 +115,7 @@ func (m *Requests) Read(r *wire.Reader) {
 type Outcome struct {
 	Stored      keyset.Bits
 	Used, Limit int64
+	Reserve     int64 // of that limit. It is an optional last field
 }
 
 // Waste is the part of a batch's bytes that delivered nothing.
@@ -131,12 +132,16 @@ func (m Outcome) Write(w *wire.Writer) {
 	m.Stored.Write(w)
 	w.Uvarint(uint64(m.Used))
 	w.Uvarint(uint64(m.Limit))
+	w.Uvarint(uint64(m.Reserve))
 }
 
 func (m *Outcome) Read(r *wire.Reader) {
 	const most = 1 << 60 // so that no sum overflows
 	m.Stored.Read(r)
 	m.Used, m.Limit = int64(min(r.Uvarint(), most)), int64(min(r.Uvarint(), most))
+	if m.Reserve = 0; r.More() {
+		m.Reserve = int64(min(r.Uvarint(), most))
+	}
 }
 
 // Receipt is yes, or the reason why not.

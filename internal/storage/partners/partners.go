@@ -240,22 +240,14 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 	return false, 0
 }
 
-// Reserve is placement.Reserve for a store of some size near this node.
-// There is none while many labs are closed, or two have left at their hour. The night's copies have then taken it until the morning, and puts must go on.
-func (t *Table) Reserve(limit int64) int64 {
-	closed, onTime, wall := 0, 0, t.Wall(t.now)
+// NotClosed counts the partners that are there or are waited for, but for labs that are off at their usual hour.
+func (t *Table) NotClosed() (count int) {
 	for _, p := range t.list {
-		if p.absentFrom != 0 && (p.off != 0 || p.told.Until != 0) {
-			closed++
-			if h := p.habit(); h.ExpectsOff(wall) && h.ExpectsOff(wall.Add(p.absentFrom-t.now)) {
-				onTime++
-			}
+		if p.state != placement.Out && (p.absentFrom == 0 || !p.habit().ExpectsOff(t.Wall(t.now))) {
+			count++
 		}
 	}
-	if closed >= max(fewLosses, len(t.list)/4) || placement.Copies-onTime < placement.SafeCopies {
-		return 0
-	}
-	return placement.Reserve(limit, max(len(t.list)+1, len(t.Overlay.Keepers().List)))
+	return count
 }
 
 // LatelyLost counts the partners that have fallen silent in the last five minutes, as of the last beat.

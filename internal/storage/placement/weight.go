@@ -48,22 +48,10 @@ func Fill(used, limit int64) float64 {
 	return float64(used) / float64(limit)
 }
 
-// Reserve is the room that a store keeps for blobs with under three live copies, since no fourth copy is ever deleted to make any.
-// It is enough for any two crashes among the machines that share its blobs. Of n such machines, each survivor then has to take
-// 3/((n-1)(n-2)) of what it holds. Under five machines, two crashes leave none that could take a third copy.
-func Reserve(limit int64, machines int) int64 {
-	const least, needed = 0.05, 5 // and not 3, since some pairs share more blobs than others
-	share := least
-	if machines > Copies {
-		share = max(least, needed/float64((machines-1)*(machines-2)+needed))
-	}
-	return int64(share * float64(limit))
-}
-
 // Takes reports whether a store should accept a copy for a reason, as far as its fill goes.
 func Takes(why Reason, size, used, limit, reserve int64) bool {
 	ample := Fill(used+size, limit) < Crowded
-	fits := used+size <= limit-reserve || ample && why != Put // only five machines reserve more, and each may come to need every blob
+	fits := used+size <= limit-reserve || ample && why != Put // a store that reserves more may come to need any blob that it lacks
 	switch why {
 	case MakeRoom:
 		return ample

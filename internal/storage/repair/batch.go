@@ -147,7 +147,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	forNight := a.need.Reason >= placement.Urgent && placement.SafeUnlessLostAsleep(counted) && !b.Role.Draining
 	// A drain may take that room only for a blob that it would leave with under three copies.
 	forThird := a.need.Reason < placement.Urgent && b.Role.Draining && len(liveOthers(a.copies)) < placement.SafeCopies
-	refused := a.need.Reason >= placement.Urgent && !b.Role.Draining && b.seemsRefused(key)
+	refused := !b.Role.Draining && b.seemsRefused(key)
 	requestTo := func(k peer.Info) intake.Request {
 		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason}
 		switch s := b.stores[k.ID]; {
@@ -162,6 +162,9 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		return r
 	}
 	unfit := func(k peer.Info) bool {
+		if s := b.stores[k.ID]; refused && s != nil && s.limit > 0 && !s.hasRoom(k, intake.Request{Size: size, Reason: placement.Put}) {
+			return true // it gets no room that its put could not have
+		}
 		return b.Peers.Silent(now, k.ID) || !b.mayAsk(now, k, requestTo(k)) || b.stores[k.ID].awaits(key, class) ||
 			slices.ContainsFunc(a.copies, func(c placement.Copy) bool { return c.ID == k.ID })
 	}
@@ -262,7 +265,7 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests, c
 		if !reply.OK {
 			r.Overlay.Doubt(now, to.ID)
 		}
-		if r.stores.learn(now, to, requests, m, r.Partners.Reserve(m.Limit)) {
+		if r.stores.learn(now, to, requests, m) {
 			r.sweepAt = now
 		}
 		r.stores[to.ID].took = now - sentAt

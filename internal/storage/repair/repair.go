@@ -73,6 +73,7 @@ type Repairer struct {
 	changedAt peer.Time // the last change among the partners that it has taken up
 	sweep     *sweep    // nil between sweeps
 	sweepAt   peer.Time
+	sweptWith int64 // the room that was in use when the last began
 	retryGap  time.Duration
 	trimmed   int  // the bytes of upkeep that deletions have taken since the last sweep began
 	mistrusts bool // the next sweep is to
@@ -136,11 +137,15 @@ type sweep struct {
 	next          blob.Key
 	mistrusts     bool // see RecordAnew
 	atRisk, short int
+	unrecorded    int
+	exposure      placement.Exposure
 }
 
 const (
 	// sweepStep is the blobs that are looked at in one go: a millisecond or two of work, and a full store in three seconds.
 	sweepStep = 1024
+	// However fast a store fills, so many sweeps keep its reserve true meanwhile.
+	sweepsToFill = 32
 	// window is the most bytes that may be under way in a lane, which keep a fast link full. A small blob spends its time
 	// on round trips, so it counts as leastLoad. Four of the largest can go together, so one that is stuck does little harm.
 	window, leastLoad, mostLoad = 32 << 20, 64 << 10, window / 4
@@ -220,9 +225,13 @@ func (r *Repairer) Beat(now peer.Time) {
 			r.emptyAt[p] = now
 		}
 	}
+	used, limit := r.Bodies.Space()
+	if limit > 0 && used-r.sweptWith > limit/sweepsToFill {
+		r.sweepAt = now
+	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
-		r.mistrusts, r.resets, r.trimmed = false, r.Index.Resets, 0
+		r.mistrusts, r.resets, r.trimmed, r.sweptWith = false, r.Index.Resets, 0, used
 		r.stores.forgetIdle(now)
 		r.advanceSweep(now)
 	}
@@ -240,6 +249,10 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 		}
 		r.heed(now, key)
 		a := r.assess(key)
+		s.exposure.Add(a.copies, r.roomOf(key))
+		if _, recorded := r.Index.Get(key); !recorded {
+			s.unrecorded++
+		}
 		if a.priority != nothing && r.mayClaim(key, a.priority) {
 			r.queues[a.priority].Put(key, keyset.None{})
 		}
@@ -260,6 +273,7 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 	}
 	if len(keys) < sweepStep || s.next == (blob.Key{}) {
 		r.sweep, r.stats.AtRisk, r.stats.Short = nil, s.atRisk, s.short
+		r.Intake.Exposed, r.Intake.Unrecorded = s.exposure.Share(), s.unrecorded
 	} else {
 		r.Alarms.Set(now+rest, r.advanceSweep)
 	}

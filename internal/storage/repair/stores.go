@@ -19,11 +19,10 @@ import (
 type stores map[ring.ID]*store
 
 type store struct {
-	known       bool      // it has been asked
-	heardAt     peer.Time // when it last stored something
-	used, limit int64     // as it said
-	reserve     int64     // of that limit
-	weight      uint8     // that it gossiped then
+	known                bool      // it has been asked
+	heardAt              peer.Time // when it last stored something
+	used, limit, reserve int64     // as it said
+	weight               uint8     // that it gossiped then
 	// load is the part of the window that is on its way to it, and promised the bytes of that which it should take.
 	load, promised int64
 	awaitedFrom    peer.Time     // its last reply, or when it was given a load after none
@@ -104,14 +103,14 @@ func (all stores) promise(k peer.Info, r intake.Request) {
 }
 
 // learn takes a keeper's reply, and reports whether it has room that it seemed not to have.
-func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m intake.Outcome, reserve int64) (opened bool) {
+func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m intake.Outcome) (opened bool) {
 	s, stored, fits := all[k.ID], false, false
 	for i, r := range requests {
 		s.load, s.promised = s.load-loadOf(r.Size), max(0, s.promised-max(r.Size, placement.Block))
-		stored, fits = stored || m.Stored.Has(i), fits || placement.Takes(r.Reason, r.Size, m.Used, m.Limit, reserve)
+		stored, fits = stored || m.Stored.Has(i), fits || placement.Takes(r.Reason, r.Size, m.Used, m.Limit, m.Reserve)
 		opened = opened || !s.hasRoom(k, r) && (m.Stored.Has(i) || m.Limit-m.Used > max(0, s.limit-s.used) && s.limit > 0)
 	}
-	s.known, s.used, s.limit, s.reserve, s.weight = true, m.Used, m.Limit, reserve, k.Weight
+	s.known, s.used, s.limit, s.reserve, s.weight = true, m.Used, m.Limit, m.Reserve, k.Weight
 	if fits && !stored { // it fails, or is no keeper: as good as full
 		s.limit = -1
 	}

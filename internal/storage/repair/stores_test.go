@@ -14,7 +14,7 @@ func TestABlobThatWillNeverFitKeepsOutNoneThatDoes(t *testing.T) {
 	all, keeper := stores{}, peer.Info{Role: peer.Role{Weight: 1}}
 	large, small := intake.Request{Size: 400 << 10, Reason: placement.Urgent}, intake.Request{Size: 200 << 10, Reason: placement.Urgent}
 	all.promise(keeper, large)
-	all.learn(0, keeper, intake.Requests{large}, intake.Outcome{Used: 1800 << 10, Limit: 2048 << 10}, 0)
+	all.learn(0, keeper, intake.Requests{large}, intake.Outcome{Used: 1800 << 10, Limit: 2048 << 10})
 
 	if !all.mayTake(time.Minute, keeper, large) {
 		t.Fatal("the keeper is not tried again")
@@ -35,7 +35,7 @@ func TestATrialThatIsRefusedMayStillShowRoomForOthers(t *testing.T) {
 		opened bool
 	}{{2000 << 10, false}, {2000 << 10, false}, {1800 << 10, true}} {
 		all.promise(keeper, large)
-		if all.learn(0, keeper, intake.Requests{large}, intake.Outcome{Used: reply.used, Limit: 2048 << 10}, 0) != reply.opened {
+		if all.learn(0, keeper, intake.Requests{large}, intake.Outcome{Used: reply.used, Limit: 2048 << 10}) != reply.opened {
 			t.Errorf("with %d bytes in use, opened is not %t", reply.used, reply.opened)
 		}
 	}

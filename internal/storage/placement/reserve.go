@@ -1,0 +1,47 @@
+package placement
+
+import "driftwood/internal/ring"
+
+// No fourth copy is ever deleted to make room for a third. So each store keeps a reserve for blobs with under three live copies.
+//
+// A blob that two crashes leave with two copies needs one more, and each of its two surviving holders has kept that room free.
+// So the reserves add up to twice the need, whatever the sizes of the disks and the campuses, and whoever is closed for the night.
+// Half of them may be of no use, for a store cannot take a blob that it has.
+
+// An Exposure sums up a store's copies by the pairs of other machines that hold them too.
+type Exposure struct {
+	pairs       map[[2]ring.ID]int64 // the room that new copies would take if both crashed
+	held, worst int64
+}
+
+// Add counts a blob that takes so much room. The store's own copy is the first.
+func (e *Exposure) Add(copies []Copy, room int64) {
+	e.held += room
+	wanted := int64(SafeCopies - (len(copies) - 2))
+	if wanted <= 0 {
+		return
+	}
+	if e.pairs == nil {
+		e.pairs = map[[2]ring.ID]int64{}
+	}
+	for i, a := range copies[1:] {
+		for _, b := range copies[2+i:] {
+			pair := [2]ring.ID{min(a.ID, b.ID), max(a.ID, b.ID)}
+			e.pairs[pair] += wanted * room
+			e.worst = max(e.worst, e.pairs[pair])
+		}
+	}
+}
+
+// Share is the room that the worst two crashes would call for, as a share of what the store holds.
+func (e *Exposure) Share() float64 { return float64(e.worst) / float64(max(e.held, 1)) }
+
+// Reserve is the room that a store keeps: what it has exposed, unless all the blobs that it lacks would take less.
+// Among three keepers there is none, since no crash leaves a machine that could take a third copy.
+func Reserve(limit, exposed, lacking int64, keepers int) int64 {
+	if keepers <= SafeCopies {
+		return 0
+	}
+	slack := limit / 20 // for greater losses than two, and since the sizes of the blobs that it lacks are a guess
+	return max(slack, min(exposed, lacking+slack))
+}
