@@ -38,6 +38,7 @@ type housekeeper struct {
 	addresses  []netip.Addr
 	wasReady   bool
 
+	hasHeardLab  bool
 	keepsNothing bool
 	lookedAt     peer.Time // at the disk
 }
@@ -91,9 +92,7 @@ func (h *housekeeper) doChores() {
 			h.memory.Labs, health.LabsChanged, busy = health.Labs(), false, true
 		}
 		troubles, ready = h.troubles(now), h.core.Overlay.Ready()
-		if h.config.AlwaysOn && ready && !h.core.Overlay.Guest() { // labs that all turned guest in an outage of UDP would forget each other
-			h.sockets.main.KeepToUDP()
-		}
+		h.steerTunnels()
 		if link := h.core.Link.Stats(); alone && !ready && link.Refusals >= refusalsToGiveUp && len(h.refused) == 0 {
 			h.refused <- link.Refusal
 		}

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"driftwood/internal/admission"
 	"driftwood/internal/link"
+	"driftwood/internal/peer"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/transport/datagram"
 )
@@ -117,4 +119,16 @@ func (s *sockets) drain(inbox *inbox, since func(time.Time) time.Duration, recei
 func (s *sockets) close() error {
 	s.bulk.Close()
 	return errors.Join(s.main.Close(), s.probe.Close())
+}
+
+// steerTunnels says when the socket may give UDP up. Keepers that all turned guest at once would forget each other.
+// So a lab on the ring never does, and one that keeps anything does so beside a peer only if it has lost the labs.
+func (h *housekeeper) steerTunnels() {
+	overlay := h.core.Overlay
+	if h.config.AlwaysOn && overlay.Ready() && !overlay.Guest() {
+		h.sockets.main.KeepToUDP()
+	}
+	hearsLab := overlay.Self().Stable || slices.ContainsFunc(overlay.Keepers().List, func(k peer.Info) bool { return k.Stable })
+	h.hasHeardLab = h.hasHeardLab || hearsLab
+	h.sockets.main.SetStranded(!hearsLab && (h.hasHeardLab || h.core.Storage.Index.Empty() && h.folder.store.Empty()))
 }

@@ -39,13 +39,14 @@ That call now goes by itself, and a tunnel is pinged only when it brings no answ
 By the kernel the busiest lab spent 5,252 and 5,278 B/s in the second minute after the guests came, and 4,706 and 4,592 in the third (measured, two runs). The first is the excess of any boot (B2): the labs are still at their ceilings.
 The second run kept idle tunnels for 150 s in place of 60. That gained nothing, and was not kept.
 
+**Peers on one LAN.** Silence was judged for the whole socket, so laptops that knew each other behind a border that passes only TCP never tried it. To judge each peer alone is not safe: both sides of such a border see a peer that answers by TCP alone, and one wrong firewall could make guests of a sound network.
+The labs tell the sides apart. A node that hears none, and has either lost them or keeps nothing, tries each peer that stays silent (`island.go`). Its neighbours' UDP then does not end its tunnels.
+Three real laptops had 503 for all gets for over a minute, and now get all from 25 s after their start, or 25 to 60 s after the border has closed (measured, on a busy machine). At first only nodes that keep nothing did this, which left out the laptops that a small network has drafted.
+The cost: while all labs are down, or in a network with none, laptops dial dead peers in vain, once in 20 s each. `TestAPeerOnTheSameLANKeepsNobodyFromTCP` now tells its socket that it is stranded, and also demands that the tunnel stays and that UDP's return ends it. `TestOnePeerWithoutUDPTakesNoSoundNodeToTCP` has the old set-up, with the other demand.
+
 ## Still open
 
 **A crowd of guests.** `TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP` is the expected failure. The busiest of six labs takes 6,333 to 6,483 B/s as they come, and 5,340 to 5,543 if they have UDP (simulated, three seeds).
 So most of the excess is TCP's headers, and the rest is that of any crowd. No further fix was tried.
 
-**Peers on one LAN.** Silence is judged for the whole socket, so two nodes that are each other's peers behind a border that passes only TCP never try it (`TestAPeerOnTheSameLANKeepsNobodyFromTCP`).
-To judge it for each peer was thought through and not built. Both sides of such a border see the same thing, a peer that answers by TCP alone, and the side that takes to it stops being a ring.
-So one machine with a wrong firewall could turn a sound network into guests. A node cannot tell which side is the larger, and `--always-on` may be missing.
-
-**A lab that loses UDP while it runs** stays cut off until it is restarted, for the reason above: labs that all lose it together would all turn guest (`TestALabThatHasBeenOnTheRingTriesNoTunnel` pins that).
+**A lab that loses UDP while it runs** stays cut off until it is restarted, since labs that all lose it together would all turn guest (`TestALabThatHasBeenOnTheRingTriesNoTunnel` pins that). `TestALabThatLosesUDPReachesMembersByTCP` is marked.

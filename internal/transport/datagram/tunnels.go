@@ -21,7 +21,7 @@ import (
 //
 // It takes that way only on positive evidence. After each ping that a tunnel returns, it asks for an echo by UDP, and gives UDP up only if
 // many bring none. So peers that are dead, paused or cut off change nothing. Any datagram by UDP ends the tunnels,
-// if it comes from where this node has sent one.
+// if it comes from where this node has sent one. island.go has the one exception.
 const (
 	// These start the two datagrams of an echo, whose rest is the tunnel's nonce. The request is also a tunnel's first datagram.
 	echoRequest, echoReply = 0x7e, 0x7d
@@ -83,6 +83,7 @@ type tunnels struct {
 	silentFrom atomic.Int64 // the first send since UDP was last heard, after began, or zero
 	open       atomic.Int64 // len(dialled) + len(accepted), for a look without the lock
 	called     called
+	island     island
 
 	mu                sync.Mutex
 	dialled, accepted map[netip.AddrPort]*tunnel
@@ -97,6 +98,7 @@ type tunnels struct {
 func (s *Socket) AddTunnels() (err error) {
 	ts := &tunnels{socket: s, began: time.Now(), dialled: map[netip.AddrPort]*tunnel{}, accepted: map[netip.AddrPort]*tunnel{}, tried: map[netip.AddrPort]time.Time{}}
 	ts.ctx, ts.stop = context.WithCancel(context.Background())
+	ts.island.firstCalls = map[netip.AddrPort]time.Time{}
 	s.tunnels = ts
 	ts.listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(ts.ctx, "tcp", s.Addr().String())
 	return err
@@ -135,7 +137,7 @@ func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 	now := time.Now()
 	ts.called.add(unmap(to))
 	ts.silentFrom.CompareAndSwap(0, int64(now.Sub(ts.began)))
-	if ts.open.Load() == 0 && !ts.isSilent(now) {
+	if ts.open.Load() == 0 && !ts.isSilent(now) && !ts.island.liesBeyond(to) {
 		return nil, true
 	}
 	ts.mu.Lock()
@@ -145,7 +147,7 @@ func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 		t.close()
 		t = nil
 	}
-	if t == nil && ts.isSilent(now) && (ts.hasNoUDP || ts.mayTry(now, to)) {
+	if t == nil && (ts.hasNoUDP || (ts.isSilent(now) || ts.island.hasWaited(now, to)) && ts.mayTry(now, to)) {
 		t = ts.dial(to)
 	}
 	if t == nil || !ts.hasNoUDP {
@@ -188,7 +190,14 @@ func (ts *tunnels) mayTry(now time.Time, to netip.AddrPort) bool {
 // heard takes note of a datagram that came by UDP, and reports whether it was part of an echo.
 func (ts *tunnels) heard(from netip.AddrPort, datagram []byte) (isEcho bool) {
 	isEcho = len(datagram) == 1+len(nonce{}) && (datagram[0] == echoRequest || datagram[0] == echoReply)
-	isAnswer := ts.called.has(from)
+	isAnswer, isBehindBorder := ts.called.has(from), ts.island.isCutOff.Load() && ts.island.neighbours.has(from)
+	if isAnswer && ts.island.isOn.Load() && !ts.island.isCutOff.Load() {
+		ts.island.neighbours.add(from)
+	}
+	if isBehindBorder && !isEcho {
+		return false
+	}
+	isAnswer = isAnswer && !isBehindBorder
 	isBack := isAnswer && (isEcho || ts.isSilent(time.Now()))
 	if isAnswer {
 		ts.silentFrom.Store(0)
@@ -200,10 +209,11 @@ func (ts *tunnels) heard(from netip.AddrPort, datagram []byte) (isEcho bool) {
 	defer ts.mu.Unlock()
 	// A machine with several addresses may send the echo from another.
 	for _, t := range ts.dialled {
-		isBack = isBack || isEcho && datagram[0] == echoReply && t.nonce == nonce(datagram[1:])
+		isBack = isBack || !isBehindBorder && isEcho && datagram[0] == echoReply && t.nonce == nonce(datagram[1:])
 	}
 	if isBack {
 		ts.hasNoUDP = false
+		ts.island.isCutOff.Store(false)
 		ts.silentFrom.Store(0)
 		clear(ts.tried)
 		for _, t := range ts.dialled {
@@ -282,7 +292,9 @@ func (ts *tunnels) goOn(t *tunnel) {
 	switch {
 	case ts.hasNoUDP || t.ctx.Err() != nil:
 	case t.pongs > trialPings:
-		ts.hasNoUDP = ts.isSilent(time.Now()) && !ts.keepsToUDP
+		isSilent := ts.isSilent(time.Now())
+		ts.hasNoUDP = !ts.keepsToUDP && (isSilent || ts.island.liesBeyond(t.peer))
+		ts.island.isCutOff.Store(ts.hasNoUDP && !isSilent)
 	case ts.othersAsFarAs(t) < maxTrials:
 		time.AfterFunc(pingGap, func() { t.send(nil) })
 	default:

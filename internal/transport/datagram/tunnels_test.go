@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -348,14 +349,38 @@ func TestOtherTunnelsArePingedOnOnceTheFirstFewStall(t *testing.T) {
 // Here the neighbour is a peer, which is called and answers.
 func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, "it tries no tunnel")
+	var open atomic.Bool
 	guest, _ := withTunnels(t)
+	member, log := withTunnels(t)
+	neighbour, _ := serve(t, "127.92.0.9:0")
+	front := firewall(t, member, &open)
+	guest.SetStranded(true)
+	var chat sync.WaitGroup
+	t.Cleanup(chat.Wait)
+	chat.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Second) {
+			guest.Send(neighbour.Addr(), []byte("hello"))
+			neighbour.Send(guest.Addr(), []byte("welcome"))
+		}
+	})
+	first := sendUntil(t, guest, front, log, func(heard) bool { return true })
+
+	guest.SetStranded(false) // it now hears labs through the tunnel
+	until := time.Now().Add(suspectAfter)
+	sendUntil(t, guest, front, log, func(got heard) bool { return got.from == first.from && time.Now().After(until) })
+	open.Store(true)
+	sendUntil(t, guest, front, log, func(got heard) bool { return got.from == front })
+}
+
+func TestOnePeerWithoutUDPTakesNoSoundNodeToTCP(t *testing.T) {
+	t.Parallel()
+	node, _ := withTunnels(t)
 	neighbour, _ := withTunnels(t)
-	if !tunnelsWithin(t, 3*suspectAfter, guest, func() {
-		guest.Send(neighbour.Addr(), []byte("hello"))
-		neighbour.Send(guest.Addr(), []byte("welcome"))
+	if tunnelsWithin(t, 3*suspectAfter, node, func() {
+		node.Send(neighbour.Addr(), []byte("hello"))
+		neighbour.Send(node.Addr(), []byte("welcome"))
 	}) {
-		t.Error("it tries no tunnel")
+		t.Error("it has given UDP up")
 	}
 }
 
@@ -405,4 +430,14 @@ func TestTinyFramesAreReadNoFasterThanTheyCanBeJudged(t *testing.T) {
 			t.Errorf("bodies take %v, and tiny frames %v", bodies, tiny)
 		}
 	})
+}
+
+// The contract makes such a lab a guest. TestALabThatHasBeenOnTheRingTriesNoTunnel must give way once labs can tell its case from that.
+func TestALabThatLosesUDPReachesMembersByTCP(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "it tries no tunnel")
+	lab, _ := withTunnels(t)
+	if lab.KeepToUDP(); !tunnelsWithin(t, 3*suspectAfter, lab, func() {}) {
+		t.Error("it tries no tunnel")
+	}
 }
