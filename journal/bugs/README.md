@@ -421,6 +421,7 @@
 - [Version 0.3.0 destroyed the journals of later versions](the-release-destroyed-newer-journals.md)
 - [The ring behind busy uplinks](the-ring-behind-busy-uplinks.md)
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
+- [The service stopped with its disk, and never came back](the-service-stopped-with-its-disk.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three limits of a history are bugs (open)](three-limits-of-a-history.md)

@@ -33,3 +33,5 @@ A node that has no history believes any name, as it believes [any list](s7-one-r
 **In fresh storms** (simulated). Seeds 61000000 to 61000699 kept every promise. A sweep of 550 from 62000000 was cut short, and had three failures, none of them a wrong answer.
 In 62000373 a vouch was refused for a copy of the founder, and the storm's operator did not follow the advice to write it off. In 62000161, after twelve copies behind cuts, 1,005 partitions stayed in doubt 75 s after a write-off.
 That one and 62000425 [have other causes](two-storms-traced.md).
+
+**The contract has no such gap.** An independent test pointed out that it allows a permanent gap only after a write-off, and that the error blamed one. After two foundings that have both taken puts, the choice is that gap or a false 404, so the gap stays, as the ruling on true orders asks. It takes an untrue vouch. The error now names both causes.

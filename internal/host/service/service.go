@@ -14,9 +14,12 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"strings"
 	"text/template"
+
+	"github.com/coreos/go-systemd/v22/unit"
 
 	"driftwood/internal/host/folders"
 )
@@ -25,9 +28,19 @@ import (
 var files embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"unit": strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace,
-	"path": strings.NewReplacer("%", "%%").Replace,
+	"unit":   strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace,
+	"path":   strings.NewReplacer("%", "%%").Replace,
+	"mounts": mountUnits,
 }).ParseFS(files, "templates/*"))
+
+// mountUnits names the mounts on which a folder can lie.
+func mountUnits(folder string) string {
+	var units []string
+	for ; folder != path.Dir(folder); folder = path.Dir(folder) {
+		units = append(units, unit.UnitNamePathEscape(folder)+".mount")
+	}
+	return strings.Join(units, " ")
+}
 
 // Target is the machine and the user to install for.
 type Target struct {

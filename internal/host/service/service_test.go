@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -38,6 +39,21 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		if output, err := exec.Command("systemd-analyze", "verify", unit, filepath.Join(dir, "driftwood.socket")).CombinedOutput(); err != nil || strings.Contains(string(output), "driftwood") {
 			t.Errorf("for uid %s: %v: %s", uid, err, output)
 		}
+	}
+}
+
+// systemd stops a service with a mount that it requires, and does not start it when the mount returns.
+func TestTheSystemsServiceWaitsForItsDiskButOutlivesIt(t *testing.T) {
+	plan, err := For(Target{System: "linux", UID: "0", Data: "/srv/lab-1/100% data"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	unit := plan.Files[0].Content
+	if want := `After=srv-lab\x2d1-100\x25\x20data.mount srv-lab\x2d1.mount srv.mount`; !strings.Contains(unit, want) {
+		t.Errorf("it lacks %s", want)
+	}
+	if tie := regexp.MustCompile(`(?m)^(RequiresMountsFor|StateDirectory|WorkingDirectory)=.*`).FindString(unit); tie != "" {
+		t.Error("it has", tie)
 	}
 }
 

@@ -109,6 +109,7 @@ var ErrLost = errors.New("every machine that was known to hold this blob has los
 // The two kinds of "retry later" that take the place of ErrNotFound in a gap: see quorum.Gap.
 var (
 	ErrGapAfterWriteOff = errors.New("no machine in reach knows this key, and it lies in a gap: machines that were written off may have known it, " +
+		"or those of a second founding of this network, " +
 		"so it will never be called absent; check the key, or put the blob again")
 	ErrGapAfterReboots = errors.New("no machine in reach knows this key, and it lies in a gap: its keepers have rebooted, and cannot tell that from a restore of old disks; " +
 		"check the key, and " + VouchAdvice)
