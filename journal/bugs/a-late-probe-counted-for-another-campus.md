@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestALateProbeCountsForTheCampusThatSentIt`, which failed before.
+
+**Read by the same test:** while one of three campuses was silent, each vain request to it put off a member's own next test, for good. It no longer does. `TestASilentCampusPutsOffNoTest` failed before.

@@ -75,6 +75,7 @@ type Tester struct {
 	crossCheckAt peer.Time
 
 	nextAt      peer.Time // of the next request, or the next test
+	testAt      peer.Time // of a member's next test
 	retest      time.Duration
 	hintsFrom   peer.Time
 	doubtsFrom  peer.Time
@@ -157,7 +158,10 @@ func (t *Tester) Tick(now peer.Time) {
 		case t.convinced():
 			t.conclude(now, gossip.Guest, t.port.Self.Addr)
 		case t.stage == byCampuses && t.unconfirmed > 2*lonelyAfter:
-			t.conclude(now, gossip.Member, t.reachedAt)
+			wasMember, due := t.port.Standing == gossip.Member, t.testAt
+			if t.conclude(now, gossip.Member, t.reachedAt); wasMember { // silence puts off no test
+				t.nextAt, t.testAt = due, due
+			}
 		default:
 			t.ask(now)
 		}
@@ -222,6 +226,7 @@ func (t *Tester) conclude(now peer.Time, standing gossip.Standing, addr netip.Ad
 	t.currentTest = currentTest{}
 	if standing == gossip.Member {
 		t.retest, t.nextAt = firstRetest, now+memberRetest/2+time.Duration(t.port.Rand.Int64N(int64(memberRetest)))
+		t.testAt = t.nextAt
 	} else {
 		t.retest, t.nextAt, t.reachedBy = min(4*t.retest, guestRetest), now+t.retest, nil
 	}

@@ -111,3 +111,17 @@ func TestALateProbeCountsForTheCampusThatSentIt(t *testing.T) {
 		t.Errorf("after %d requests it was reached by %v", len(s.nonces), s.reachedBy)
 	}
 }
+
+func TestASilentCampusPutsOffNoTest(t *testing.T) {
+	s := newSubject(gossip.Member)
+	s.port.Round = time.Second
+	s.probed(s.nonce, home)
+	s.probers = slices.Repeat([]peer.Info{{Contact: keeper}}, 1000)
+	for now := time.Second; now < 2*memberRetest; now += time.Second {
+		s.asked = peer.Contact{}
+		if s.Tick(now); s.asked == reader {
+			return
+		}
+	}
+	t.Error("it never tests itself again")
+}
