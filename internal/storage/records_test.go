@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"testing"
 	"time"
@@ -72,6 +73,35 @@ func TestANoteWhosePutWasRefusedIsNotRelayedForEver(t *testing.T) {
 			}
 			b.run(5 * time.Minute)
 		})
+	}
+}
+
+// A note's put writes its record to all of its keepers, and the proof is most of that.
+func TestANotesProofIsNeverRelayed(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	note := keyindex.Record{Key: blob.LabelFor("x").FirstKey(1), Location: keyindex.NewLocation(1, []ring.ID{7}), Proof: "signed"}
+	for _, h := range b.hosts {
+		h.Index.Learn(b.now, 7, budget.Writes, note)
+	}
+	relays := 0
+	b.tap = func(_, _ *host, frame []byte) []byte {
+		if frame[0] == byte(rpc.Relay) {
+			if relays++; bytes.Contains(frame, []byte(note.Proof)) {
+				t.Error("a relay has the proof")
+			}
+		}
+		return frame
+	}
+	b.hosts[0].relay.Announce(note, 3)
+	if b.run(10 * time.Second); relays > 0 {
+		t.Errorf("its put has brought %d relays", relays)
+	}
+	note.Location = keyindex.NewLocation(2, []ring.ID{8})
+	b.hosts[0].relay.Send(note)
+	b.run(10 * time.Second)
+	if got, _ := b.hosts[1].Index.Get(note.Key); got != note {
+		t.Errorf("after it has moved, a keeper has %v", got)
 	}
 }
 

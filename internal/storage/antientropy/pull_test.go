@@ -274,6 +274,20 @@ func TestNotesArePulledWithTheirProofsInPagesThatFit(t *testing.T) {
 	}
 }
 
+func TestAMovedNoteIsPulledWithoutItsProof(t *testing.T) {
+	const notes = 10
+	p, proof := newPair(), strings.Repeat("p", 620)
+	for i := range notes {
+		key := blob.LabelFor("a").FirstKey(ring.ID(i))
+		p.taker.index.Learn(0, 0, budget.Writes, keyindex.Record{Key: key, Location: recordOf(i, 1).Location, Proof: proof})
+		p.giver.index.Learn(0, 0, budget.Writes, keyindex.Record{Key: key, Location: recordOf(i, 2).Location, Proof: proof})
+	}
+	p.mustPull(t)
+	if bytes := p.taker.Calls.Bytes(rpc.Repair); bytes > notes*int64(len(proof))/2 {
+		t.Errorf("it took %d bytes", bytes)
+	}
+}
+
 func TestAPullFailsIfItsSourceMayHaveLostRecordsMeanwhile(t *testing.T) {
 	p := newPair()
 	for i := range 2000 {

@@ -65,8 +65,11 @@ func (r *Relay) Send(record keyindex.Record) {
 	}
 }
 
-// Announce is Send for the record of a put, which the first few voters have from its publisher.
+// Announce is Send for the record of a put, which the first few voters have from its publisher. All have a note's.
 func (r *Relay) Announce(record keyindex.Record, voters int) {
+	if record.Key.IsNote() {
+		return
+	}
 	r.Send(record)
 	own := r.role.Ranges().At(partition.Of(record.Key))
 	if own == nil || len(r.told) >= maxWaiting {
@@ -126,11 +129,15 @@ func (r *Relay) learnWaiting(now peer.Time, arc ring.Arc) (records []keyindex.Re
 	return records
 }
 
+// take leaves the proofs out of known records. Their keepers have those, and one is twenty times the size of the news.
 func (r *Relay) take(arc ring.Arc, onlyKnown bool) (batch keyindex.Records) {
 	for key, l := range r.waiting.On(arc) {
 		known, has := r.index.Get(key)
 		if onlyKnown && !has {
 			continue
+		}
+		if onlyKnown {
+			known.Proof = ""
 		}
 		if batch = append(batch, keyindex.Record{Key: key, Location: l, Proof: known.Proof}); batch.Full() {
 			break
