@@ -92,3 +92,24 @@ func TestHoldersThatWereOnlyHeardOfAreCheckedThoughTheViewSeesThemFirst(t *testi
 		}, blobs)
 	})
 }
+
+// The second cut begins as holders are being told of the copies that the first has made. Nothing has restarted,
+// and every blob has three copies on each side, so the checks after the heal can all wait.
+func TestChecksAfterTwoCutsWaitForRoom(t *testing.T) {
+	university(t, 12, 4, func(t *testing.T, s *storm) {
+		s.stocked(3000)
+		first, _ := split(s.Machines, 2)
+		s.isolate(first, 30*time.Second)
+		s.Run(31 * time.Second)
+		s.isolate(s.Machines[:6], time.Minute)
+		s.Run(57 * time.Second)
+		before := map[*whole.Machine]int64{}
+		each(s.Machines, s.fillCeiling, func(m *whole.Machine) { before[m] = m.Process.Storage.Stats().Upkeep.Holders })
+		s.Run(time.Minute)
+		for m, had := range before {
+			if rate := (m.Process.Storage.Stats().Upkeep.Holders - had) / 60; rate > 1000 { // the floors at both ends
+				t.Errorf("%v spends %d B/s on its partners", m, rate)
+			}
+		}
+	})
+}

@@ -443,8 +443,8 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	}
 	n.RepairedCopies++
 	n.RepairedBytes += size
-	for i, holder := range r.Holders {
-		if n.Partners.Believe(now, sender, r.Key, holder.Contact, r.run(i), true); !holder.Addr.IsValid() {
+	for _, holder := range r.Holders {
+		if n.Partners.Believe(now, sender, r.Key, holder.Contact, true); !holder.Addr.IsValid() {
 			n.Partners.Await(now, holder.ID)
 		}
 	}
@@ -456,7 +456,7 @@ func (n *Intake) Written(now peer.Time, publisher ring.ID, record keyindex.Recor
 	ends := putting && slices.Contains(record.Holders(), n.Self.ID)
 	for _, id := range record.Holders() {
 		if putting {
-			n.Partners.Believe(now, publisher, record.Key, peer.Contact{ID: id}, 0, !ends)
+			n.Partners.Believe(now, publisher, record.Key, peer.Contact{ID: id}, !ends)
 		} else { // any publisher can send a record of any key, as often as it likes
 			n.Partners.Inquire(now, publisher, record.Key, peer.Contact{ID: id})
 		}

@@ -23,8 +23,6 @@ type Request struct {
 	Body []byte
 	// Holders are the others that have a copy. Those that cannot be reached have no address.
 	Holders fetch.Referrals
-	// Runs has for each of those the run in which it is known to have had the copy, or zero. See partners.Table.Run.
-	Runs []uint32
 }
 
 // Purpose is what the body is fetched for.
@@ -57,16 +55,7 @@ func (m Request) Write(w *wire.Writer) {
 	w.Uvarint(uint64(m.Pass))
 	w.Bytes(access)
 	m.Holders.Write(w)
-	for i := range m.Holders {
-		w.Uvarint(uint64(m.run(i)))
-	}
-}
-
-func (m Request) run(holder int) uint32 {
-	if holder < len(m.Runs) {
-		return m.Runs[holder]
-	}
-	return 0
+	w.Raw(make([]byte, len(m.Holders))) // a number for each, which only older programs use
 }
 
 func (m *Request) Read(r *wire.Reader) {
@@ -81,9 +70,8 @@ func (m *Request) Read(r *wire.Reader) {
 	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
 		r.Fail()
 	}
-	m.Runs = nil
 	for range m.Holders {
-		m.Runs = append(m.Runs, uint32(r.Uvarint()))
+		r.Uvarint()
 	}
 }
 

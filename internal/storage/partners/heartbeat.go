@@ -35,7 +35,6 @@ type pulse struct {
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
 	restarted bool // or may have, either of the two, since their digests last agreed or were compared
-	hearsay   bool // since then, it has been said to have a copy in a run that may be an earlier one
 }
 
 const (
@@ -124,7 +123,7 @@ func (t *Table) Starting(id ring.ID) bool {
 }
 
 // suspect has a partner asked at once, and its blobs compared.
-func (p *partner) suspect() { p.beatAt, p.books = 0, books{news: p.news, waiting: p.waiting} }
+func (p *partner) suspect() { p.beatAt, p.books = 0, books{news: p.news, checks: p.checks, waiting: p.waiting} }
 
 func (w watcher) heartbeatFor(id ring.ID) heartbeat {
 	return heartbeat{w.Role.Current(), w.Role.Off, w.Inventory.Shared(id), w.Role.Closure}
@@ -288,8 +287,7 @@ func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 	mine, again := w.Inventory.Shared(p.ID), p.disagreed
 	switch p.disagreed = false; {
 	case theirs == mine:
-		p.restarted, p.hearsay = false, false
-		p.accord.renew(now, mine)
+		p.agree(now, mine)
 	case theirs.Count > mine.Count && !p.restarted:
 	case mostlyMissing(mine, theirs) && !(p.wholesale && p.comparing()), p.restarted && !p.thorough:
 		p.beginComparing(now, mine, theirs)
@@ -301,6 +299,12 @@ func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 	default:
 		p.disagreed, p.beatAt = true, min(p.beatAt, now+budget.Call)
 	}
+}
+
+// agree follows a heartbeat at which the digests were the same, which leaves nothing to check.
+func (p *partner) agree(now peer.Time, digest keyset.Digest) {
+	p.restarted, p.checks = false, keyset.Table[keyset.None]{}
+	p.accord.renew(now, digest)
 }
 
 func (w watcher) missed(now peer.Time, p *partner) {
@@ -317,9 +321,12 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
 		p.beatAt = now + gap
 	}
-	// What others have said of its copies, and it has not confirmed, may be from before it lost them.
-	p.restarted = p.restarted || p.heardAt.IsZero() || p.hearsay && p.news.Len() > 0
-	p.silent, p.sought, p.disagreed, p.heldFrom, p.owedFrom, p.books = true, false, false, 0, 0, books{}
+	p.restarted = p.restarted || p.heardAt.IsZero() // only what it has said itself shows its next start
+	p.silent, p.sought, p.disagreed, p.heldFrom, p.owedFrom = true, false, false, 0, 0
+	for key := range p.news.On(ring.Whole) {
+		p.enter(key)
+	}
+	p.books = books{checks: p.checks}
 	if p.Stable && p.state != placement.Out {
 		w.Log.Append(p.entry(now))
 	}
@@ -401,8 +408,8 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 		p.Addr, p.beatAt = from.Addr, 0
 	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0 || !p.tried):
 		w.heard(now, p, from, m)
-		p.beatAt, p.disagreed, p.restarted, p.hearsay = now+w.gap+budget.Call, false, false, false
-		p.accord.renew(now+2*budget.Call, m.shared) // so that the same side calls again
+		p.beatAt, p.disagreed = now+w.gap+budget.Call, false
+		p.agree(now+2*budget.Call, m.shared) // so that the same side calls again
 	case m.shared != mine.shared && (m.shared.Count <= mine.shared.Count || p.restarted) && now >= p.compareAt && !p.disagreed && !p.comparing():
 		p.beatAt = min(p.beatAt, now)
 	}

@@ -150,27 +150,14 @@ func (t *Table) meet(id ring.ID) *partner {
 
 // Believe takes a member's word that another node holds a blob. If that is news, and the holder is to be asked, it soon is.
 // Otherwise heartbeats will show if the word was wrong. It is for word that comes once, with a new copy or a new record.
-// run is the holder's process of which the member speaks, or zero.
-func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact, run uint32, ask bool) {
+// A holder that is silent is always asked, since it may come back with an old disk.
+func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact, ask bool) {
 	if !t.introduce(now, by, key, holder) {
 		return
 	}
-	if t.Note(key, holder.ID, true); ask {
+	if t.Note(key, holder.ID, true); ask || t.find(holder.ID).silent {
 		t.Tell(key, holder.ID)
 	}
-	// Word of the process that this node knows is as good as its own: the next message will show any later start.
-	if run == 0 || run != t.Calls.LastProcess(holder.ID) {
-		p := t.find(holder.ID)
-		p.hearsay, p.restarted = p.hearsay || ask, p.restarted || p.silent
-	}
-}
-
-// Run is the partner's process of which this node's notes are true, or zero if they may be from before a rollback.
-func (t *Table) Run(id ring.ID) (run uint32) {
-	if p := t.find(id); p != nil && !p.restarted && !(p.hearsay && p.news.Len() > 0) {
-		run = t.Calls.LastProcess(id)
-	}
-	return run
 }
 
 // Inquire is Believe for word that a member can repeat at will. The holder is asked, and counts only if it says so itself.

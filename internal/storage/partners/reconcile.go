@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
@@ -16,8 +17,9 @@ import (
 // reconciler keeps two holders agreed on which blobs they share. Each tells the other of copies that come and go.
 // If their digests differ all the same, the one that lists more narrows that down to short arcs, and checks its blobs there.
 //
-// That is maintenance unless it finds copies missing. After a cut it only finds surplus ones, and then takes its time.
-// After a restart those could hide the copies that an old disk has lost. So both sides then compare, once, and at full speed.
+// That is maintenance unless it finds copies missing. News that waits out a partner's silence is checked at leisure too.
+// After a restart, surplus copies could hide those that an old disk has lost, so both sides then compare, once.
+// Only the checks on which a third copy may hang do not wait for room.
 type reconciler struct{ *Table }
 
 // books is what is still to be settled with one partner.
@@ -32,6 +34,7 @@ type books struct {
 	compareAt peer.Time // no new comparison begins before
 	overdueAt peer.Time // when a thorough comparison stops waiting for room, since third copies may hang on it
 	newsAt    peer.Time // nor does a page of news go that is not full
+	safeAt    peer.Time // when none of the checks was found to be of a blob at risk; or zero
 }
 
 // yield is whether the last checks found copies missing.
@@ -77,11 +80,12 @@ func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
 	}
 }
 
+// priority is that of narrowing the differences down.
 func (b *books) priority(now peer.Time) upkeep.Priority {
-	if b.thorough && (b.checks.Len() > 0 || now >= b.overdueAt) {
+	switch {
+	case b.thorough && now >= b.overdueAt:
 		return upkeep.Vital
-	}
-	if b.yield == barren && !b.thorough {
+	case b.yield == barren && !b.thorough:
 		return upkeep.Routine
 	}
 	return upkeep.Holders
@@ -89,7 +93,9 @@ func (b *books) priority(now peer.Time) upkeep.Priority {
 
 // Tell has a node told, with the next batch, whether this one holds a blob, and asked whether it does.
 func (t *Table) Tell(key blob.Key, id ring.ID) {
-	if p := t.meet(id); p != nil && !p.silent {
+	if p := t.meet(id); p != nil && p.silent {
+		p.enter(key)
+	} else if p != nil {
 		p.news.Put(key, keyset.None{})
 	}
 }
@@ -99,7 +105,7 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 	if p.waiting || p.calling || !p.tried || p.silent {
 		return
 	}
-	if last := len(p.arcs) - 1; p.wholesale && last >= 0 && p.checks.Len() == 0 {
+	if last := len(p.arcs) - 1; p.wholesale && last >= 0 && (p.checks.Len() == 0 || p.thorough) {
 		r.checkAll(p, p.arcs[last])
 		p.arcs = p.arcs[:last]
 	}
@@ -109,16 +115,72 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 	switch news := p.news.Len(); {
 	case news >= keyset.MaxKeys || news > 0 && now >= p.newsAt:
 		p.newsAt = now + newsGap
-		r.share(now, p, &p.news, keyset.MaxKeys, rpc.Share)
+		r.share(now, p, &p.news, first(&p.news, keyset.MaxKeys), rpc.Share, upkeep.Vital)
 	case p.checks.Len() > 0 && p.yield == rich:
-		r.share(now, p, &p.checks, keyset.MaxKeys, rpc.Share)
-	case p.checks.Len() > 0 && p.thorough:
-		r.share(now, p, &p.checks, 4*fewKeys, rpc.Check)
+		r.share(now, p, &p.checks, first(&p.checks, keyset.MaxKeys), rpc.Share, upkeep.Vital)
 	case p.checks.Len() > 0:
-		r.share(now, p, &p.checks, map[yield]int{untold: fewKeys, barren: 4 * fewKeys}[p.yield], rpc.Check)
-	case len(p.arcs) > 0 && !p.wholesale:
+		r.check(now, p)
+	}
+	if !p.waiting && len(p.arcs) > 0 && !p.wholesale && (p.checks.Len() == 0 || p.thorough) {
 		r.compare(now, p)
 	}
+}
+
+func first(keys *keyset.Table[keyset.None], most int) keyset.Keys {
+	return keys.Keys(blob.Key{}, ring.Whole.Last, most)
+}
+
+// check sends a page of the checks. Only those on which a third copy may hang do not wait for room.
+func (r reconciler) check(now peer.Time, p *partner) {
+	keys, priority := r.atRisk(now, p), upkeep.Vital
+	switch {
+	case len(keys) > 0:
+	case p.yield == untold: // it may find many copies missing
+		keys, priority = first(&p.checks, fewKeys), upkeep.Holders
+	default:
+		keys, priority = first(&p.checks, 4*fewKeys), upkeep.Routine
+	}
+	r.share(now, p, &p.checks, keys, rpc.Check, priority)
+}
+
+// atRisk picks a page of the checks on which a third copy may hang.
+func (r reconciler) atRisk(now peer.Time, p *partner) (keys keyset.Keys) {
+	if p.safeAt > r.ChangedAt && now-p.safeAt < budget.Settle {
+		return nil
+	}
+	for key := range p.checks.On(ring.Whole) {
+		if r.sureCopies(key) >= placement.SafeCopies {
+			continue
+		}
+		if keys = append(keys, key); len(keys) == 4*fewKeys {
+			break
+		}
+	}
+	if len(keys) == 0 {
+		p.safeAt = now
+	}
+	return keys
+}
+
+// sureCopies counts the live copies of a blob that are in no doubt. If this node has lost its own, it knows of none.
+func (t *Table) sureCopies(key blob.Key) (sure int) {
+	if !t.Inventory.Has(key) {
+		return 0
+	}
+	for _, id := range t.Inventory.Others(key) {
+		if p := t.find(id); p != nil && p.state >= placement.Leaving && !p.restarted {
+			if _, unchecked := p.checks.Get(key); !unchecked {
+				sure++
+			}
+		}
+	}
+	return 1 + sure
+}
+
+// enter has a blob checked.
+func (b *books) enter(key blob.Key) {
+	b.checks.Put(key, keyset.None{})
+	b.safeAt = 0
 }
 
 // ended goes on after a call. After silence a heartbeat must show what is left to do.
@@ -132,7 +194,7 @@ func (r reconciler) ended(now peer.Time, p *partner, reply rpc.Reply) {
 
 func (r reconciler) checkAll(p *partner, arc ring.Arc) {
 	for key := range r.Inventory.SharedOn(p.ID, arc) {
-		p.checks.Put(key, keyset.None{})
+		p.enter(key)
 	}
 }
 
@@ -193,17 +255,14 @@ type holdings struct {
 func (m holdings) Write(w *wire.Writer) { m.keys.Write(w); m.held.Write(w) }
 func (m *holdings) Read(r *wire.Reader) { m.keys.Read(r); m.held.Read(r) }
 
-// share sends one page of the news or of the checks.
-func (r reconciler) share(now peer.Time, p *partner, from *keyset.Table[keyset.None], most int, kind rpc.Kind) {
-	keys := keyset.Keys(from.Keys(blob.Key{}, ring.Whole.Last, most))
+// share sends some keys of the news or of the checks. A Share is repair, and waits for nothing.
+func (r reconciler) share(now peer.Time, p *partner, from *keyset.Table[keyset.None], keys keyset.Keys, kind rpc.Kind, priority upkeep.Priority) {
 	done := func(now peer.Time, held keyset.Bits, reply rpc.Reply) {
 		defer r.ended(now, p, reply)
-		if reply.Later {
-			for _, key := range keys {
-				from.Put(key, keyset.None{})
-			}
-		}
 		if !reply.OK {
+			for _, key := range keys {
+				p.enter(key)
+			}
 			return
 		}
 		if kind == rpc.Check {
@@ -218,7 +277,7 @@ func (r reconciler) share(now peer.Time, p *partner, from *keyset.Table[keyset.N
 	mine := holdings{keys, keys.Where(r.Inventory.Has)}
 	if p.waiting = kind == rpc.Share; p.waiting {
 		rpc.Call(r.Calls, now, p.Contact, kind, mine, done)
-	} else if p.waiting = rpc.Maintain(r.Calls, now, p.Contact, kind, p.priority(now), mine, len(mine.held), done); !p.waiting {
+	} else if p.waiting = rpc.Maintain(r.Calls, now, p.Contact, kind, priority, mine, len(mine.held), done); !p.waiting {
 		return
 	}
 	for _, key := range keys {

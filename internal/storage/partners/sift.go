@@ -69,7 +69,7 @@ func (r reconciler) sift(now peer.Time, p *partner, arc keyset.Arc, mine []blob.
 		p.arcs, p.compareAt, r.searched = p.arcs[:last], now+leastGap, r.searched+reply.Cost
 		for _, key := range mine {
 			if !slices.Contains(theirs, s.printOf(key)) {
-				p.checks.Put(key, keyset.None{})
+				p.enter(key)
 			}
 		}
 	})

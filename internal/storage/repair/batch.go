@@ -202,7 +202,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		if absent, _ := b.Partners.Absent(c.ID); absent {
 			c.Contact = peer.Contact{ID: c.ID}
 		}
-		r.Holders, r.Runs = append(r.Holders, fetch.Referral{Contact: c.Contact}), append(r.Runs, b.Partners.Run(c.ID))
+		r.Holders = append(r.Holders, fetch.Referral{Contact: c.Contact})
 	}
 	if b.stores.promise(to, r); b.stores[to.ID].load == loadOf(r.Size) {
 		b.stores[to.ID].awaitedFrom = now

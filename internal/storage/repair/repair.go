@@ -421,7 +421,7 @@ func (r *Repairer) claim(key blob.Key, p priority) {
 func (r *Repairer) heed(now peer.Time, key blob.Key) {
 	if record, _ := r.Index.Get(key); r.Inventory.Heed(key, record.Location.Hash()) {
 		for _, id := range record.Holders() {
-			r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, 0, true)
+			r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
 		}
 	}
 }
