@@ -128,9 +128,13 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	}
 	v.port.WakeAt(e.retryAt)
 	// A peer that another has missed too needs as long, but fewer tries. And where processors lag, tries are late and not lost.
-	thinned := (e.accused || v.port.Peers.Lagging(now)) && !lossy && !v.leads(e)
-	if thinned && e.tries >= silentTries && e.tries < v.Tries-1 && e.tries != v.Tries-3 {
-		e.tries++
+	// Each try is one more for a whole view in a cut, so a node that is short of room spares them too.
+	thinned := e.tries >= silentTries && e.tries < v.Tries-1 && e.tries != v.Tries-3 && !lossy && !v.leads(e) &&
+		(e.accused || v.port.Peers.Lagging(now) || !v.port.Ceiling.Fits(now, upkeep.Absence, 0))
+	// A member in doubt is asked only for a sign of life, and the answer to another view's request is one.
+	brief := e.doubted && e.answered
+	if e.sent = !thinned && (lossy || e.tries == 0 && !brief || !v.isAwaited(now, e)); !e.sent {
+		e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false
 		return
 	}
 	if e.tapping {
@@ -138,13 +142,20 @@ func (v *View) ask(now peer.Time, e *Entry) {
 		v.tap(now, e)
 		return
 	}
-	// A member in doubt is asked only for a sign of life.
-	brief := e.doubted && e.answered
 	if e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false; (e.tries <= fullTries && !brief || lossy && v.leads(e)) && v.admits(&v.port.Self) {
 		v.Introduce(now, e.Contact)
 	} else {
 		v.port.Send(now, e.Contact, v.Kind, nil)
 	}
+}
+
+// isAwaited reports whether another view has a request to a member under way. Fingers hear too few of the answers to rely on that.
+func (v *View) isAwaited(now peer.Time, e *Entry) bool {
+	self := v.port.Self.ID
+	return v.Kind != gossip.Finger && v.members.Find(self, e.ID) == e && slices.ContainsFunc(v.host.Known(), func(t Table) bool {
+		other := t.Find(self, e.ID)
+		return other != nil && other != e && other.Addr == e.Addr && other.tries > 0 && other.sent && now < other.retryAt
+	})
 }
 
 // leads reports whether a peer is next to the node on the ring, or would be without those that have had their usual tries.

@@ -31,8 +31,14 @@ func (n *Nearest) mourn(now peer.Time) {
 	for _, e := range n.members[max(0, live-maxNamed):live] {
 		names.U32(uint32(e.ID))
 	}
+	var told Table // by the ring's view, if that has the same row. Each notice is for all of a node's views
+	if n.Kind != gossip.Ring {
+		if near := n.host.Known()[1]; live <= len(near) && near[live-1].ID == n.mourned {
+			told = near
+		}
+	}
 	for i := range n.members {
-		if e := &n.members[i]; !e.silent {
+		if e := &n.members[i]; !e.silent && told.Find(n.port.Self.ID, e.ID) == nil {
 			n.port.Send(now, e.Contact, gossip.Notice, func(w *wire.Writer) { w.Raw(names) })
 		}
 	}

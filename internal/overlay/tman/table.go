@@ -16,6 +16,7 @@ type Entry struct {
 	source           gossip.Source // of hearsay, or of an accusation
 	tries            uint8         // requests sent since it last spoke
 
+	sent     bool // the latest of its tries was, and did not only count
 	tapping  bool // it is a stranger that has yet to let the node in
 	doubted  bool // it is to be asked as soon as may be
 	accused  bool // a notice has named it
