@@ -52,11 +52,7 @@ func (c *Ceiling) Shortage(now peer.Time) Shortage {
 	case !c.FitsAnswer(now, Holders, 0) && !c.others.lasts(now, Holders):
 		return exhausted
 	}
-	most := exhausted - 1
-	if c.others.lasts(now, Puts) {
-		most = shortOf(Puts) - 1
-	}
-	return Shortage(min((lack+step-1)/step, int(most)))
+	return Shortage(min((lack+step-1)/step, int(exhausted-1)))
 }
 
 // NoteShortage takes what a peer's message has said of its room.

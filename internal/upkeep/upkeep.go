@@ -50,6 +50,13 @@ const (
 // leaves is what each priority must leave for the more urgent ones.
 var leaves = [priorities]int{Ring: 5000, Holders: 20_000, Puts: 35_000, Absence: 60_000, Routine: 90_000}
 
+// Trouble shows first in gossip, and what it brings on cannot wait. So Puts and the priorities below it also leave what gossip
+// would take in gossipAhead seconds, at its rate over the last gossipMemory or so.
+const gossipAhead, gossipMemory = 45, 16
+
+// forGossip is never more than Routine leaves anyway, on which gossip's own meetings draw.
+func (c *Ceiling) forGossip() int { return min(gossipAhead*c.gossipRate, leaves[Routine]) }
+
 // A floor is what a priority may spend whatever the room, so that no flood, no debt and no earlier process stops it.
 // It is drawn on first, and charged like any other bytes. So it adds nothing to a minute that the priority has filled by itself.
 type floor struct{ rate, burst time.Duration } // bytes a second, and bytes
@@ -84,7 +91,8 @@ type Ceiling struct {
 	billing bool  // see Bill
 	shut    bool  // see Shut
 
-	yieldsUntil peer.Time
+	gossip, gossipRate int // its bytes in the latest second, and in each of those before
+	yieldsUntil        peer.Time
 
 	own, others floors // for the exchanges that this node begins, and for the rest
 	holds       map[ring.ID]hold
@@ -103,6 +111,9 @@ func (c *Ceiling) Room(now peer.Time, p Priority) int {
 	if p > Ring && c.Yields(now) {
 		room = min(room, leaves[Holders])
 	}
+	if p >= Puts {
+		return room - max(leaves[p], c.forGossip())
+	}
 	return room - leaves[p]
 }
 
@@ -116,6 +127,11 @@ func (c *Ceiling) Yields(now peer.Time) bool { return now < c.yieldsUntil }
 // Fits reports whether this node has room for an exchange that costs so many bytes in all.
 func (c *Ceiling) Fits(now peer.Time, p Priority, bytes int) bool {
 	return p == Vital || bytes <= c.Room(now, p)
+}
+
+// MayOverdraw is Fits for work that has waited long. It may take what the priorities leave for each other, but nothing that gossip needs.
+func (c *Ceiling) MayOverdraw(now peer.Time, bytes int) bool {
+	return bytes <= c.Room(now, Vital)-c.forGossip() && !c.Yields(now)
 }
 
 // FitsAnswer is Fits for an exchange that another node has begun. It leaves a little more room, so that no stream
@@ -160,6 +176,13 @@ func (c *Ceiling) Charge(now peer.Time, bytes int) {
 	c.seconds[0] = int32(min(int(c.seconds[0])+bytes, perMinute)) // more would keep nothing out for longer
 }
 
+// ChargeGossip is Charge for the overlay.
+func (c *Ceiling) ChargeGossip(now peer.Time, bytes int) {
+	if c.Charge(now, bytes); !c.shut {
+		c.gossip += bytes
+	}
+}
+
 // Shut handles a message from a member that has had more than its share, and has not held back when it was asked to.
 // Nothing fits meanwhile, and what is charged takes no room: nobody can help what is sent to it, and must not be stopped by that.
 func (c *Ceiling) Shut(handle func()) {
@@ -187,6 +210,9 @@ func (c *Ceiling) refill(now peer.Time) {
 	passed := min(second-c.second, int64(len(c.seconds)))
 	copy(c.seconds[passed:], c.seconds[:])
 	clear(c.seconds[:passed])
+	for range passed {
+		c.gossipRate, c.gossip = c.gossipRate+(c.gossip-c.gossipRate)/gossipMemory, 0
+	}
 	c.second = second
 	c.reckon()
 }

@@ -131,3 +131,27 @@ func TestARestartDoesNotRenewTheRoomButTheViewsStillFill(t *testing.T) {
 		}
 	}
 }
+
+// Gossip goes on at its pace whatever the room, so a change of configurations that took all the rest at once would pass the limit.
+func TestConfigurationsLeaveRoomForGossipInTrouble(t *testing.T) {
+	const gossip, rest = 2000, 600
+	var c Ceiling
+	var totals []int64
+	for now := time.Duration(0); now < 3*time.Minute; now += time.Second {
+		c.ChargeGossip(now, gossip)
+		if c.Charge(now, rest); now >= 30*time.Second {
+			c.Charge(now, max(0, c.Room(now, Puts)))
+		}
+		if totals = append(totals, c.Total()); len(totals) > 60 && c.Total()-totals[len(totals)-61] > 60*Limit {
+			t.Fatalf("%d B/s up to %v", (c.Total()-totals[len(totals)-61])/60, now)
+		}
+	}
+}
+
+func TestAFullNodeKeepsEvenUrgentChangesAway(t *testing.T) {
+	var mine, theirs Ceiling
+	theirs.Charge(0, theirs.Room(0, Holders))
+	if mine.NoteShortage(0, 1, theirs.Shortage(0)); mine.Welcomes(0, 1, Puts) {
+		t.Error("it is still called")
+	}
+}

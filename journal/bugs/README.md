@@ -17,6 +17,7 @@
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)
 - [A cut-off campus could not open by name what its lab followed](a-cut-off-campus-cannot-name-what-it-follows.md)
 - [A cut-off campus missed copies that its labs had](a-cut-off-campus-missed-its-own-copies.md)
+- [A cut passed for a restart, and was asked about twice](a-cut-passed-for-a-restart.md)
 - [A damaged inode stopped a node](a-damaged-inode-stopped-a-node.md)
 - [One dead lab slowed every read by name](a-dead-lab-slowed-reads-by-name.md)
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
@@ -314,6 +315,7 @@
 - [Settings saved as `config.toml.txt` were passed over](misnamed-settings-were-passed-over.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [Behind the guide's nginx, broken downloads passed for whole](nginx-hid-broken-downloads.md)
+- [Notes were relayed to keepers that had them](notes-were-relayed-to-keepers-that-had-them.md)
 - [`ok-to-stop` outran a revocation](ok-to-stop-outran-a-revocation.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
 - [One run as root kept a lab from starting under its own account](one-run-as-root-stopped-a-lab.md)

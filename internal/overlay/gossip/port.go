@@ -162,6 +162,6 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 func (p *Port) Count(now peer.Time, kind Kind, bytes int) {
 	p.Traffic[kind] += uint64(bytes)
 	if p.Ceiling != nil {
-		p.Ceiling.Charge(now, bytes)
+		p.Ceiling.ChargeGossip(now, bytes)
 	}
 }

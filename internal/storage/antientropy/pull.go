@@ -37,10 +37,9 @@ type Source struct {
 type Puller struct {
 	*env.Env
 	index    *keyindex.Index
-	pulls    []*pull         // the first in line first
-	window   int             // see maxWindow
-	patience budget.Patience // of the searches for keys
-	locateAt peer.Time       // when the search for locations may go on
+	pulls    []*pull   // the first in line first
+	window   int       // see maxWindow
+	locateAt peer.Time // when the search for locations may go on
 
 	// MayList, if set, reports whether a member may be told the keys of a partition.
 	MayList func(now peer.Time, id ring.ID, p partition.ID) bool
@@ -60,7 +59,7 @@ type pull struct {
 	freshAt peer.Time     // when the source last described the whole span
 	seconds int           // how many of the preference list have been asked to second the source
 
-	startAt peer.Time // of the search for locations
+	startAt peer.Time // when it began, or when a search for locations may
 }
 
 type difference struct {
@@ -80,6 +79,8 @@ const (
 	stepBytes = 1000
 	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
 	freeWaste = 3 * stepBytes
+	// longestWait leaves most of the 40 rounds in which 404s must be back.
+	longestWait = budget.Settle
 	// locateRate is the bytes a second at which locations are searched for. A repair may leave hours of that to do.
 	locateRate = 150
 	// longestTurn is for how long one source is asked about a span before another is. That one must first search
@@ -104,7 +105,7 @@ func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now pee
 		from.Located = keyset.Digest{} // a search for locations would only find the keys that it lacks
 	}
 	next := newPull(from, keyset.KeysAlone, from.Keys, done)
-	if next.freshAt = now; from.Keys.Count == 0 || p.isAhead(next) {
+	if next.freshAt, next.startAt = now, now; from.Keys.Count == 0 || p.isAhead(next) {
 		p.pullLocations(now, from)
 		done(now, true)
 		return
@@ -185,12 +186,25 @@ func (p *Puller) Advance(now peer.Time) {
 	}
 }
 
-// mayCall reports whether both ends have room for a pull's next call. One that is flowing needs none,
-// and a search for keys waits only so long. Its source names the priority, and cannot shorten that wait.
+// isOverdue reports whether a search for keys has lasted so long that it goes before other changes of configuration.
+func (next *pull) isOverdue(now peer.Time) bool {
+	return next.depth == keyset.KeysAlone && now-next.startAt >= longestWait
+}
+
+// priority is the one that the source has named, but none that would need no room.
+func (next *pull) priority(now peer.Time) upkeep.Priority {
+	if next.isOverdue(now) {
+		return min(max(next.Priority, upkeep.Holders), upkeep.Puts)
+	}
+	return max(next.Priority, upkeep.Holders)
+}
+
+// mayCall reports whether both ends have room for a pull's next call. One that is flowing needs none.
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
-	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.Priority, stepBytes)
+	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.priority(now), stepBytes)
 	if next.depth == keyset.KeysAlone {
-		return room || next.wasted < freeWaste || p.patience.Overdue(now, max(next.Priority, upkeep.Absence))
+		return room || next.wasted < freeWaste ||
+			next.isOverdue(now) && p.Ceiling.MayOverdraw(now, stepBytes) && p.Ceiling.Welcomes(now, next.ID, upkeep.Puts)
 	}
 	return room && now >= max(p.locateAt, next.startAt) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }
@@ -368,8 +382,7 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 	}
 	next.calls, next.turn = next.calls-1, next.turn+took
 	next.wasted += wasted
-	p.patience.Spend(wasted)
-	p.Ceiling.Grant(now, next.Priority, wasted) // only now is the price known
+	p.Ceiling.Grant(now, next.priority(now), wasted) // only now is the price known
 	if next.depth == keyset.WithValues {
 		p.locateAt = max(p.locateAt, now) + time.Duration(wasted)*time.Second/locateRate
 	}
@@ -421,6 +434,9 @@ func (p *Puller) answerFingerprints(l listing) page {
 	m := page{matched: make([]byte, (len(l.have)+7)/8)}
 	var withheld keyset.Sum
 	for record := range p.index.From(l.first, l.last) {
+		if l.depth == keyset.WithValues { // the asker has pulled the keys, and with them the proofs
+			record.Proof = ""
+		}
 		f := fingerprint(record, l.depth)
 		if i, has := unmatched[f]; has {
 			delete(unmatched, f)

@@ -123,7 +123,9 @@ func (t *Table) Starting(id ring.ID) bool {
 }
 
 // suspect has a partner asked at once, and its blobs compared.
-func (p *partner) suspect() { p.beatAt, p.books = 0, books{news: p.news, checks: p.checks, waiting: p.waiting} }
+func (p *partner) suspect() {
+	p.beatAt, p.books = 0, books{news: p.news, checks: p.checks, waiting: p.waiting}
+}
 
 func (w watcher) heartbeatFor(id ring.ID) heartbeat {
 	return heartbeat{w.Role.Current(), w.Role.Off, w.Inventory.Shared(id), w.Role.Closure}
