@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
@@ -14,7 +13,7 @@ import (
 )
 
 // After a cut, keepers can obey a write-off that is older than the date of their list, which then takes no notice of it.
-func storyOfHeirless(t *testing.T) (s *storm, heirless []*whole.Machine) {
+func storyOfALateOrder(t *testing.T) (s *storm, named []*whole.Machine) {
 	s = story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
 	s.Run(time.Minute)
 	tellOfWriteOff := func(named *whole.Machine, issued time.Time) {
@@ -27,6 +26,15 @@ func storyOfHeirless(t *testing.T) (s *storm, heirless []*whole.Machine) {
 	s.Run(time.Minute)
 	each(s.Machines[:5], func(m *whole.Machine) { tellOfWriteOff(m, later.Add(-time.Second)) })
 	return s, s.Machines[:5]
+}
+
+// Those that are in some earlier list too draw new disks, of which the leaders of their other lists have no order.
+func storyOfHeirless(t *testing.T) (*storm, []*whole.Machine) {
+	s, heirless := storyOfALateOrder(t)
+	each(heirless, func(m *whole.Machine) {
+		m.Process.Do(func(peer.Time) { m.Process.Storage.Index.Resign(s.Calendar().UnixMilli()) })
+	})
+	return s, heirless
 }
 
 func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewThoughThereIsNoRoom(t *testing.T) {
@@ -51,8 +59,7 @@ func TestKeepersThatHaveGivenUpTheirHeirsAreListedAnewBeforeTheListIsStill(t *te
 
 // See journal/bugs/three-limits-of-a-history.md.
 func TestAPowerCutJustAfterKeepersHaveGivenUpTheirHeirsNeedsOnlyAVouch(t *testing.T) {
-	known.Issue(t, `leads \d+ partitions in doubt`)
-	s, _ := storyOfHeirless(t)
+	s, _ := storyOfALateOrder(t)
 	s.Run(200 * time.Millisecond)
 	s.rebootAllAndVouch(nil)
 	s.demand(NoOperator, s.Await(serviceTime, s.checkUnaidedService))

@@ -126,13 +126,23 @@ func (x *Index) beginRun() {
 	x.log.Rewrite()
 }
 
-// Resign obeys the write-off of this machine with that date, once.
+// Resign obeys the write-off of this machine with that date, once: it descends from no earlier run any more.
+// If its lists name only this very run, and those in use are later than the order, they take no notice of it, and the run keeps its own heirs.
 func (x *Index) Resign(date int64) {
-	if date > x.obeyed {
-		x.obeyed = date
-		x.disinherit()
-		x.log.Append(x.entry())
+	if date <= x.obeyed {
+		return
 	}
+	isAffected := func(own partition.Run[State]) bool {
+		h := own.Value.History
+		isEarlier := func(c quorum.Config) bool { return c.AsOf < date && c.Includes(x.Member) }
+		return len(h.RunsOf(x.Member)) > 0 || isEarlier(h.Current()) || isEarlier(h.Newest())
+	}
+	isMember := func(own partition.Run[State]) bool { return own.Value.History.Includes(x.Member) }
+	if all := x.In(partition.Everything); slices.ContainsFunc(all, isAffected) || !slices.ContainsFunc(all, isMember) {
+		x.disinherit()
+	}
+	x.obeyed, x.lineage = date, []uint32{x.Member.Incarnation} // so disownForks finds any earlier run in a history that comes later
+	x.log.Append(x.entry())
 }
 
 // Obeyed is the date of the last write-off of this machine that it has obeyed, or zero.

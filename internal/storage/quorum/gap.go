@@ -95,24 +95,51 @@ func (h History) Reboots() (runs []Reboot) {
 	return runs
 }
 
-// maxSettled is how many gaps after reboots a history tells apart. Each costs a ballot about 300 bytes.
-const maxSettled = 4
+// Each gap after reboots costs a ballot about 300 bytes. A history tells maxKinds of them apart, and bears maxRepeats more that rest on the same machines as one of those.
+const maxKinds, maxRepeats = 8, 3
 
-// Folded keeps a history small though nobody vouches. Once it has too many settled configurations, one stand-in takes
-// their place, under a name that the caller draws at random. A vouch that has this name came after all their reboots.
-func (h History) Folded(name uint32) History { return h.foldedBeyond(maxSettled, name) }
+// Folded keeps a history small though nobody vouches. Once it has too many settled configurations, a stand-in takes the place of all
+// that rest on the same machines, or if those are still too many, of all. The caller draws their name at random.
+// A vouch that has this name came after all their reboots.
+func (h History) Folded(name uint32) History { return h.foldedBeyond(maxKinds, maxRepeats, name) }
 
-func (h History) foldedBeyond(most int, name uint32) History {
-	if len(h.Active)-h.Unsettled() <= most {
+func (h History) foldedBeyond(mostKinds, mostRepeats int, name uint32) History {
+	if len(h.Active) == h.Unsettled() {
 		return h
 	}
 	settled := slices.DeleteFunc(slices.Clone(h.Active), func(c Config) bool { return !c.Settled() })
-	h = h.With(standIn(settled, name))
+	var kinds [][]Config
+	for _, c := range settled {
+		i := slices.IndexFunc(kinds, func(kind []Config) bool { return slices.Equal(kind[0].restsOn(), c.restsOn()) })
+		if i < 0 {
+			i, kinds = len(kinds), append(kinds, nil)
+		}
+		kinds[i] = append(kinds[i], c)
+	}
+	if len(kinds) > mostKinds {
+		kinds = [][]Config{settled}
+	} else if len(settled)-len(kinds) <= mostRepeats {
+		return h
+	}
+	for i, kind := range kinds { // all get the latest epoch, so that none holds the floor down
+		s := standIn(kind, name+uint32(i)<<20)
+		s.Epoch = settled[len(settled)-1].Epoch
+		h = h.With(s)
+	}
 	h.Active, h.Retired = slices.Clone(h.Active), slices.Clone(h.Retired)
 	for _, c := range settled {
 		h.Retired = append(h.Retired, c.ConfigID)
 	}
 	return h.tidy()
+}
+
+// restsOn lists in order the machines whose own word a settled configuration lacks.
+func (c Config) restsOn() (ids []ring.ID) {
+	for _, m := range c.list(c.Inherited | c.GivenUp) {
+		ids = append(ids, m.ID)
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // standIn has the machines that some settled configurations rest on, and the least of their quorums.
@@ -122,7 +149,7 @@ func standIn(settled []Config, name uint32) Config {
 	for _, c := range settled {
 		r := c.rule()
 		s.Fixed = Threshold{min(s.Fixed.Size, uint8(r.size)), min(s.Fixed.Margin, uint8(r.margin))}
-		s.Epoch, s.AsOf, s.Nameless = c.Epoch, min(s.AsOf, c.AsOf), s.Nameless || c.Nameless
+		s.AsOf, s.Nameless = min(s.AsOf, c.AsOf), s.Nameless || c.Nameless
 		for _, m := range c.list(c.Inherited | c.GivenUp) {
 			if s.where(func(had Member) bool { return had.ID == m.ID }) == 0 && len(s.Members) <= peer.WindowSize {
 				s.Members = append(s.Members, m)

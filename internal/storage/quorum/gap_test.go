@@ -3,7 +3,6 @@ package quorum
 import (
 	"testing"
 
-	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
@@ -108,12 +107,14 @@ func TestAStandInForTooManyMachinesTakesAnyWriteOffsForTheirs(t *testing.T) {
 // Each night another third of nine reboots. One of each third is written off, so every list could be retired without them.
 // See journal/bugs/three-limits-of-a-history.md.
 func TestFiveGapsAfterRebootsEndAsFourDo(t *testing.T) {
-	known.Issue(t, "after 5 nights a vouch leaves a gap")
 	h := oneCampus(9)
-	for night := range uint32(5) {
+	for night := range uint32(100) {
 		h = afterRebootsOf(h, 0b111<<(night%3*3)).Folded(1_000_000 + 32*night)
 		if gapAfter(h, WriteOffs{1: 1, 4: 1, 7: 1}, true) != NoGap {
 			t.Fatalf("after %d nights a vouch leaves a gap", night+1)
+		}
+		if len(h.Active) > 7 || len(h.Retired) > 8 || gapAfter(h, WriteOffs{1: 1, 2: 1, 3: 1}, true) != GapAfterWriteOff {
+			t.Fatalf("after %d nights it has grown, or lost a gap: %s", night+1, describe(h))
 		}
 	}
 }

@@ -146,9 +146,10 @@ func (w *world) vouch(runs ...int) bool {
 // firstStandIn is above every incarnation.
 const firstStandIn = 1 << 30
 
+// fold makes a stand-in for each kind of gap, and the next time one for all.
 func (w *world) fold(i int) {
 	w.folds += 32
-	w.runs[i].History = w.runs[i].History.foldedBeyond(0, firstStandIn+w.folds)
+	w.runs[i].History = w.runs[i].History.foldedBeyond(int(w.folds/32%2)*maxKinds, -1, firstStandIn+w.folds)
 }
 
 // views is the orders that a node may have. A vouch may overtake a write-off. To lack a vouch only makes a node more careful.
