@@ -252,3 +252,23 @@ func TestCopiesThatALateDiskRefusesAreServedAndHandedOver(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeServesItsCopiesFromBeneathANewDiskThatBelongsToRoot(t *testing.T) {
+	t.Parallel()
+	m, s, key := members{T: t}, newServiceNode(t), blob.KeyOf([]byte("a copy"))
+	_, kill := s.start(t, "127.0.0.1:0")
+	kill()
+	data, disk := filepath.Join(s.home, "data"), t.TempDir()
+	file := filepath.Join(data, "store", key.String()+".6")
+	m.must(errors.Join(os.WriteFile(file, []byte("a copy"), 0o644), os.Chmod(disk, 0o755)))
+	addr, _ := s.start(t, "127.0.0.1:0")
+	m.mount(disk, data)
+	localtest.Eventually(t, func() error {
+		if status := s.program.Run(t, "", "status", "--json", "--api", addr).Stdout; !strings.Contains(status, "chown") || strings.Contains(status, "cannot be read") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	m.must(os.Chown(disk, listeningUser, listeningUser))
+	localtest.Eventually(t, func() error { _, err := os.Stat(file); return err })
+}

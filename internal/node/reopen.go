@@ -36,6 +36,7 @@ func (n *Node) watchFolder() {
 		w, lost := &n.watch, n.folder.check()
 		if lost == nil {
 			*w = folderWatch{}
+			n.shutOut.Store(false)
 			return
 		} else if w.lostAt.IsZero() {
 			w.lostAt = time.Now()
@@ -47,7 +48,9 @@ func (n *Node) watchFolder() {
 		if time.Since(w.lostAt) < absentDiskPatience && !disk.IsClaimedAt(n.config.DataDir) && !vfs.IsCovered(n.Disk()) {
 			return
 		}
-		switch err := tryFolder(n.config); {
+		err := tryFolder(n.config)
+		n.shutOut.Store(err != nil && vfs.IsCovered(n.Disk()))
+		switch {
 		case err == nil, errors.Is(err, vfs.ErrLocked) && errors.Is(lost, vfs.ErrMoved): // a share that is mounted anew has this node's own lock
 			n.askToReopen()
 		case err.Error() != w.refusal:

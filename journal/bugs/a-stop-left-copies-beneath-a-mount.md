@@ -16,6 +16,10 @@ A covered volume that has copies stays busy while the node runs.
 It used to take the new disk for an emptied one, said nothing, and let its blobs be called lost. Now the count beside the credential also notes a folder with no disk. If the count has grown and the folder has no journal, the node writes `covers` there.
 While that file exists it reports `vanished`, and answers for every blob that its copy may be out of reach. The advice is to unmount, start the node and mount again, after which it fetches the copies and deletes the file.
 
+**A new file system belongs to root,** as an independent test of the package found. The service could not open it, rested, and said only that the volume should be checked. A restart then gave the disk to the account and hid the copies: 50 of 50 blobs, where four labs did so in turn (measured).
+Such a node now serves its copies from beneath and hands them over, and its warning asks for the `chown`. The unit does that before it stops the node, which then brings the copies along. The case keeps four copies of all 50, with and without that line, which was not run under systemd.
+While all four labs are covered at once none is a keeper, and two gets in three have 503. `TestANodeServesItsCopiesFromBeneathANewDiskThatBelongsToRoot` shows it.
+
 **Limits.** Until the operator has done that, takedowns do not reach beneath, and no blob among its neighbours is called lost. A disk that has a journal of its own is taken for the folder's copy. Followed courses are not fetched from beneath after a kill.
 
 **Tests.** `TestANodeThatIsStoppedJustAfterAMountBringsItsCopiesAlong`, `TestTheNextProcessKnowsWhichCopiesWereNotRescued`, `TestANodeThatIsKilledJustAfterAMountFindsItsCopies` and `TestOnlyANodesOwnCopiesAreFetchedFromBeneathAMount`.

@@ -122,3 +122,16 @@ func TestTheSystemsServiceMayReadTheKernelsLog(t *testing.T) {
 		}
 	}
 }
+
+// Root runs `authority found`, and a new file system belongs to root.
+func TestTheSystemsServiceIsGivenWhatRootHasMadeInItsFolder(t *testing.T) {
+	unit := planFor(t, "linux", "0", "/bin/driftwood").Files[0].Content
+	for _, line := range []string{
+		"ExecStartPre=-+/bin/chown -fh driftwood: /var/lib/driftwood/founding /var/lib/driftwood/founding.origin",
+		"ExecStop=-+/bin/chown -fh driftwood: /var/lib/driftwood",
+	} {
+		if !strings.Contains(unit, "\n"+line+"\n") {
+			t.Errorf("the unit lacks %s", line)
+		}
+	}
+}
