@@ -57,6 +57,7 @@ type Roll struct {
 	Replaced  []string `json:"replaced"`          // the ids of those that answered with another disk, or a failing one
 	Failing   []string `json:"failing,omitempty"` // those of Replaced whose disks take no writes
 	Silent    []string `json:"silent"`            // the ids of the keepers, and of those whom they wait for, that did not answer
+	Down      []string `json:"down,omitempty"`    // on the first page: the silent lab machines around the node that may have copies
 	Lacking   bool     `json:"lacking"`           // some keeper has no history of keys that it keeps
 	Next      uint16   `json:"next"`              // where the next page begins, or zero after the last
 }

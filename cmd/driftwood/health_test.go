@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
@@ -156,4 +158,32 @@ func TestTheMonitorsTokenReadsMetricsAndNothingElse(t *testing.T) {
 			t.Errorf("%s lacks %q: %s", call, want, body)
 		}
 	}
+}
+
+// The files that it cannot account for keep its drain from ending, long after it has handed its votes over.
+func TestAWriteOffNamesALabThatDiedInItsDrain(t *testing.T) {
+	t.Parallel()
+	l := startLabs(t, 6, 3)
+	holders := l.awaitHolders(l.Put(l.reader, []byte("tides")).Key)
+	leaver, desk := holders[0], holders[1]
+	stray := filepath.Join(leaver.DataDir(), "store", blob.KeyOf([]byte("unreadable")).String()+".10")
+	l.Kill(leaver) // so that it knows of the file before it drains
+	unplanted := os.Symlink(stray, stray)
+	leaver, err := l.Add(localtest.Context(t), leaver.Spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.awaitHealth(func(h client.Health) bool { return keepersIn(h) == 6 })
+	if err := errors.Join(unplanted, leaver.Client.Drain(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	l.awaitHealth(func(h client.Health) bool { return keepersIn(h) == 5 })
+	l.Destroy(leaver)
+	l.awaitHealth(func(h client.Health) bool {
+		return slices.ContainsFunc(h.Findings, func(f client.Finding) bool { return slices.Equal(f.Machines, []string{leaver.ID}) })
+	})
+	if said := succeed(t, l.Program, "", "authority", "write-off", l.AuthorityDir(), "--they-are-gone", "--api", desk.API); !strings.HasPrefix(said, leaver.ID+"\nNode") {
+		t.Fatal(said)
+	}
+	l.awaitHealth(func(h client.Health) bool { return h.Verdict == client.Well })
 }

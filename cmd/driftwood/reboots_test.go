@@ -198,3 +198,11 @@ func TestAWriteOffFirstListsWhoIsOutOfReach(t *testing.T) {
 	}
 	m.expect(0, "campus south: no machine answered as a keeper, of 1", append(writeOff, "--they-are-gone")...)
 }
+
+// A keeper knows only those that share a list with it. Here none has heard of the lab in the south.
+func TestAVouchBehindACutNamesFarKeepersToo(t *testing.T) {
+	m := oneCampus(t)
+	m.expect(0, "", "authority", "issue", m.AuthorityDir(), "--campus", "south", "--out", t.TempDir()+"/credential")
+	m.Kill(m.Nodes()[2])
+	m.vouch(0, "campus south: no machine answered as a keeper, of 1", "--no-disk-was-restored")
+}

@@ -29,7 +29,7 @@ func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err e
 		page, err := client.Retry(ctx, patience, func() (client.Roll, error) { return node.CallRoll(ctx, from) })
 		roll.Running, roll.Unvouched = union(roll.Running, page.Running), union(roll.Unvouched, page.Unvouched)
 		roll.Present, roll.Replaced = append(roll.Present, page.Present...), append(roll.Replaced, page.Replaced...)
-		roll.Failing = union(roll.Failing, page.Failing)
+		roll.Failing, roll.Down = union(roll.Failing, page.Failing), union(roll.Down, page.Down)
 		roll.Silent, roll.Lacking = append(roll.Silent, page.Silent...), roll.Lacking || page.Lacking
 		if err != nil || page.Next <= from {
 			roll.Silent = without(roll.Silent, roll.Present, roll.Replaced) // a keeper may answer on another page

@@ -61,47 +61,48 @@ func (c vouchCommand) Run(ctx context.Context) error {
 	if c.Standing {
 		return c.stand(ctx, issuer, status)
 	}
-	runs, silent, err := vouchForReboots(ctx, issuer, c.client())
+	runs, roll, err := vouchForReboots(ctx, issuer, c.client())
 	if err != nil {
 		return err
 	}
-	if len(silent) > 0 {
-		fmt.Fprintf(os.Stderr, "These keepers did not answer, so their reboots may not be covered, nor those of any others beyond the same cut. Vouch again once they are in reach: %s\n", strings.Join(silent, " "))
+	if len(roll.Silent) > 0 { // keepers know only those near them, so the authority's list must tell who else is beyond the cut
+		if err := listOutOfReach(os.Stderr, issuer, roll); err != nil {
+			return fmt.Errorf("the vouch stands, but some keepers did not answer: %w", err)
+		}
+		fmt.Fprintf(os.Stderr, "Their reboots may not be covered. Vouch again once these keepers are in reach: %s\n", strings.Join(roll.Silent, " "))
 	}
 	if c.JSON {
-		return printJSON(map[string]any{"vouched": len(runs), "silent": silent, "node": status.ID})
+		return printJSON(map[string]any{"vouched": len(runs), "silent": roll.Silent, "node": status.ID})
 	}
 	_, err = fmt.Printf("Node %s has the order that vouches for the reboots so far of the machines in reach, and is passing it on.\n", status.ID)
 	return err
 }
 
-// vouchForReboots returns the runs that it has named, and the keepers that did not answer.
+// vouchForReboots returns the runs that it has named, and the last roll.
 // Just after a power cut some do not answer yet, so it calls the roll again until that brings nobody new.
-func vouchForReboots(ctx context.Context, issuer *authority.Authority, node *client.Client) (runs []uint32, silent []string, _ error) {
+func vouchForReboots(ctx context.Context, issuer *authority.Authority, node *client.Client) (runs []uint32, roll client.Roll, err error) {
 	const mostCalls = 6
 	var met []uint32
 	for range mostCalls {
-		roll, err := callRoll(ctx, node)
-		if err != nil {
-			return nil, nil, err
+		if roll, err = callRoll(ctx, node); err != nil {
+			return nil, roll, err
 		}
-		silent = roll.Silent
 		more := without(roll.Unvouched, runs)
 		if len(more) == 0 && len(without(roll.Running, met)) == 0 {
 			break
 		}
 		if err := refuseRestored(ctx, issuer, node, roll, more); err != nil {
-			return nil, nil, err
+			return nil, roll, err
 		}
 		runs, met = union(runs, more), union(met, roll.Running)
 		if err := signAll(ctx, issuer, node, member.NamingRuns(member.Vouch, more), time.Now()); err != nil {
-			return nil, nil, err
+			return nil, roll, err
 		}
 		if err := pause(ctx, lookAgainAfter); err != nil {
-			return nil, nil, err
+			return nil, roll, err
 		}
 	}
-	return runs, silent, nil
+	return runs, roll, nil
 }
 
 // refuseRestored fails if some machine in reach can prove that a vouch for one of these runs would be untrue.

@@ -47,7 +47,7 @@ Machines that were restored from a backup or an image must be written off too, b
 and before the next vouch. They go on as newcomers, with their copies. First run the command without
 --they-are-gone: it lists the campuses and keepers that are out of reach.
 
-With no names it takes those that the node reports as missing, now and again five seconds later,
+With no names it takes those that the node reports as missing or down, now and again five seconds later,
 but for any that still answer with their own disks.
 Among thousands of machines a node misses only those around its own place on the ring. Name the rest,
 or their campus.
@@ -122,7 +122,7 @@ func (c writeOffCommand) rehearse(ctx context.Context) error {
 	if err := listOutOfReach(os.Stderr, r.issuer, r.keepers); err != nil {
 		return err
 	}
-	named, err := c.machines(r.issuer, status)
+	named, err := c.machines(r.issuer, status, r.keepers)
 	if err != nil {
 		return err
 	}
@@ -170,7 +170,11 @@ func (c writeOffCommand) order(ctx context.Context, r *replacement) error {
 	if err != nil {
 		return err
 	}
-	gone, err := c.machines(issuer, status)
+	if _, err := c.machines(issuer, status, client.Roll{}); err != nil { // bad input is refused before the roll call
+		return err
+	}
+	roll, rollErr := callRoll(ctx, node)
+	gone, err := c.machines(issuer, status, roll)
 	if err != nil {
 		return err
 	}
@@ -178,7 +182,6 @@ func (c writeOffCommand) order(ctx context.Context, r *replacement) error {
 	if len(gone) == 0 && !isFirst {
 		return nil
 	}
-	roll, rollErr := callRoll(ctx, node)
 	if r.keepers = roll; isFirst && len(gone) > 0 {
 		if err := listOutOfReach(os.Stderr, issuer, roll); err != nil {
 			return fmt.Errorf("nothing was written off: %w", err)
@@ -245,7 +248,7 @@ func giveWriteOffs(ctx context.Context, issuer *authority.Authority, node *clien
 }
 
 // machines returns those that the command names, in ring order.
-func (c writeOffCommand) machines(issuer *authority.Authority, status client.Status) (ids []ring.ID, err error) {
+func (c writeOffCommand) machines(issuer *authority.Authority, status client.Status, roll client.Roll) (ids []ring.ID, err error) {
 	named := c.IDs
 	if c.Campus != "" {
 		if ids, err = issuer.MayStoreOn(c.Campus); err != nil {
@@ -254,7 +257,7 @@ func (c writeOffCommand) machines(issuer *authority.Authority, status client.Sta
 			return nil, usageError{fmt.Errorf("no member on campus %q may store: check its spelling in the authority's members.log", c.Campus)}
 		}
 	} else if len(named) == 0 {
-		named = status.Missing
+		named = union(status.Missing, roll.Down)
 	}
 	for _, text := range named {
 		id, err := ring.ParseID(text)

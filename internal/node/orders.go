@@ -19,6 +19,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/reconfig"
 )
@@ -229,27 +230,32 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Roll, error)) {
-		n.core.Storage.CallRoll(now, partition.ID(from), func(_ peer.Time, page reconfig.RollPage) {
+		var page reconfig.RollPage
+		var down []ring.ID
+		one := rpc.Countdown(now, 2, func(peer.Time) {
 			if len(page.Running) == 0 && page.Next == 0 {
 				answer(client.Roll{}, errNoRoll)
 				return
 			}
-			roll := client.Roll{Running: page.Running, Unvouched: page.Unvouched, Lacking: page.Lacking, Next: uint16(page.Next)}
-			for _, id := range page.Present {
-				roll.Present = append(roll.Present, id.String())
-			}
-			for _, id := range page.Replaced {
-				roll.Replaced = append(roll.Replaced, id.String())
-			}
-			for _, id := range page.Failing {
-				roll.Failing = append(roll.Failing, id.String())
-			}
-			for _, id := range page.Silent {
-				roll.Silent = append(roll.Silent, id.String())
-			}
-			answer(roll, nil)
+			answer(client.Roll{
+				Running: page.Running, Unvouched: page.Unvouched, Lacking: page.Lacking, Next: uint16(page.Next), Down: idStrings(down),
+				Present: idStrings(page.Present), Replaced: idStrings(page.Replaced), Failing: idStrings(page.Failing), Silent: idStrings(page.Silent),
+			}, nil)
 		})
+		n.core.Storage.CallRoll(now, partition.ID(from), func(now peer.Time, found reconfig.RollPage) { page = found; one(now) })
+		if from == 0 {
+			n.core.Storage.Health.Down(now, func(now peer.Time, ids []ring.ID) { down = ids; one(now) })
+		} else {
+			one(now)
+		}
 	})
+}
+
+func idStrings(ids []ring.ID) (texts []string) {
+	for _, id := range ids {
+		texts = append(texts, id.String())
+	}
+	return texts
 }
 
 // Summon implements api.Operated. A member that is too slow counts as silent.

@@ -43,12 +43,10 @@ func (n *Node) Status() (status client.Status) {
 			Population:      int(math.Round(ring.Population)),
 			Night:           n.describeNight(),
 			Margin:          n.core.Storage.Margin(),
+			Missing:         idStrings(n.core.Storage.Missing()),
 			Start:           n.core.Storage.Index.Start.String(),
 			StandingVouches: n.core.Storage.StandingVouches(),
 			Repaired:        client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
-		}
-		for _, id := range n.core.Storage.Missing() {
-			status.Missing = append(status.Missing, id.String())
 		}
 		for _, t := range n.troubles(now) {
 			status.Warnings, status.Troubles = append(status.Warnings, t.advice), append(status.Troubles, t.code)
@@ -152,6 +150,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("disk", unmounted, "the data folder", n.folder.mountsFile)
 	} else if n.folder.store.IsUnmounted() && !n.shelf.Writable() {
 		add("disk", unmounted, "the store", filepath.Join(n.config.DataDir, store.MountsFile))
+	} else if n.shutOut.Load() {
+		add("disk", "this node cannot open the disk that was mounted over its data folder, and only this process can read the copies beneath: do not stop it, "+
+			"but give %s to its account with `chown`, or see its log for another cause", n.config.DataDir)
 	} else if err != nil {
 		add("disk", "this node has lost its data folder, and takes no puts until it has opened it again: check that its volume is mounted (%v)", err)
 	} else if n.folder.fs.Hangs() {

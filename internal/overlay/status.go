@@ -44,6 +44,9 @@ func (o *Overlay) CountHomes() (labs, laptops int) { return o.roster.Count() }
 // Population estimates the number of members, without guests.
 func (o *Overlay) Population() float64 { return o.table.Population() }
 
+// Neighbours lists the members around this one on the ring, all of which it has heard.
+func (o *Overlay) Neighbours() []peer.Info { return o.table.Ring.Members().Infos() }
+
 // Successor is the next member clockwise, or the node itself if it knows none.
 func (o *Overlay) Successor() ring.ID { return o.table.Successor() }
 

@@ -159,6 +159,8 @@ func (h *host) Homes(ring.ID) []peer.Info           { return nil }
 func (h *host) Population() float64                 { return float64(len(h.hosts)) }
 func (h *host) Doubt(peer.Time, ring.ID)            {}
 
+func (h *host) Neighbours() []peer.Info { return nil }
+
 func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) { return env.Offer{Size: 1}, true }
 func (h *host) Size(blob.Key) int64                             { return 1 }
 func (h *host) Delete(key blob.Key)                             { delete(h.store, key) }

@@ -1,13 +1,16 @@
 package storage
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"slices"
 	"testing"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
@@ -121,4 +124,42 @@ func TestNoReaderIsToldOfALossWhileALabIsOffInItsDrain(t *testing.T) {
 	b.writeOff(leaver)
 	b.run(time.Minute)
 	expect("once it is written off", true)
+}
+
+func TestALabIsDownThoughAllWhoSawItHaveBeenReplaced(t *testing.T) {
+	b := benchOf(8, 4)
+	b.restartWith(8, 0)
+	drained := b.hosts[1]
+	drained.Role.Draining = true
+	b.run(5 * time.Minute)
+	dead := b.hosts[0].self.ID
+	b.switchOff(2)
+	for _, h := range b.hosts {
+		h.wipe()
+		b.run(time.Minute)
+	}
+	if down := answerTo(b, b.hosts[0].Health.Down); !slices.Equal(down, []ring.ID{dead}) {
+		t.Errorf("%v are down, and %v has died", down, dead)
+	}
+}
+
+func TestADrainedLabIsAwaitedByNoKeeperOfALargeFleet(t *testing.T) {
+	b := benchOf(60, 3)
+	b.restartWith(0, 0)
+	leaver := b.hosts[0]
+	leaver.Role.Draining = true
+	for end := b.now + 5*time.Minute; !leaver.Drained(); b.run(time.Second) {
+		if b.now > end {
+			t.Fatal("the drain has not ended")
+		}
+	}
+	b.switchOff(1)
+	b.run(time.Second)
+	for _, h := range b.hosts {
+		key := blob.Key{}
+		binary.BigEndian.PutUint64(key[:], uint64(h.self.ID))
+		if !answerTo(b, func(now peer.Time, done func(peer.Time, bool)) { h.Health.IsFinal(now, key, done) }) {
+			t.Fatalf("no blob near %v can be called lost", h.self.ID)
+		}
+	}
 }

@@ -193,6 +193,7 @@ func (n *Node) beat(now peer.Time) {
 	}
 	n.relay.Flush(now)
 	n.Health.GiveWord(now, n.isEmpty())
+	n.Health.CompareLabs(now)
 	if n.Role.CopiesCount() {
 		n.partners.Beat(now)
 		n.repair.Beat(now)

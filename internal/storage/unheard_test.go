@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -131,7 +130,6 @@ func TestAnOldWriteOffGivesUpNoMachineThatHasRunSinceThoughTheKeepersRestart(t *
 }
 
 func TestAnOldWriteOffGivesUpNoMachineThatHasRunSinceThoughTheKeepersAreReplaced(t *testing.T) {
-	known.Issue(t, "whose holders are only off")
 	key := blob.KeyOf(nil)
 	b, reader, holders := grownBench(key)
 	issued := fake.Wall(b.now)

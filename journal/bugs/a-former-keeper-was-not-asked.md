@@ -1,4 +1,4 @@
-# A former keeper that knew the key was not asked (partly open)
+# A former keeper that knew the key was not asked
 
 **How it shows** (simulated). Storm 51102035, at a8926124 and at 4089f070. Under a standing vouch, all 13 members of a list go back to old disks, and a blob that was put 21 s before gets 404.
 The operator's word was untrue. But the contract counts such a 404 apart only if every node that recorded the key is silent, emptied or rolled back.
@@ -45,4 +45,11 @@ An independent test of the call-up found both on real processes. The times above
 Only keepers divide arcs now, and each asks the laptops after it in turn. After two failed lookups it goes on with the next keeper in its view. `TestACallUpEndsThoughSomeMembersCannotReachEachOther` shows it.
 
 **A former keeper that reached only one campus brought nothing.** The call-up missed it, and it tried only three keepers. It now tries twelve, favours the last that took anything, and goes on for a minute after any failure or change of its view.
-Until it has got through, the keepers that it reaches can still deny its keys. `TestAFormerKeeperThatReachesOneCampusBringsItsRecordsThere` allows 80 s for that. `TestAFormerKeeperThatReachesOneCampusIsNeverDeniedThere` allows none, and is marked.
+`TestAFormerKeeperThatReachesOneCampusBringsItsRecordsThere` allows 80 s for that.
+
+**Until it had got through, the keepers that it reached still denied its keys,** for up to 68 s, though they had had it as a neighbour since the third second (simulated). Only the one keeper on whose arc it lay had called it up.
+Now every keeper also calls up its neighbours on the ring that are no keepers, and its part ends only when they have finished. The former keeper offers its records first to whoever called it. That one passes them on to the leader before it gives a receipt.
+The records then come 2 s before the first 404. `TestAFormerKeeperThatReachesOneCampusIsNeverDeniedThere` passes on ten seeds. It costs a keeper one small call to each such neighbour, at most twice a minute.
+A former keeper that no keeper has yet heard of cannot be waited for: to them it is silent.
+
+**Storm 70100546** once ended with a call-up that was late, on a commit that was never merged. It passes at 39a290e3 and later. With its fleet of 40 labs and 20,000 keys, and three to six mass reboots in a row, 404s were back in 16 to 21 s on 16 seeds of 16 (simulated). The cause was not found.

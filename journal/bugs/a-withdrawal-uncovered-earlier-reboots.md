@@ -1,4 +1,4 @@
-# A withdrawal uncovers earlier reboots (open)
+# A withdrawal uncovers earlier reboots (no safe fix exists)
 
 **Found by** an independent test of the core, on real processes.
 
@@ -6,7 +6,10 @@
 
 **Cause,** by reading. A standing vouch is a flag that is read when votes are counted (`quorum.Orders.Standing`). Nothing remembers which runs it has covered, so those that have yet to join a new list lose their votes with it.
 
-**The fix to try.** Have `--withdraw` call the roll, and give a plain vouch for the runs that the standing one still covers, before it withdraws that. The withdrawal itself must not wait, since it is the first step after a restore. It was not built: a withdrawal just after a mass boot is exactly what follows a restore, and that vouch would then turn a gap into false 404s.
-Since [the call-up](a-former-keeper-was-not-asked.md), heirs are counted some seconds later, so the window is that much longer. `/readyz?voting` waits for it.
+**Why no fix is safe.** Take two histories. In the first, all labs lose power. In the second, they take some puts and are then restored to disks from before those. In both the operator withdraws the standing vouch as they start, which is true to the manual.
+Every disk, message and order is the same in both, so the nodes must do the same. If they count those runs, they deny acknowledged blobs in the second, on the strength of a vouch that they know to be withdrawn. If they do not, the first has a gap until a plain vouch.
+Only the operator knows which it was, and the plain vouch is how they say so.
 
-**Test.** `TestAWithdrawalLeavesEarlierRebootsCovered` withdraws as soon as every lab serves again, and failed on 32 simulated seeds of 32. Its first power cut, with no withdrawal, leaves no gap. A fix in the command needs the same step in the simulator's `VouchStanding`.
+**The attempt.** We had the withdrawal give a plain vouch for the runs that were covered. In the second history it turned the gap into false 404s, on eight seeds of eight (simulated).
+
+**Tests.** `TestAWithdrawalJustAfterAPowerCutNeedsOnlyAVouch` plays the first, and `TestAWithdrawalJustAfterARestorePreventsFalse404s` the second and the attempt. They replace a marked test that demanded no gap in the first.

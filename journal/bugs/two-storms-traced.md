@@ -1,4 +1,4 @@
-# Two storms that failed with no wrong answer (one is open)
+# Two storms that failed with no wrong answer
 
 Both come from a sweep of fresh seeds, and replay at eae2c03a. All is simulated.
 
@@ -18,4 +18,8 @@ A write-off waits for every other member, who may know of a successor. But the p
 **How it shows.** A blob has three live copies, and no fourth, four minutes after its fourth holder was destroyed.
 
 **Cause.** That holder had told its partners that it would close 14 minutes later. So its silence passes for its night, and it is waited for until it is due back (`placement.StateOfSilent`).
-That is what the nodes should do. The storms' `checkCopies` knows nothing of told hours, and demands the fourth copy. The judge has not been changed.
+That is what the nodes should do. The storms' `checkCopies` knew nothing of told hours, and demanded the fourth copy.
+
+**Fix.** The judge waits for the fourth copy of just those blobs that such a lab held, until the lab is due back or written off. It demands three copies and three campuses as before. The seed no longer deals that storm.
+
+**Test.** `TestTheJudgeWantsNoFourthCopyWhileALabThatDiedAsItClosedIsExpectedBack`.

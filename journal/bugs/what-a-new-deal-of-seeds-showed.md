@@ -1,6 +1,6 @@
 # What a new deal of the seeds showed (open)
 
-When every node began to ask several campuses whether they can dial it, all simulated runs changed, and three tests failed. None has been traced or fixed. Each is marked with its symptom, and keeps its limits and its seed.
+When every node began to ask several campuses whether they can dial it, all simulated runs changed, and three tests failed. One is fixed: see [the drained labs](drained-labs-were-missed.md). Each other is marked with its symptom, and keeps its limits and its seed.
 
 | Test | Symptom | Seeds that fail now | At eae2c03a |
 |---|---|---|---|

@@ -213,7 +213,9 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 			}
 		}
 		for _, keeper := range l.list {
-			c.drained.remove(keeper.ID)
+			if !c.port.Self.Keeper { // or else it has the lab's own word, which may be later than this list
+				c.drained.remove(keeper.ID)
+			}
 		}
 		sortFrom(c.port.Self.ID, l.list)
 		c.set(slices.CompactFunc(l.list, func(a, b peer.Info) bool { return a.ID == b.ID }), l.whole)

@@ -208,7 +208,7 @@ func (s *storm) surviving() (blobs []*whole.Blob) {
 }
 
 // checkCopies demands of every blob that has a copy: three, while any keeper has room; and three campuses and a
-// fourth copy, while one has ample room. The fourth may wait where lab machines are waited for an hour.
+// fourth copy, while one has ample room. The fourth may wait where lab machines are waited for an hour, and for one that went at its closing time.
 func (s *storm) checkCopies() error {
 	const safe, full, spread, ample = 3, 4, 3, 0.8
 	keepers := s.Keepers()
@@ -221,7 +221,7 @@ func (s *storm) checkCopies() error {
 			}
 		}
 		for _, m := range keepers {
-			wanted := len(holders) < full && s.OutAfter != 0 || len(campuses) < spread && !slices.Contains(campuses, m.Campus)
+			wanted := len(holders) < full && s.OutAfter != 0 && !s.AwaitsMorning(b) || len(campuses) < spread && !slices.Contains(campuses, m.Campus)
 			if (len(holders) < safe && m.HasRoomFor(b) || wanted && m.Fill(b.Size) < ample) && !m.Stores(b) {
 				return fmt.Errorf("%v is on %v, of %d campuses, and %v has room", b, holders, len(campuses), m)
 			}

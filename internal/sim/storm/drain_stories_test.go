@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -160,9 +159,6 @@ func TestALaptopListsNoDrainedMachineAsMissing(t *testing.T) {
 	t.Parallel()
 	for _, labs := range []int{8, 30} {
 		t.Run(fmt.Sprint(labs), func(t *testing.T) {
-			if labs == 8 {
-				known.Issue(t, `lists n7/\w+ as missing: true`)
-			}
 			university(t, labs, 3, func(t *testing.T, s *storm) {
 				laptops, drained := s.enrol(6, whole.Spec{Reader: true}), s.Machines[7]
 				s.Run(10 * time.Second)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 )
@@ -201,7 +200,6 @@ func TestAFormerKeeperThatReachesOneCampusBringsItsRecordsThere(t *testing.T) {
 }
 
 func TestAFormerKeeperThatReachesOneCampusIsNeverDeniedThere(t *testing.T) {
-	known.Issue(t, "gets of acknowledged blobs were denied")
 	askBesideAHalfReachedKeeper(t, 0)
 }
 

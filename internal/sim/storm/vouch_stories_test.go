@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -22,17 +21,6 @@ func (s *storm) mustNameAsSilent(t *testing.T, desk *whole.Process, others []*wh
 		})
 	})
 	s.awaitAnswers(&waiting)
-}
-
-// A keeper knows only those that share a list with it.
-func TestAVouchBehindACutNamesFarKeepersToo(t *testing.T) {
-	known.Issue(t, "the operator is told of")
-	s := story(t, shape{Size: 56, Campuses: 2, AlwaysOn: 1})
-	others, desk := slices.Clone(s.Machines), s.newcomer()
-	s.Run(15 * time.Second)
-	s.isolate(others, time.Hour)
-	s.Run(20 * time.Second)
-	s.mustNameAsSilent(t, desk.Process, others)
 }
 
 // To those beyond the cut, such a vouch looks like one from before their reboot, so it must not cover them.

@@ -35,6 +35,7 @@ type Blob struct {
 	syncedBy  []ring.ID     // all who have ever had a sound copy
 	destroyed []peer.Time
 	lost      bool
+	sleepers  []*Machine // see AwaitsMorning
 	recorders []recorder
 	lists     []listing
 	acks      []ack

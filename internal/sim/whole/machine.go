@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/host/timetable"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/placement"
 )
 
 // Spec is what a machine is made with.
@@ -67,9 +68,10 @@ type Machine struct {
 	lastProcess         *Process
 	run                 *run // its latest
 	next                continuity
-	wroteAt             time.Duration   // when a journal of its last gained a record
-	reliedOn            time.Duration   // the last such time that its run was told of
-	mishaps             []time.Duration // when its disk was destroyed, emptied, damaged or rolled back
+	wroteAt             time.Duration     // when a journal of its last gained a record
+	toldClosure         placement.Closure // by its last process
+	reliedOn            time.Duration     // the last such time that its run was told of
+	mishaps             []time.Duration   // when its disk was destroyed, emptied, damaged or rolled back
 	cloned              bool
 	histories           []historyEntry             // that it has synced
 	lostAt              map[*Machine]time.Duration // when a datagram to each was last dropped
@@ -167,6 +169,7 @@ func (m *Machine) Destroy() {
 		m.noteMishap()
 	}
 	m.stop("is destroyed", 0)
+	m.noteLossAtClosing()
 	m.forgetRun()
 	m.replaceDisk(newDisk())
 	m.Destroyed = true

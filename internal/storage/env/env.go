@@ -64,6 +64,7 @@ type Overlay interface {
 	Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found))
 	Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found))
 	Doubt(now peer.Time, id ring.ID)
+	Neighbours() []peer.Info
 }
 
 // Notary signs the keys of notes. They are listed, so made-up ones could crowd out a course's true ones.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -42,6 +43,7 @@ type inquiry struct {
 	silent []ring.ID // their copies do not count
 	// With either of these the caller asks nothing. It says whether it is empty, and whether it is no lab machine.
 	leaves, isLaptop bool
+	compares         bool // it asks only for words and survivors
 }
 
 func (q inquiry) parts() []ring.Arc {
@@ -79,7 +81,8 @@ type statement struct {
 	missed            []partners.Missed
 	away              []uint64 // the tags of the copies on a volume that seems not to be mounted
 	troubles          Groups   // if it is a lab, and no keeper
-	words             []Lab    // with only their ids and words
+	words             []Lab
+	survivors         map[ring.ID]int64 // see keyindex.Index.Survivors
 }
 
 // tagOf is a key's short name, which does not give the key away.
@@ -92,11 +95,17 @@ func tagOf(key blob.Key) (tag uint64) {
 
 func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
 	if q.leaves || q.isLaptop {
-		staysLab := func(lab Lab) bool { return lab.ID == from.ID && !lab.Laptop && !lab.Empty && !q.leaves }
-		if from.MayStore && !slices.ContainsFunc(s.labs, staysLab) {
+		lab, known := s.find(from.ID)
+		if staysLab := known && !lab.Laptop && !lab.Empty && !q.leaves; from.MayStore && !staysLab {
 			s.note(Lab{Contact: from.Contact, Campus: from.Campus, Laptop: q.isLaptop, Word: Word{s.Wall(now).Unix(), q.leaves}})
 		}
-		respond(now, statement{})
+		var m statement
+		if view := s.Overlay.Keepers(); !q.isLaptop && slices.ContainsFunc(view.From(from.ID, 2), func(k peer.Info) bool { return k.ID == s.Self.ID }) {
+			for _, k := range view.List {
+				m.fellows = append(m.fellows, k.Contact)
+			}
+		}
+		respond(now, m)
 		return
 	}
 	role := s.Role.Current()
@@ -117,6 +126,9 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 	}
 	m.holds = copies > 0
 	m.missed, m.words = s.missedOn(now, q.seats)
+	if q.compares {
+		m.missed, m.survivors = nil, s.Index.Survivors(s.Overlay.Keepers().Arc, maxLabs)
+	}
 	visit := func(key blob.Key, _ []ring.ID) { m.tags = append(m.tags, tagOf(key)) }
 	if q.detail != byKey {
 		visit = s.tallier(q, &m)
@@ -174,9 +186,7 @@ func (q inquiry) Write(w *wire.Writer) {
 	keyset.Arc(q.arc).Write(w)
 	keyset.Arc(q.seats).Write(w)
 	writeTags(w, q.silent)
-	if q.leaves || q.isLaptop {
-		w.Flags(q.leaves, q.isLaptop)
-	}
+	w.Flags(q.leaves, q.isLaptop, q.compares)
 }
 
 func (q *inquiry) Read(r *wire.Reader) {
@@ -185,7 +195,7 @@ func (q *inquiry) Read(r *wire.Reader) {
 	q.seats = ring.Arc{First: ring.ID(r.U64()), Last: ring.ID(r.U64())}
 	q.silent = readTags[ring.ID](r, maxHolders)
 	if r.More() {
-		r.Flags(&q.leaves, &q.isLaptop)
+		r.Flags(&q.leaves, &q.isLaptop, &q.compares)
 	}
 }
 
@@ -207,14 +217,20 @@ func (m statement) Write(w *wire.Writer) {
 	for _, lab := range m.missed {
 		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Closed, Stable: !lab.Guess, Keeper: lab.Laptop}}.Write(w)
 	}
-	if len(m.away)+len(m.troubles)+len(m.words) > 0 {
-		writeTags(w, m.away)
-		m.troubles.write(w)
+	if len(m.away)+len(m.troubles)+len(m.words)+len(m.survivors) == 0 {
+		return
 	}
+	writeTags(w, m.away)
+	m.troubles.write(w)
+	w.Uvarint(uint64(len(m.words)))
 	for _, lab := range m.words {
-		w.U64(uint64(lab.ID))
+		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Nightly, Stable: !lab.Laptop, Keeper: !lab.Empty}}.Write(w)
 		writeNumbers(w, &lab.At)
-		w.Flags(lab.Empty)
+	}
+	w.Uvarint(uint64(len(m.survivors)))
+	for _, id := range slices.Sorted(maps.Keys(m.survivors)) {
+		w.U64(uint64(id))
+		w.Uvarint(uint64(m.survivors[id]))
 	}
 }
 
@@ -235,13 +251,18 @@ func (m *statement) Read(r *wire.Reader) {
 		lab := peer.ReadInfo(r)
 		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly, Guess: !lab.Stable, Laptop: lab.Keeper})
 	}
-	if r.More() {
-		m.away, m.troubles = readTags[uint64](r, maxTags), readGroups(r)
+	if !r.More() {
+		return
 	}
-	for r.More() && len(m.words) < maxLabs {
-		lab := Lab{Contact: peer.Contact{ID: ring.ID(r.U64())}}
+	m.away, m.troubles, m.survivors = readTags[uint64](r, maxTags), readGroups(r), map[ring.ID]int64{}
+	for range r.Count(maxLabs) {
+		info := peer.ReadInfo(r)
+		lab := Lab{Contact: info.Contact, Campus: info.Campus, Nightly: info.Nightly, Laptop: !info.Stable, Word: Word{Empty: !info.Keeper}}
 		readNumbers(r, &lab.At)
-		r.Flags(&lab.Empty)
 		m.words = append(m.words, lab)
+	}
+	for range r.Count(maxLabs) {
+		id := ring.ID(r.U64())
+		m.survivors[id] = int64(r.Uvarint())
 	}
 }

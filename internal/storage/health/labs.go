@@ -19,7 +19,7 @@ import (
 const (
 	// maxMissed is a few views' worth.
 	maxMissed, maxLabs = 128, 256
-	// heirs are the keepers after a lab that it tells when it is empty. One that answers an audit is enough.
+	// heirs are the keepers after a machine that it tells of its copies. A lab that is empty goes on to tell all in the first two's views, since they miss it.
 	heirs = 8
 	// A laptop with copies says so anew in every wordPeriod, since its heirs change.
 	wordPeriod = time.Hour
@@ -46,7 +46,9 @@ func (w Word) overrules(other Word) bool { return w.At > other.At || w.At == oth
 
 // ledger is this node's labs, the latest word last.
 type ledger struct {
-	labs []Lab
+	labs      []Lab
+	compareAt peer.Time // see CompareLabs
+	compared  int
 	// LabsChanged is for the host to clear, once it has saved Labs.
 	LabsChanged bool
 }
@@ -56,6 +58,13 @@ func (l *ledger) Labs() []Lab { return slices.Clone(l.labs) }
 
 // RecallLabs must come before the first Follow.
 func (l *ledger) RecallLabs(labs []Lab) { l.labs = slices.Clone(labs[:min(len(labs), maxLabs)]) }
+
+func (l *ledger) find(id ring.ID) (Lab, bool) {
+	if i := slices.IndexFunc(l.labs, func(lab Lab) bool { return lab.ID == id }); i >= 0 {
+		return l.labs[i], true
+	}
+	return Lab{}, false
+}
 
 func (l *ledger) note(lab Lab) {
 	l.labs = slices.DeleteFunc(l.labs, func(other Lab) bool { return other.ID == lab.ID })
@@ -161,11 +170,30 @@ func (s *Service) GiveWord(now peer.Time, isEmpty bool) {
 	if s.retryAt = now + budget.Settle; len(keepers) == 0 && due == hasNone {
 		s.told = due
 	}
+	var told, others []peer.Contact
 	for _, k := range keepers {
-		rpc.Call(s.Calls, now, k.Contact, rpc.Tally, inquiry{leaves: due == hasNone, isLaptop: !s.wasLab}, func(_ peer.Time, _ statement, reply rpc.Reply) {
-			if reply.OK {
+		told = append(told, k.Contact)
+	}
+	taken := false
+	tell := func(now peer.Time, whom []peer.Contact, done func(peer.Time)) {
+		one := rpc.Countdown(now, len(whom), done)
+		for _, to := range whom {
+			rpc.Call(s.Calls, now, to, rpc.Tally, inquiry{leaves: due == hasNone, isLaptop: !s.wasLab}, func(now peer.Time, m statement, reply rpc.Reply) {
+				taken = taken || reply.OK
+				for _, k := range m.fellows {
+					if len(told) < maxMissed && !slices.Contains(told, k) {
+						told, others = append(told, k), append(others, k)
+					}
+				}
+				one(now)
+			})
+		}
+	}
+	tell(now, told, func(now peer.Time) {
+		tell(now, others, func(peer.Time) {
+			if taken {
 				s.told = due
 			}
 		})
-	}
+	})
 }

@@ -65,16 +65,18 @@ func (s *Service) callMuster(now peer.Time, done func(peer.Time)) {
 	if s.muster.waiting = append(s.muster.waiting, done); len(s.muster.waiting) > 1 {
 		return
 	}
-	a := s.newAudit(now, ring.Whole)
-	a.ask(now, a.asked, inquiry{}, func(statement) {}, func(now peer.Time) {
-		a.run(now, nil, func(now peer.Time, a *audit) {
-			waiting := s.muster.waiting
-			s.muster = muster{complete: !a.refused && !a.mayReturn(nil), until: now + budget.Answer}
-			for _, done := range waiting {
-				done(now)
-			}
-		})
+	s.newAudit(now, ring.Whole).callRoll(now, func(now peer.Time, a *audit) {
+		waiting := s.muster.waiting
+		s.muster = muster{complete: !a.refused && !a.mayReturn(nil), until: now + budget.Answer}
+		for _, done := range waiting {
+			done(now)
+		}
 	})
+}
+
+// callRoll asks the keepers whom they miss, and then calls those.
+func (a *audit) callRoll(now peer.Time, done func(peer.Time, *audit)) {
+	a.ask(now, a.asked, inquiry{}, func(statement) {}, func(now peer.Time) { a.run(now, nil, done) })
 }
 
 func (s *Service) askLeader(now peer.Time, q lossQuery, done func(peer.Time, Losses)) {

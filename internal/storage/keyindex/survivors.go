@@ -26,6 +26,17 @@ func (x *Index) NoteAlive(id ring.ID) {
 	}
 }
 
+// Survivors gives some of those on an arc, each with the date of the latest write-off that it is known to have outlived.
+func (x *Index) Survivors(arc ring.Arc, most int) map[ring.ID]int64 {
+	found := map[ring.ID]int64{}
+	for _, id := range slices.Sorted(maps.Keys(x.survivors)) {
+		if arc.Contains(id) && !x.IsGivenUp(id) && len(found) < most {
+			found[id] = x.survivors[id]
+		}
+	}
+	return found
+}
+
 func (s survivors) entry(id ring.ID) wire.Writer {
 	w := wire.Writer{wal.Survivor}
 	w.U64(uint64(id))

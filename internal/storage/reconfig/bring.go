@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/wire"
 )
 
@@ -61,15 +62,34 @@ func (r *Reconfigurer) bringFrom(now peer.Time, from partition.ID, tries int, do
 			next(now, receipt{}, rpc.Reply{})
 			return
 		}
-		to = leaderOf(found.Keepers[tries%len(found.Keepers):]) // any will do, since a reader asks them all
-		if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return k.ID == r.lastTaker }); i >= 0 && tries > 0 && r.Peers.Silent(now, to.ID) {
+		to = leaderOf(found.Keepers[tries%len(found.Keepers):]) // any will do, since it passes them on
+		if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return k.ID == r.lastTaker }); i >= 0 && tries == 0 {
 			to = found.Keepers[i]
 		}
-		mine := r.compose(partition.LedFrom(first, found.Keepers[0].ID), nil)
-		span, mine.located, mine.runs = mine.span, keyset.Digest{}, []run{{Span: mine.span}}
+		mine := r.offerOf(partition.LedFrom(first, found.Keepers[0].ID))
+		span = mine.span
 		rpc.Call(r.Calls, now, to.Contact, rpc.Bring, mine, next)
 	}
 	r.Ceiling.Bill(func() { r.Directory.Leader(now, first, take) })
+}
+
+// offerOf is a report of keys alone.
+func (r *Reconfigurer) offerOf(span partition.Span) report {
+	m := r.compose(span, nil)
+	m.located, m.runs = keyset.Digest{}, []run{{Span: m.span}}
+	return m
+}
+
+// passOn answers for records that this keeper has taken once their leader has them too, if that is in reach. It is the leader that counts the heirs.
+func (r *Reconfigurer) passOn(now peer.Time, from ring.ID, span partition.Span, respond rpc.Respond) {
+	own := r.Role.Ranges().At(span.First)
+	if own == nil || leaderOf(own.Keepers).ID == r.Self.ID || placement.Includes(own.Keepers, from) {
+		respond(now, receipt{taken: true})
+		return
+	}
+	rpc.Call(r.Calls, now, leaderOf(own.Keepers).Contact, rpc.Bring, r.offerOf(span), func(now peer.Time, m receipt, reply rpc.Reply) {
+		respond(now, receipt{taken: m.taken || m.refused || !reply.OK})
+	})
 }
 
 // membersInReach lists the others of a partition's last configuration whose addresses this node has.
@@ -107,7 +127,7 @@ func (r *Reconfigurer) serveBring(now peer.Time, from peer.Identity, body rpc.Ra
 	case !ok || r.Role.Ranges().At(theirs.span.First) == nil || r.Role.Ranges().At(theirs.span.Last) == nil:
 		respond(now, receipt{refused: true})
 	case r.pulled[pulled{theirs.keys, r.Index.Serial}]:
-		respond(now, receipt{taken: true})
+		r.passOn(now, from.ID, theirs.span, respond)
 	case r.Puller.Pulling(from.Contact, theirs.span):
 		respond(now, receipt{})
 	default:
@@ -116,8 +136,11 @@ func (r *Reconfigurer) serveBring(now peer.Time, from peer.Identity, body rpc.Ra
 			if len(r.pulled) == maxFellows {
 				clear(r.pulled)
 			}
-			r.pulled[these] = ok
-			respond(now, receipt{ok, !ok})
+			if r.pulled[these] = ok; ok {
+				r.passOn(now, from.ID, theirs.span, respond)
+			} else {
+				respond(now, receipt{refused: true})
+			}
 		})
 	}
 }

@@ -115,8 +115,9 @@ func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
 	case t.level == 1:
 		r.assign(now, ring.Arc{First: r.Self.ID, Last: r.Self.ID}, task{last: r.Self.ID - 1}, done)
 	default:
-		one := rpc.Countdown(now, 1+arcParts, done)
+		one := rpc.Countdown(now, 2+arcParts, done)
 		r.join(now, &r.bringing, 0, one)
+		r.askNeighbours(now, one)
 		width := ring.ID(r.Self.ID.DistanceTo(t.last) / arcParts)
 		for i, after := ring.ID(arcParts), r.Self.ID; i > 0; i-- {
 			last := t.last - (i-1)*width
@@ -130,30 +131,48 @@ func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
 	}
 }
 
-// assign asks the members of an arc in turn, until a keeper does the task. It calls done after that, or if there is none.
-func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(peer.Time)) {
-	var ask func(peer.Time, peer.Contact, ticket)
-	ask = func(now peer.Time, to peer.Contact, earlier ticket) {
-		rpc.Call(r.Calls, now, to, rpc.CallUp, callUp{t, earlier}, func(now peer.Time, round ticket, reply rpc.Reply) {
-			switch answered := reply.OK && reply.From.MayStore && round != onlySelf; {
-			case answered && round != 0, !answered && to.ID == r.Self.ID:
-				r.Alarms.Set(now+budget.Call, func(now peer.Time) { ask(now, to, round) })
-			case answered, to.ID == arc.Last:
-				done(now)
-			default:
-				r.assign(now, ring.Arc{First: to.ID + 1, Last: arc.Last}, t, done)
-			}
+// askNeighbours has a keeper call up those around it that are no keepers, whoever's arc they are on: nobody else may reach them.
+// It spares those that have answered lately.
+func (r *Reconfigurer) askNeighbours(now peer.Time, done func(peer.Time)) {
+	maps.DeleteFunc(r.calledUp, func(_ ring.ID, at peer.Time) bool { return now-at > budget.Refresh/2 })
+	others := slices.DeleteFunc(r.Overlay.Neighbours(), func(n peer.Info) bool { return n.Keeper || r.calledUp[n.ID] != 0 || !r.Role.Current().Keeper })
+	one := rpc.Countdown(now, len(others), done)
+	for _, n := range others {
+		r.ask(now, n.Contact, callUp{task: task{last: n.ID}}, func(now peer.Time, _ bool) {
+			r.calledUp[n.ID] = now
+			one(now)
 		})
 	}
-	r.findFirst(now, arc, 0, func(now peer.Time, first peer.Contact) {
-		switch {
-		case arc.Contains(first.ID):
-			ask(now, first, 0)
-		case arc.Contains(r.Self.ID): // the ring has yet to show it
-			ask(now, r.Overlay.Self().Contact, 0)
-		default:
-			done(now)
+}
+
+// ask waits for a member to do its part, and tells whether that was the whole task.
+func (r *Reconfigurer) ask(now peer.Time, to peer.Contact, m callUp, done func(now peer.Time, isDone bool)) {
+	rpc.Call(r.Calls, now, to, rpc.CallUp, m, func(now peer.Time, round ticket, reply rpc.Reply) {
+		if answered := reply.OK && reply.From.MayStore && round != onlySelf; answered && round != 0 || !answered && to.ID == r.Self.ID {
+			r.Alarms.Set(now+budget.Call, func(now peer.Time) { r.ask(now, to, callUp{m.task, round}, done) })
+		} else {
+			done(now, answered)
 		}
+	})
+}
+
+// assign asks the members of an arc in turn, until a keeper does the task. It calls done after that, or if there is none.
+func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(peer.Time)) {
+	r.findFirst(now, arc, 0, func(now peer.Time, first peer.Contact) {
+		if !arc.Contains(first.ID) { // the ring may have yet to show this node
+			first = r.Overlay.Self().Contact
+		}
+		if !arc.Contains(first.ID) {
+			done(now)
+			return
+		}
+		r.ask(now, first, callUp{task: t}, func(now peer.Time, isDone bool) {
+			if isDone || first.ID == arc.Last {
+				done(now)
+			} else {
+				r.assign(now, ring.Arc{First: first.ID + 1, Last: arc.Last}, t, done)
+			}
+		})
 	})
 }
 
@@ -184,7 +203,7 @@ func (r *Reconfigurer) serveCallUp(now peer.Time, from peer.Identity, m callUp, 
 			respond(now, onlySelf)
 			return
 		}
-		m.task, over = task{last: r.Self.ID}, onlySelf
+		m.task, over, r.lastTaker = task{last: r.Self.ID}, onlySelf, from.ID
 	}
 	if len(r.tasks) == maxTasks {
 		maps.DeleteFunc(r.tasks, func(_ task, its *rounds) bool { return its.wanted == its.ended })

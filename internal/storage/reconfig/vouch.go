@@ -13,8 +13,9 @@ import (
 
 // standingVouch is what a node needs for those.
 type standingVouch struct {
-	standing map[int64]bool   // whether each is in force
-	tasks    map[task]*rounds // see callup.go
+	standing map[int64]bool        // whether each is in force
+	tasks    map[task]*rounds      // see callup.go
+	calledUp map[ring.ID]peer.Time // see askNeighbours
 
 	bringing         rounds // see bring.go
 	lastTaker        ring.ID

@@ -128,6 +128,6 @@ func (w *writeOffs) noteDrain(now peer.Time, id ring.ID, draining bool) {
 func (w *writeOffs) vanished(view peer.Keepers) []ring.ID {
 	return slices.DeleteFunc(slices.Clone(w.seen), func(id ring.ID) bool {
 		_, drains := w.draining[id]
-		return drains || len(view.List) > 0 && !view.Arc.Contains(id) || placement.Includes(view.List, id)
+		return drains || slices.Contains(view.Drained, id) || len(view.List) > 0 && !view.Arc.Contains(id) || placement.Includes(view.List, id)
 	})
 }

@@ -1,0 +1,81 @@
+package health
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/upkeep"
+)
+
+// A keeper knows first hand only of the labs that it has seen. So it takes over what its neighbours know of the others,
+// or a lab that is off would be forgotten once all who saw it have been replaced.
+
+const (
+	// firstComparison leaves a new keeper's view time to fill.
+	firstComparison = 3 * budget.Settle
+	// comparisonBytes is about what one takes, with a few labs in its reply.
+	comparisonBytes = 400
+)
+
+// neighbours are those that a keeper asks in turn, by their places in its view. It asks each at its start, and then once in a wordPeriod.
+var neighbours = [...]int{1, -1, 2, -2}
+
+// CompareLabs asks the next neighbour if that is due, and there is room.
+func (s *Service) CompareLabs(now peer.Time) {
+	if !s.Role.Current().Keeper || s.compareAt == 0 {
+		s.compareAt, s.compared = now+firstComparison, 0
+	}
+	if now < s.compareAt || s.Briefed != nil && !s.Briefed(now) || !s.Ceiling.Grant(now, upkeep.Routine, comparisonBytes) {
+		return
+	}
+	view, place := s.Overlay.Keepers(), neighbours[s.compared%len(neighbours)]
+	s.compareAt, s.compared = now+budget.Settle/2, s.compared+1
+	if s.compared >= len(neighbours) {
+		s.compareAt = now + wordPeriod/time.Duration(len(neighbours))
+	}
+	if count := len(view.List); count > 1 {
+		to := view.List[(view.Index(s.Self.ID)+count+place)%count]
+		rpc.Call(s.Calls, now, to.Contact, rpc.Tally, inquiry{seats: ring.Whole, compares: true}, func(_ peer.Time, m statement, _ rpc.Reply) { s.adopt(m) })
+	}
+}
+
+// adopt takes the words on labs around here that are news.
+func (s *Service) adopt(m statement) {
+	for _, id := range slices.Sorted(maps.Keys(m.survivors)) {
+		if m.survivors[id] >= s.Index.Orders.Gone[id] {
+			s.Index.NoteAlive(id)
+		}
+	}
+	for _, lab := range m.words {
+		_, keeps := s.Directory.InView(lab.ID)
+		own, known := s.find(lab.ID)
+		isNews := !known || lab.At > own.At && (lab.Empty != own.Empty || lab.Laptop)
+		if isNews && !keeps && lab.ID != s.Self.ID && s.Overlay.Keepers().Arc.Contains(lab.ID) {
+			s.note(lab)
+		}
+	}
+}
+
+// Down finds the labs in this node's view that are silent, and may have copies. It counts them as the fleet's sum does,
+// so it includes those that died in a drain, or before this node started. It calls done once.
+func (s *Service) Down(now peer.Time, done func(peer.Time, []ring.ID)) {
+	view := s.Overlay.Keepers()
+	a := s.newAudit(now, view.Arc)
+	for _, k := range view.List {
+		a.invite(k.Contact)
+	}
+	a.callRoll(now, func(now peer.Time, a *audit) {
+		var down []ring.ID
+		for _, m := range a.missed {
+			if _, spoke := a.spoken[m.ID]; !spoke && !m.Laptop && !m.Closed && !a.words[m.ID].Empty && !s.Index.IsGivenUp(m.ID) {
+				down = append(down, m.ID)
+			}
+		}
+		done(now, down)
+	})
+}
