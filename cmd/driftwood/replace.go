@@ -87,7 +87,7 @@ func (r *replacement) run(ctx context.Context) (holdUp, error) {
 		return held, err
 	}
 	if len(v.Absent) > 0 {
-		if v, err = r.summonGuests(ctx, v); err != nil {
+		if v, err = r.summonGuests(ctx); err != nil {
 			return held, err
 		}
 		held.machines = slices.Concat(v.Absent, v.Awaited)
@@ -111,13 +111,9 @@ func (r *replacement) run(ctx context.Context) (holdUp, error) {
 }
 
 // summonGuests gives the absent some more chances to answer. Those that are guests can do so only once they have called the node.
-func (r *replacement) summonGuests(ctx context.Context, v rollcall.Verdict) (rollcall.Verdict, error) {
-	err := r.sign(ctx, member.SummonsTo(parseIDs([]string{r.nodeID})[0]))
-	for began := time.Now(); err == nil && len(v.Absent) > 0 && time.Since(began) < rollcall.GuestsTime; {
-		err = r.askAgain(ctx, v.Absent)
-		v = r.call.Verdict()
-	}
-	return v, err
+func (r *replacement) summonGuests(ctx context.Context) (rollcall.Verdict, error) {
+	err := summon(ctx, r.issuer, r.node, r.call, 2*rollcall.GuestsTime, func() []ring.ID { return r.call.Verdict().Absent })
+	return r.call.Verdict(), err
 }
 
 func (r *replacement) sign(ctx context.Context, orders ...member.Order) error {

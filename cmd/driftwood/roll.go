@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
+	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
@@ -64,6 +66,22 @@ func takeStatements(ctx context.Context, node *client.Client, call *rollcall.Cal
 		})
 	}
 	return asking.Wait()
+}
+
+// summon orders the guests to call the node, and asks those who are wanted again and again, until none is or the time is up.
+func summon(ctx context.Context, issuer *authority.Authority, node *client.Client, call *rollcall.Call, patience time.Duration, wanted func() []ring.ID) error {
+	status, err := node.Status(ctx)
+	if err != nil {
+		return err
+	}
+	addr, _ := netip.ParseAddrPort(status.Addr) // or else they must look the node up
+	err = signAll(ctx, issuer, node, []member.Order{member.SummonsTo(parseIDs([]string{status.ID})[0], addr)}, time.Now())
+	for began, ids := time.Now(), wanted(); err == nil && len(ids) > 0 && time.Since(began) < patience; ids = wanted() {
+		if err = pause(ctx, rollcall.AskEvery); err == nil {
+			err = takeStatements(ctx, node, call, ids)
+		}
+	}
+	return err
 }
 
 // writtenOff returns the write-offs that the authority has signed.

@@ -91,7 +91,7 @@ func vouchForReboots(ctx context.Context, issuer *authority.Authority, node *cli
 		if len(more) == 0 && len(without(roll.Running, met)) == 0 {
 			break
 		}
-		if err := refuseRestored(ctx, issuer, node, roll, more); err != nil {
+		if err := refuseRestored(ctx, issuer, node, roll, more, len(runs) == 0); err != nil {
 			return nil, roll, err
 		}
 		runs, met = union(runs, more), union(met, roll.Running)
@@ -107,8 +107,8 @@ func vouchForReboots(ctx context.Context, issuer *authority.Authority, node *cli
 
 // refuseRestored fails if some machine in reach can prove that a vouch for one of these runs would be untrue.
 // It asks the keepers, and then as many others as it can in a time that leaves the vouch its deadline.
-func refuseRestored(ctx context.Context, issuer *authority.Authority, node *client.Client, keepers client.Roll, runs []uint32) error {
-	const othersTime = 10 * time.Second
+func refuseRestored(ctx context.Context, issuer *authority.Authority, node *client.Client, keepers client.Roll, runs []uint32, isFirst bool) error {
+	const bringingTime = 3 * time.Second
 	if len(runs) == 0 {
 		return nil
 	}
@@ -124,9 +124,23 @@ func refuseRestored(ctx context.Context, issuer *authority.Authority, node *clie
 	if err := takeStatements(ctx, node, call, parseIDs(union(keepers.Present, keepers.Replaced))); err != nil {
 		return err
 	}
-	briefly, cancel := context.WithTimeout(ctx, othersTime)
+	silent := parseIDs(keepers.Silent)
+	others := func() []ring.ID {
+		return slices.DeleteFunc(call.Unheard(), func(id ring.ID) bool { return gone[id] != 0 || slices.Contains(silent, id) })
+	}
+	wanted := func() []ring.ID { // the rest are asked too, but not waited for
+		if len(others()) == 0 {
+			return nil
+		}
+		return call.Unheard()
+	}
+	briefly, cancel := context.WithTimeout(ctx, rollcall.GuestsTime)
 	defer cancel()
-	if err := takeStatements(briefly, node, call, call.Unheard()); err != nil && briefly.Err() == nil {
+	if isFirst && len(others()) > 0 { // the summons also has former keepers bring their records, which takes them a moment
+		err = errors.Join(summon(briefly, issuer, node, call, rollcall.GuestsTime, wanted), pause(briefly, bringingTime))
+	}
+	err = errors.Join(err, takeStatements(briefly, node, call, call.Unheard()))
+	if err != nil && briefly.Err() == nil {
 		return err
 	}
 	suspects := call.Restored(runs)

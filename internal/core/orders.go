@@ -56,7 +56,7 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 			n.Storage.WriteOff(now, id, order.Time())
 		}
 	case member.Summons:
-		n.Storage.Attend(now, order.Node())
+		n.Storage.Attend(now, peer.Contact{ID: order.Node(), Addr: order.Addr()})
 	case member.Abandon:
 		n.Storage.Abandon(now, order.Spans(), keyindex.Ruling{})
 	case member.Replace:
@@ -67,6 +67,7 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.Storage.RollCalled(now, order.Runs(), order.Time())
 	case member.Vouch:
 		n.Storage.Vouch(order.Runs())
+		n.Storage.BringRecords(now)
 	case member.StandingVouch:
 		n.Storage.VouchAlways(order.Issued)
 	case member.Withdrawal:

@@ -3,6 +3,7 @@ package member
 import (
 	"crypto/ed25519"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -51,7 +52,7 @@ const (
 	Afresh
 )
 
-// Summons has the guests that may store call one node, which is calling the roll.
+// Summons has the guests that may store call one node, which is calling the roll, and former keepers bring their records.
 const Summons OrderKind = 14
 
 const (
@@ -120,8 +121,19 @@ func Replacements(lost, blank, runs []uint32) []Order {
 	return slices.Concat(NamingRuns(Replace, lost), NamingRuns(Afresh, blank), NamingRuns(RollCall, runs))
 }
 
-// SummonsTo is the Summons, not yet signed, to a node.
-func SummonsTo(id ring.ID) Order { return Order{Kind: Summons, subject: Revocation(id).subject} }
+// SummonsTo is the Summons, not yet signed, to a node at an address.
+func SummonsTo(id ring.ID, at netip.AddrPort) Order {
+	w := wire.Writer(Revocation(id).subject)
+	w.Addr(at)
+	return Order{Kind: Summons, subject: string(w)}
+}
+
+// Addr is where a Summons says that its node is.
+func (o Order) Addr() netip.AddrPort {
+	r := wire.NewReader([]byte(o.subject))
+	r.U64()
+	return r.Addr()
+}
 
 // WithdrawalOf is the order, not yet signed, that ends the StandingVouch with that date.
 func WithdrawalOf(issued int64) Order {

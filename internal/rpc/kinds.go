@@ -122,7 +122,7 @@ func (r rule) isAskedAnew(parts int) bool {
 
 // memory is how long a callee remembers a call after it last heard of it, at the least.
 func (r rule) memory() time.Duration {
-	if r.queues() {
+	if r.queues() || r.patient { // or each try would begin the call anew, and no slower reply would count
 		return 8 * remembered
 	}
 	return remembered

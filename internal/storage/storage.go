@@ -275,7 +275,10 @@ func (n *Node) Abandon(now peer.Time, spans []uint32, allowed keyindex.Ruling) {
 }
 
 // Attend takes the order that a node is calling the roll.
-func (n *Node) Attend(now peer.Time, caller ring.ID) { n.reconfig.Attend(now, caller) }
+func (n *Node) Attend(now peer.Time, caller peer.Contact) { n.reconfig.Attend(now, caller) }
+
+// BringRecords is for each vouch that comes: see reconfig.Reconfigurer.BringRecords.
+func (n *Node) BringRecords(now peer.Time) { n.reconfig.BringRecords(now) }
 
 // Summon asks a machine for a page of its rollcall.Statement. It calls done once, with nothing if there is no answer.
 func (n *Node) Summon(now peer.Time, id ring.ID, from partition.ID, done func(now peer.Time, page []byte)) {

@@ -9,3 +9,7 @@
 **Cost.** A machine that has just died, and is still on the ring, takes nine seconds of a roll call in place of one. Round trips of over nine seconds still count as silence.
 
 **Test.** `TestARollCallReachesALaptopAtRoundTripsOfFourSeconds`.
+
+**Guests were still missed** at round trips of 2.4 s, as a second independent test found. A guest looked the caller up, which ends after 2 s, so the summons now has the caller's address.
+That was not enough. Each try came after more than half the time for which a callee remembers a call, so it began the call anew, and every reply was for a number that had been given up. Patient calls are now remembered for longer.
+The command also waits 24 s for absent machines in place of 12. The first write-off then brings puts back, after 18 s (measured, once). `TestARollCallReachesAGuestAtRoundTripsOfOverTwoSeconds` shows it.

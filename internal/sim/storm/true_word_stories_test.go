@@ -185,3 +185,24 @@ func TestARollCallReachesALaptopAtRoundTripsOfFourSeconds(t *testing.T) {
 		}
 	})
 }
+
+func TestARollCallReachesAGuestAtRoundTripsOfOverTwoSeconds(t *testing.T) {
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		desk, guest, answered := s.Machines[0].Process, s.enrol(1, whole.Spec{Guest: true})[0], false
+		s.Run(30 * time.Second)
+		guest.Lag = 1200 * time.Millisecond
+		s.Run(40 * time.Second)
+		each(s.Machines[3:12], destroy)
+		s.Run(30 * time.Second)
+		desk.SummonGuests()
+		for range 2 * rollcall.GuestsTime / rollcall.AskEvery {
+			desk.Do(func(now peer.Time) {
+				desk.Storage.Summon(now, guest.ID, 0, func(_ peer.Time, page []byte) { answered = answered || len(page) > 0 })
+			})
+			s.Run(rollcall.AskEvery)
+		}
+		if !answered {
+			t.Error("the guest gave no statement")
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/rollcall"
 )
 
 // An untrue word of the operator's can get an acknowledged blob a 404. These stories show what holds all the same.
@@ -255,4 +256,27 @@ func TestAVouchIsRefusedIfAFormerKeeperCanProveARestore(t *testing.T) {
 		s.vouch()
 		s.denyNothing(t, s.Machines, blobs)
 	})
+}
+
+// The command gives a summons first, and the vouch some seconds later. One that was asleep hears of both at once.
+func TestFormerKeepersBringTheirRecordsAtASummonsOrAPlainVouch(t *testing.T) {
+	t.Parallel()
+	for name, give := range map[string]func(*whole.Process){"summons": (*whole.Process).SummonGuests, "vouch": (*whole.Process).Vouch} {
+		t.Run(name, func(t *testing.T) {
+			university(t, 9, 3, func(t *testing.T, s *storm) {
+				blobs, former := s.restoreAllButADrainedLab(false), s.Machines[9]
+				pause(former)
+				s.Run(30 * time.Second)
+				give(s.Machines[0].Process)
+				resume(former)
+				s.Run(rollcall.GuestsTime)
+				s.denyNothing(t, s.Machines[:9], blobs)
+				for _, b := range blobs {
+					if _, known := s.keepersFrom(b.Key)[0].Process.Storage.Index.Locate(b.Key); !known {
+						t.Fatalf("its leader lacks the record of %v", b)
+					}
+				}
+			})
+		})
+	}
 }

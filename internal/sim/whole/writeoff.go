@@ -114,4 +114,6 @@ func (p *Process) summon(call *rollcall.Call, ids []ring.ID) {
 }
 
 // SummonGuests has the guests that may store call this node. WriteOff does without that, since it asks nothing over the network.
-func (p *Process) SummonGuests() { p.give(new(order), member.SummonsTo(p.m.ID)) }
+func (p *Process) SummonGuests() {
+	p.give(new(order), member.SummonsTo(p.m.ID, p.Overlay.Self().Addr))
+}

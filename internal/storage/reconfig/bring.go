@@ -15,7 +15,7 @@ import (
 )
 
 // Restored keepers do not know who has kept their keys since the backup, and their epochs may have overtaken that one's.
-// So under a standing vouch a former keeper brings them its records, whatever the histories say:
+// So under a vouch a former keeper brings them its records, whatever the histories say:
 // at a call-up, and whenever it may have missed one.
 
 // A receipt answers rpc.Bring. With neither flag, the keeper is still pulling.

@@ -65,21 +65,25 @@ const (
 
 // Attend has a guest that may store call the node that is calling the roll, since no lookup finds it and nobody can dial it.
 // An order from its own disk is an old one.
-func (r *Reconfigurer) Attend(now peer.Time, caller ring.ID) {
+func (r *Reconfigurer) Attend(now peer.Time, caller peer.Contact) {
 	if !r.Self.MayStore || now == r.StartedAt {
 		return
 	}
-	r.caller = caller
+	r.caller = caller.ID
+	r.BringRecords(now)
 	call := func(now peer.Time) {
-		r.locate(now, caller, func(now peer.Time, at peer.Contact, found bool) {
-			if found {
+		r.locate(now, caller.ID, func(now peer.Time, at peer.Contact, found bool) {
+			if !found { // no lookup ends in time on a very slow link
+				at = caller
+			}
+			if at.Addr.IsValid() {
 				rpc.Call(r.Calls, now, at, rpc.Attend, rpc.Raw{}, func(peer.Time, rpc.Raw, rpc.Reply) {})
 			}
 		})
 	}
 	first := now + time.Duration(uint64(r.Self.ID)%uint64(budget.Call)) // so that they do not all come at once
 	for i := range time.Duration(attendances) {
-		r.Alarms.SetUnless(first+i*budget.Settle, func() bool { return r.caller != caller || !r.Overlay.Guest() }, call)
+		r.Alarms.SetUnless(first+i*budget.Settle, func() bool { return r.caller != caller.ID || !r.Overlay.Guest() }, call)
 	}
 }
 

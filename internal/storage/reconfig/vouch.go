@@ -20,6 +20,7 @@ type standingVouch struct {
 	bringing         rounds // see bring.go
 	lastTaker        ring.ID
 	lastView         []peer.Info
+	vouchedUntil     peer.Time // see BringRecords
 	unsureUntil      peer.Time
 	bringAt, awakeAt peer.Time
 	pulled           map[pulled]bool
@@ -31,6 +32,14 @@ func (r *Reconfigurer) Vouch(runs []uint32) {
 		r.Index.Orders.Vouched[run] = true
 	}
 	r.recount()
+}
+
+// BringRecords has a former keeper act for a while as under a standing vouch, since a plain one may be as untrue, and records prove no restore.
+// An order from its own disk is an old one.
+func (r *Reconfigurer) BringRecords(now peer.Time) {
+	if now != r.StartedAt {
+		r.vouchedUntil, r.unsureUntil = now+budget.Refresh, now+budget.Refresh
+	}
 }
 
 // SetStanding takes a standing vouch, or its withdrawal. A withdrawal names the vouch that it ends, and is final.
@@ -46,7 +55,7 @@ func (r *Reconfigurer) SetStanding(name int64, inForce bool) {
 
 // HeedStanding puts a standing vouch to use, but not while its withdrawal may be among the orders that the node has yet to load.
 func (r *Reconfigurer) HeedStanding(now peer.Time) {
-	if r.Index.Orders.Standing && r.Index.Len() > 0 {
+	if (r.Index.Orders.Standing || now < r.vouchedUntil) && r.Index.Len() > 0 {
 		r.bringIfMissed(now)
 	}
 	if r.Index.Orders.Standing || len(r.standing) == 0 || len(r.StandingVouches()) == 0 {
