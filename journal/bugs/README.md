@@ -44,7 +44,7 @@
 - [A followed course could not be listed on a slow link](a-followed-course-could-not-be-listed.md)
 - [A follower kept the first keepers of a mass start](a-follower-kept-the-first-keepers.md)
 - [A form that was cut short was published](a-form-cut-short-was-published.md)
-- [A former keeper that knew the key was not asked (partly open)](a-former-keeper-was-not-asked.md)
+- [A former keeper that knew the key was not asked](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A get whose holders were cut off cost too many datagrams (open)](a-get-behind-a-cut-searched-twice.md)
@@ -158,11 +158,13 @@
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [A vouch brought back a lost write-off](a-vouch-brought-back-a-lost-write-off.md)
 - [A vouch failed through an older node](a-vouch-failed-through-an-older-node.md)
+- [A vouch behind a cut named only the keepers near its node](a-vouch-named-only-near-keepers.md)
 - [A vouch passed over a write-off that it could not read](a-vouch-over-an-unreadable-write-off.md)
 - [A vouch overtook the write-off of restored machines](a-vouch-overtook-a-write-off.md)
+- [A plain vouch skipped a former keeper that had become a guest](a-vouch-skipped-a-guest.md)
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
 - [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)
-- [A withdrawal uncovers earlier reboots (open)](a-withdrawal-uncovered-earlier-reboots.md)
+- [A withdrawal uncovers earlier reboots (no safe fix exists)](a-withdrawal-uncovered-earlier-reboots.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
 - [A write-off passed over keepers with failing disks](a-write-off-passed-over-failing-disks.md)
 - [A zip broke off on a slow link](a-zip-broke-off-on-a-slow-link.md)
@@ -185,7 +187,7 @@
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
 - [An old list of members passed for the original](an-old-list-of-members-passed-for-the-original.md)
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
-- [An old write-off undid a withdrawal (open once all keepers are replaced)](an-old-write-off-undid-a-withdrawal.md)
+- [An old write-off undid a withdrawal](an-old-write-off-undid-a-withdrawal.md)
 - [An older fetch undid a newer one](an-older-fetch-undid-a-newer-one.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
@@ -226,6 +228,7 @@
 - [`drain` did not end on a volume that had turned read-only](drain-of-a-read-only-volume.md)
 - [A machine was drained while its store was not mounted](drain-of-an-unmounted-store.md)
 - [A drain never ended on a node that may not store](drain-without-the-right-to-store.md)
+- [Drained labs were missed, and labs that died in a drain were not](drained-labs-were-missed.md)
 - [A holder counted the copies of emptied disks for minutes](emptied-partners-wait-in-line.md)
 - [When every keeper rested, a new reader got nothing](every-keeper-rests.md)
 - [False hints used up the room for a true one](false-hints-used-up-the-room.md)
@@ -426,7 +429,7 @@
 - [The service stopped with its disk, and never came back](the-service-stopped-with-its-disk.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
-- [Three limits of a history are bugs (open)](three-limits-of-a-history.md)
+- [Three limits of a history are bugs (one is open)](three-limits-of-a-history.md)
 - [Two closing labs stopped all puts](two-closing-labs-stopped-all-puts.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
 - [Two days off demoted a lab that has `--always-on`](two-days-off-demoted-a-lab.md)
@@ -437,7 +440,7 @@
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
-- [Two storms that failed with no wrong answer (one is open)](two-storms-traced.md)
+- [Two storms that failed with no wrong answer](two-storms-traced.md)
 - [Two storms ended without their 404s](two-storms-without-404s.md)
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
 - [Two tests of key records that were themselves wrong](two-tests-that-were-wrong-about-records.md)

@@ -50,6 +50,7 @@ Only keepers divide arcs now, and each asks the laptops after it in turn. After 
 **Until it had got through, the keepers that it reached still denied its keys,** for up to 68 s, though they had had it as a neighbour since the third second (simulated). Only the one keeper on whose arc it lay had called it up.
 Now every keeper also calls up its neighbours on the ring that are no keepers, and its part ends only when they have finished. The former keeper offers its records first to whoever called it. That one passes them on to the leader before it gives a receipt.
 The records then come 2 s before the first 404. `TestAFormerKeeperThatReachesOneCampusIsNeverDeniedThere` passes on ten seeds. It costs a keeper one small call to each such neighbour, at most twice a minute.
+At first two laptops that had just become keepers could each wait for the other as its neighbour, which a storm showed. One that is asked for itself alone now asks nobody.
 A former keeper that no keeper has yet heard of cannot be waited for: to them it is silent.
 
 **Storm 70100546** once ended with a call-up that was late, on a commit that was never merged. It passes at 39a290e3 and later. With its fleet of 40 labs and 20,000 keys, and three to six mass reboots in a row, 404s were back in 16 to 21 s on 16 seeds of 16 (simulated). The cause was not found.

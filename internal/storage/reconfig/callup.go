@@ -114,6 +114,8 @@ func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
 		r.askAbove(now, t.level-1, done)
 	case t.level == 1:
 		r.assign(now, ring.Arc{First: r.Self.ID, Last: r.Self.ID}, task{last: r.Self.ID - 1}, done)
+	case t.last == r.Self.ID: // it asks nobody, or two that took each other for no keepers would wait for each other
+		r.join(now, &r.bringing, 0, done)
 	default:
 		one := rpc.Countdown(now, 2+arcParts, done)
 		r.join(now, &r.bringing, 0, one)
@@ -135,7 +137,7 @@ func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
 // It spares those that have answered lately.
 func (r *Reconfigurer) askNeighbours(now peer.Time, done func(peer.Time)) {
 	maps.DeleteFunc(r.calledUp, func(_ ring.ID, at peer.Time) bool { return now-at > budget.Refresh/2 })
-	others := slices.DeleteFunc(r.Overlay.Neighbours(), func(n peer.Info) bool { return n.Keeper || r.calledUp[n.ID] != 0 || !r.Role.Current().Keeper })
+	others := slices.DeleteFunc(r.Overlay.Neighbours(), func(n peer.Info) bool { return n.Keeper || r.calledUp[n.ID] != 0 })
 	one := rpc.Countdown(now, len(others), done)
 	for _, n := range others {
 		r.ask(now, n.Contact, callUp{task: task{last: n.ID}}, func(now peer.Time, _ bool) {
