@@ -13,7 +13,6 @@ And a caller could say that it had the reply before there was one. The call was 
 
 **Left open by the same check,** each with a test that is expected to fail:
 
-- *Bodies are charged as opened in vain only when their uploads end,* so a reader can have 128 opened at once, and pays afterwards (`TestAReaderCannotHaveManyBodiesOpenedInVainAtOnce`).
-  To charge at the opening, with a refund for each byte sent, was built and taken back. It passed that test, but an honest reader at 10 Mbit/s lost five of twelve gets of 64 MiB (simulated), since a client waits under three seconds for a body to begin.
-  `TestAnHonestReaderGetsManyOfTheLargestBodiesAtOnce` guards that. Both readers begin alike, so a fix needs a message that tells a reader to wait for its turn, or a quota.
 - *Keepers have no shares of the ceiling* (`TestAKeeperCannotUseUpTheCeiling`), and *publishers none of the stores* (`TestOnePublisherCannotFillTheStores`).
+
+A reader could also [have 128 bodies opened at once](a-reader-had-128-bodies-opened.md), which is fixed.

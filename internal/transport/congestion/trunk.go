@@ -201,10 +201,16 @@ func (t *Trunk) Standing(now peer.Time) time.Duration {
 	return t.queue
 }
 
-// Queues reports whether the latest datagrams have met a queue, even one that was there before them.
-func (t *Trunk) Queues(now peer.Time) bool {
-	return now-t.heardAt < forgetTime && t.trough != peer.Never && t.queue+t.trough > allowedQueue
+// Queue is the one that the latest datagrams have met, even if it was there before them.
+func (t *Trunk) Queue(now peer.Time) time.Duration {
+	if now-t.heardAt >= forgetTime || t.trough == peer.Never {
+		return 0
+	}
+	return t.queue + t.trough
 }
+
+// Queues reports whether that is more than is allowed.
+func (t *Trunk) Queues(now peer.Time) bool { return t.Queue(now) > allowedQueue }
 
 // Level is that of the latest datagrams.
 func (t *Trunk) Level() Level { return t.brim.level }

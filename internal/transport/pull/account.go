@@ -15,6 +15,10 @@ import (
 // for wasteEach, since an honest reader asks every holder and takes most from the nearest.
 const wasteRate, wasteBurst, wasteEach = 64 << 20, 256 << 20, 4
 
+// Waste is known only once an upload is over. Until then a reader's further bodies of a class wait while mostUnpaid would be passed,
+// which is four of the largest, and usual ones beside them.
+const mostUnpaid = wasteBurst + blob.MaxSize/2
+
 // Once all readers together have wasted crowdWaste times as much, each is held to leanRate after leanBurst, which is the largest body.
 // An honest reader seldom wastes that much at one source.
 const crowdWaste, leanRate, leanBurst = 4, 1 << 20, blob.MaxSize
@@ -24,6 +28,7 @@ const crowdWaste, leanRate, leanBurst = 4, 1 << 20, blob.MaxSize
 type account struct {
 	grants  []*grant // oldest first
 	uploads int
+	unpaid  [traffic.Classes]int64 // by the uploads that are under way
 	waste   peer.Allowance
 	lean    peer.Allowance
 	opensAt peer.Time              // when the waste is paid off
@@ -146,6 +151,7 @@ func (s *Server) settle(u *Upload) {
 		return
 	}
 	a, wasted := u.grant.account, int(u.Size-wasteEach*u.sent)
+	a.unpaid[u.class] -= u.unpaid()
 	for _, allowance := range []*peer.Allowance{&a.waste, &a.lean, &s.waste} {
 		allowance.Spend(s.now, wasted)
 	}
@@ -166,10 +172,22 @@ func (s *Server) readyAt(u *Upload) peer.Time {
 	if u.class == traffic.Background {
 		at = max(at, s.spare.ReadyAt())
 	}
-	if u.sent == 0 {
-		return max(at, u.grant.account.opensAt)
+	switch a := u.grant.account; {
+	case u.sent > 0:
+		return at
+	case a.unpaid[u.class]+u.Size > mostUnpaid:
+		return peer.Never
+	default:
+		return max(at, a.opensAt)
 	}
-	return at
+}
+
+// unpaid is the part of an open body that the bytes sent have yet to pay for.
+func (u *Upload) unpaid() int64 {
+	if u.sent == 0 {
+		return 0
+	}
+	return max(u.Size-wasteEach*u.sent, 0)
 }
 
 // turn is the count by which an upload waits for the uplink.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
 )
 
@@ -41,15 +42,17 @@ type Fetch struct {
 	patience patience
 	wake     func()
 
-	streams   []*stream
-	began     peer.Time
-	due       int64 // the reader's count of asks at which it would end, with the link to itself
-	askedAt   peer.Time
-	movedAt   peer.Time
-	behind    time.Duration // the slowest pace that is put up with
-	firstByte time.Duration
-	begun     bool // it has asked for something
-	stalled   bool
+	streams    []*stream
+	began      peer.Time
+	due        int64 // the reader's count of asks at which it would end, with the link to itself
+	askedAt    peer.Time
+	askedCount int64 // the reader's, then
+	movedAt    peer.Time
+	behind     time.Duration // the slowest pace that is put up with
+	firstByte  time.Duration
+	begun      bool // it has asked for something
+	inLine     bool // its sources may not open the body yet: see mostUnpaid
+	stalled    bool
 }
 
 // Share is one source's part in a fetch.
@@ -97,7 +100,7 @@ func (f *Fetch) Shares() []Share {
 func (f *Fetch) active() bool { return f.missing > 0 && !f.stalled }
 
 // checkProgress does not count time in which the fetch waited for its turn, or for its caller.
-func (f *Fetch) checkProgress(now peer.Time) {
+func (f *Fetch) checkProgress(now peer.Time, queued time.Duration) {
 	var rtt time.Duration
 	var alive, owed bool
 	var grace time.Duration // for another source to come, which a caller who sets the patience would rather see to itself
@@ -112,7 +115,7 @@ func (f *Fetch) checkProgress(now peer.Time) {
 	if alive && !owed {
 		f.movedAt = now
 	}
-	limit := f.patience.stall + 2*rtt
+	limit := f.patience.stall + max(2*rtt, queued)
 	if !alive && len(f.streams) > 0 {
 		limit = grace
 	} else if f.firstByte == 0 {
@@ -138,13 +141,20 @@ func (f *Fetch) chargeSources(now peer.Time, elapsed time.Duration) {
 	}
 }
 
+// Retire lets a source end the pieces that it has begun, and then gives it up as Refused.
+func (f *Fetch) Retire(id ring.ID) {
+	for _, s := range f.streams {
+		s.retired = s.retired || s.ID == id
+	}
+}
+
 // drop gives a source up for good.
 func (f *Fetch) drop(s *stream, why Fault) {
 	s.fault = why
 	f.releaseAll(s)
 }
 
-// excuse leaves out a time in which this process was held up.
+// excuse leaves out a time in which this process was held up, or its link was.
 func (f *Fetch) excuse(now peer.Time, pause time.Duration) {
 	f.movedAt = min(now, f.movedAt+pause)
 	for _, s := range f.streams {

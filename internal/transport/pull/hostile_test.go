@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 )
 
 // slander has a reader pull without pause, and report a queue of three seconds and heavy loss, until stop.
@@ -230,7 +229,6 @@ func TestHundredsOfReadersCannotHaveAHolderHashWithoutEnd(t *testing.T) {
 }
 
 func TestAReaderCannotHaveManyBodiesOpenedInVainAtOnce(t *testing.T) {
-	known.Issue(t, "opened in a second")
 	n := newNetwork(1)
 	rogue, source := n.add(laptop, 0), n.add(lab, ms)
 	for range maxUploadsEach {

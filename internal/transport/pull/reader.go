@@ -57,6 +57,8 @@ type Reader struct {
 	lastStream uint32 // odd ones come from other campuses, which shows even after they have ended
 	tickedAt   peer.Time
 	lag        time.Duration // how far behind the socket is being read
+	inBurst    bool
+	crowding   time.Duration // see noteCrowding
 	backlog    int           // datagrams that would pile up in the socket if this process were held up
 	arrivals   int           // since the last tick
 	asked      int64         // chunks
@@ -109,7 +111,7 @@ func (r *Reader) Start(now peer.Time, size int64, class traffic.Class, wake func
 
 // Resume is Start for a caller that had some pieces before.
 func (r *Reader) Resume(now peer.Time, size int64, had int, class traffic.Class, wake func()) *Fetch {
-	f := &Fetch{assembly: newAssembly(size, had), class: class, patience: ofAClient, wake: wake, began: now, askedAt: now, movedAt: now}
+	f := &Fetch{assembly: newAssembly(size, had), class: class, patience: ofAClient, wake: wake, began: now, askedAt: now, askedCount: r.asked, movedAt: now}
 	f.due = r.asked + int64(f.chunks-f.firstChunk(had))
 	if class != traffic.Client {
 		f.patience = ofARepair
@@ -122,7 +124,7 @@ func (r *Reader) Resume(now peer.Time, size int64, had int, class traffic.Class,
 // AddSource reports false for a malformed ticket, one that the fetch has already, or one too many.
 func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	t, ok := parseTicket(source.Ticket)
-	if !ok || len(f.streams) >= MaxSources || slices.ContainsFunc(f.streams, func(s *stream) bool { return s.name == t.name }) {
+	if !ok || len(f.streams) >= MaxSources || slices.ContainsFunc(f.streams, func(s *stream) bool { return s.name == t.name && !s.retired }) {
 		return false
 	}
 	r.downlink.Meet(now, source.ID)
@@ -194,26 +196,28 @@ func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece, later ...*Piece) {
 // Tick finds what was lost, asks for as much as the downlink has room for, and sends the pulls.
 func (r *Reader) Tick(now peer.Time) {
 	elapsed := now - r.tickedAt
-	paused := elapsed > pausedAfter
+	r.noteCrowding(now, elapsed)
+	counted := elapsed * bearable / max(r.crowding, bearable) // against the sources
+	if elapsed > pausedAfter {
+		counted = 0
+	}
 	if r.arrivals == 0 {
 		r.lag /= 2
 	}
 	r.tickedAt, r.arrivals, r.backlog = now, 0, 0
+	open := r.openBytes()
 	for _, f := range r.fetches {
-		if paused {
-			f.excuse(now, elapsed)
+		if f.inLine = f.firstByte == 0 && open[f.class]+f.size > mostUnpaid; f.inLine {
+			f.movedAt, f.behind = now, 0
 		}
-		if f.active() {
+		if f.excuse(now, elapsed-counted); f.active() {
 			r.review(now, f)
 		}
-	}
-	if paused {
-		elapsed = 0
 	}
 	r.weigh(now, r.near)
 	r.weigh(now, r.far)
 	if r.backlog < maxBacklog-maxBacklog/8 { // so that one pull asks for several pieces
-		r.share(now, elapsed)
+		r.share(now, counted)
 		r.hedge(now)
 	}
 	for _, f := range r.fetches {
@@ -225,21 +229,35 @@ func (r *Reader) Tick(now peer.Time) {
 	}
 }
 
+// openBytes sums up the bodies that sources have opened for this reader.
+func (r *Reader) openBytes() (open [traffic.Classes]int64) {
+	for _, f := range r.fetches {
+		if f.firstByte > 0 {
+			open[f.class] += f.size
+		}
+	}
+	return open
+}
+
 func (r *Reader) review(now peer.Time, f *Fetch) {
+	queued := queuedTries * max(r.near.Queue(now), r.far.Queue(now))
 	for _, s := range f.streams {
+		if s.retired && s.fault == NoFault && len(s.claims) == 0 {
+			f.drop(s, Refused)
+		}
 		if !s.awaited() {
 			s.aliveAt = now
-		} else if now-s.aliveAt > s.patience() {
+		} else if now-s.aliveAt > s.patience()+queued {
 			f.drop(s, Silent)
 		}
 		s.findLosses(now)
 		if s.Near {
 			r.downlink.Near(now)
 		}
-		s.probeIfLate(now - r.lag)
+		s.probeIfLate(now-r.lag, max(r.crowding-bearable, 0))
 		r.backlog += s.backlog()
 	}
-	f.checkProgress(now)
+	f.checkProgress(now, queued)
 }
 
 // weigh tells a trunk what is on the way, and what is still wanted.
@@ -279,7 +297,7 @@ type turn struct {
 // lineUp orders each class's fetches for one tick, the starved ones first.
 func (r *Reader) lineUp(now peer.Time) (lines [traffic.Classes][]turn) {
 	for _, f := range r.fetches {
-		if starved := now-f.askedAt > starvedAfter; starved && f.class == traffic.Client {
+		if starved := r.isStarved(now, f); starved && f.class == traffic.Client {
 			lines[f.class] = append(lines[f.class], turn{f, math.MaxInt, true})
 		} else if starved {
 			lines[f.class] = append(lines[f.class], turn{f, trickle, true})
@@ -351,7 +369,7 @@ func (r *Reader) ask(now peer.Time, s *stream, most int) int {
 	}
 	rate := min(r.downlink.Rate(now), s.trunk.Rate())
 	asked := s.askPending(now, min(most, int(math.Ceil(rate*batchTime.Seconds()))))
-	f.askedAt, f.begun = now, true
+	f.askedAt, f.askedCount, f.begun = now, r.asked, true
 	r.asked, r.backlog = r.asked+int64(asked), r.backlog+asked
 	s.trunk.Take(now, asked, s.base())
 	if f.class.AtRisk() {

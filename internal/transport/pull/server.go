@@ -380,7 +380,9 @@ func (s *Server) Tick(now peer.Time) {
 		s.hog.take(now, u.grant.reader.ID, batch.count)
 		s.giveWay(now, u.class, batch.count)
 		s.sent += int64(batch.Size)
+		u.grant.account.unpaid[u.class] -= u.unpaid()
 		u.sent += int64(batch.Size)
+		u.grant.account.unpaid[u.class] += u.unpaid()
 		u.grant.sent += uint32(batch.count)
 		s.batches++
 		s.turns[u.class], u.servedAt, u.busy = *u.turn(), s.batches, true

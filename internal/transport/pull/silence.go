@@ -12,6 +12,8 @@ const (
 	probeSize = 2
 	// callsPerPatience is how often a source that says nothing is called on before it is given up.
 	callsPerPatience = 6
+	// While datagrams are arriving through a queue, a source gets that queue's time for queuedTries answers besides its patience.
+	queuedTries = 4
 	// goneAfter, beyond its time, a source is more than held up, and others take its pieces over.
 	goneAfter = 60 * time.Millisecond
 )
@@ -57,8 +59,8 @@ func (s *stream) callAfter() time.Duration {
 
 // probeIfLate asks again for the oldest chunks of a source that has missed its time. That recovers a
 // lost tail; meanwhile the other sources take its work over.
-func (s *stream) probeIfLate(now peer.Time) {
-	if s.fault != NoFault || s.passed == len(s.asks) {
+func (s *stream) probeIfLate(now peer.Time, crowding time.Duration) {
+	if s.fault != NoFault || s.passed == len(s.asks) || s.fetch.inLine {
 		return
 	}
 	rtt, late := s.window.RTT(), s.fetch.patience.late
@@ -66,7 +68,7 @@ func (s *stream) probeIfLate(now peer.Time) {
 	if s.silent() {
 		due = s.probedAt + max(rtt+late, min((rtt+late)<<min(s.probes-1, 3), s.fetch.patience.stall/8))
 	}
-	if now < due {
+	if now < due+crowding {
 		return
 	}
 	if !s.silent() {

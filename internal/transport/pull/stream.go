@@ -99,10 +99,11 @@ type stream struct {
 	pause                   time.Duration // between two asks
 	askedAt, slowedAt       peer.Time
 	fault                   Fault
+	retired                 bool
 	bytes                   int64
 }
 
-func (s *stream) has(piece int) bool { return s.fault == NoFault && piece < s.pieces }
+func (s *stream) has(piece int) bool { return s.fault == NoFault && !s.retired && piece < s.pieces }
 
 // owed counts the chunks that the source has yet to send.
 func (s *stream) owed() int {
