@@ -7,11 +7,11 @@
 - [A large file that had been taken down was acknowledged again](a-banned-file-was-acknowledged.md)
 - [A blank line in a list took a whole course down](a-blank-line-took-a-course-down.md)
 - [The page publishes what a linked ignore file lists (open)](a-browser-hides-a-linked-ignore-file.md)
-- [Some gets of a burst on a slow link are refused (open)](a-burst-on-a-slow-link-is-refused.md)
+- [Some gets of a burst on a slow link were refused](a-burst-on-a-slow-link-is-refused.md)
 - [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
 - [One campus's firewall made guests of the others' labs](a-campus-whose-probes-cannot-get-out.md)
 - [Thirty downloads of one zip deadlocked the node](a-class-downloading-a-zip-broke-it.md)
-- [A class leaves a sound lab (open)](a-class-leaves-a-sound-lab.md)
+- [A class left a sound lab](a-class-leaves-a-sound-lab.md)
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)
@@ -47,8 +47,8 @@
 - [A former keeper that knew the key was not asked](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
-- [A get whose holders were cut off cost too many datagrams (open)](a-get-behind-a-cut-searched-twice.md)
-- [A get that waited behind its node's other gets was refused (partly open)](a-get-behind-its-nodes-others-was-refused.md)
+- [A get whose holders were cut off cost too many datagrams](a-get-behind-a-cut-searched-twice.md)
+- [A get that waited behind its node's other gets was refused](a-get-behind-its-nodes-others-was-refused.md)
 - [A guest went on calling the dead](a-guest-went-on-calling-the-dead.md)
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
@@ -100,6 +100,7 @@
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
 - [A publisher had honest keepers named for revocation, and took them past 300 MB](a-publisher-framed-honest-keepers.md)
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
+- [A reader could have a holder hash 128 bodies at once](a-reader-had-128-bodies-opened.md)
 - [A rebooted laptop waited twice for its votes](a-rebooted-laptop-waited-twice-for-its-votes.md)
 - [A record outlived its takedown in its reservation](a-record-outlived-its-takedown-in-its-reservation.md)
 - [A put that waited for a quorum borrowed other puts' time](a-refusal-borrowed-time.md)

@@ -1,4 +1,4 @@
-# A get whose holders were cut off cost too many datagrams (open)
+# A get whose holders were cut off cost too many datagrams
 
 Found by the trial `prices`, which allows such a get 40 datagrams. On seed 1 it took 37.8 at eae2c03a, 47.0 at 8ea8ecca, 50.9 at deeedfa4 and 34.1 at c37befe8. All figures are simulated, with 70 nodes. No answer was wrong.
 
@@ -16,5 +16,14 @@ Over seeds 1 to 12 at c37befe8 the mean fell from 40 to 33, and the seeds over 4
 
 **Cost.** A copy that no record names, and that turns up just after a failed search, is found up to 2 s later. Readers that come within 2 s of a failed search, after the cut has healed, each fetch the blob for themselves.
 
-**Still open.** Seeds 6, 11 and 12 took 43 to 48. On 11 and 12 the gets are of twenty different keys, and for each the home asks all the keepers that it can reach. On 6 the campus lacks some records, so readers make quorum reads.
-Both are how a get finds a copy that its record does not name, so we have not traded them for the figure.
+**Three more.** Five seeds of 30 still took 40 to 49. Their gets were of only 10 to 24 keys, yet the keepers in reach were asked far more often.
+
+| Waste | Fix |
+|---|---|
+| A home asked all labs and keepers again after 2 s, and so did the reader that took over from it for a crowd. | For 10 s, both ask only the holders. |
+| A reader that had the key's record still asked keepers on a guess, which its home had asked. | It asks the holders whom the record names. |
+| A cut-off campus drafts its laptops as keepers, and each was asked. | Of the laptops, only those among the key's eight best live keepers are. |
+
+Over 60 seeds the mean is now 24, and the worst 35. `TestAGetBehindACutIsCheapOnEverySeed` shows it.
+
+**Their cost.** While all named holders are silent, a copy that no record names is found up to 10 s later. On a laptop that ranks low, it is found only once that laptop has had it recorded.

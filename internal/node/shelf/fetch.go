@@ -92,7 +92,7 @@ func (f *fetch) Add(source env.Source) {
 		return
 	}
 	select {
-	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}:
+	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience, Dropped: source.Dropped}:
 	default:
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -205,7 +204,6 @@ func TestAHomeThatIsUsedToItsSlowLinkStillDropsAFetchThatNobodyWaitsFor(t *testi
 }
 
 func TestALabWhoseLinkHasBecomeSlowServesItsOwnUser(t *testing.T) {
-	known.Issue(t, "taking too long")
 	h := hallReading(t, 8<<20, 1, 0, whole.Spec{})
 	h.labs[0].LimitDownload(slowLink / 2)
 	if err := h.answerOf(h.labs[0].Get, h.blob); err != nil {
@@ -213,15 +211,49 @@ func TestALabWhoseLinkHasBecomeSlowServesItsOwnUser(t *testing.T) {
 	}
 }
 
+func TestALaptopWhoseLinkHasBecomeSlowServesItsOwnUser(t *testing.T) {
+	h := hallOf(t, 1, 1, whole.Spec{})
+	h.read(h.students[0])
+	h.students[0].LimitDownload(oneMegabit)
+	large := h.NewBlob(lecture)
+	if err := h.answerOf(h.Machines[0].Put, large); err != nil {
+		t.Fatal(err)
+	}
+	waiting := 1
+	h.students[0].Get(large, func(a whole.Answer) {
+		if waiting--; a.Err != nil {
+			t.Errorf("after %v: %v", a.Wait, a.Err)
+		}
+	})
+	h.awaitAnswers(&waiting)
+}
+
+// Only one reader tries the holders, however large the class, and no other home is troubled.
+func TestALargeClassOnSlowLinksSharesOneFetch(t *testing.T) {
+	t.Parallel()
+	for name, student := range map[string]whole.Spec{"members": {}, "guests": {Guest: true}} {
+		t.Run(name, func(t *testing.T) {
+			h := hallOf(t, 3, 40, student)
+			each(h.students, func(m *whole.Machine) { m.LimitDownload(slowLink) })
+			h.demandRead(h.blob, 2*time.Second, 1.3, h.students...)
+		})
+	}
+}
+
+// Their bytes flow, so they leave on the word of the one that has tried the holders.
+func TestAFewGuestsLeaveASlowHomeTogether(t *testing.T) {
+	h := hallOf(t, 2, 4, whole.Spec{Guest: true})
+	h.home().Throttle(2 * slowLink)
+	h.demandRead(h.blob, 1200*time.Millisecond, 2.3, h.students...)
+}
+
 func TestAClassOnSlowLinksStaysWithItsSoundLab(t *testing.T) {
-	known.Issue(t, "crossings at most")
 	h := hallOf(t, 1, 12, whole.Spec{Guest: true})
 	each(h.students, func(m *whole.Machine) { m.LimitDownload(slowLink) })
 	h.demandRead(h.blob, 3*time.Second, 2, h.students...)
 }
 
 func TestAClassOfGuestsBehindAFullUplinkStaysWithItsSoundLab(t *testing.T) {
-	known.Issue(t, "crossings at most")
 	h := hallReading(t, 2*lecture, 1, 12, whole.Spec{Guest: true})
 	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
 	h.Uplinks[hallCampus].In.Rate = 2 * slowLink

@@ -26,6 +26,7 @@ type transfer struct {
 	received int64
 	movedAt  time.Duration // when a piece last came, or a source was added
 	sources  int           // that have not been given up
+	streams  []*stream
 	shares   []env.Share
 	over     bool
 }
@@ -37,6 +38,7 @@ type stream struct {
 	patience time.Duration
 	reads    *arrival // what it keeps in the source's hand
 	waitsAt  *arrival
+	dropped  bool
 	turn     int // only the latest call of pullAfter counts
 }
 
@@ -78,6 +80,12 @@ func (t *transfer) Trails() bool {
 func (t *transfer) Cancel() { t.end(errCancelled) }
 
 func (t *transfer) Add(source env.Source) {
+	if source.Dropped {
+		for _, s := range t.streams {
+			s.dropped = s.dropped || s.from.ID == source.ID
+		}
+		return
+	}
 	m, w := t.p.m, t.p.m.w
 	t.sources, t.movedAt = t.sources+1, w.now
 	source.Addr = asIPv4(source.Addr)
@@ -92,6 +100,7 @@ func (t *transfer) Add(source env.Source) {
 		w.After(time.Millisecond, func() { t.giveUp(source.ID, env.Refused) })
 	default:
 		s := &stream{transfer: t, from: from, patience: cmp.Or(source.Patience, usualPatience)}
+		t.streams = append(t.streams, s)
 		m.chargeFor(t.cause, bodyCost)
 		w.After(2*delay(from, m), func() { from.Process.inTurn(t.cause, s.open) })
 	}
@@ -216,6 +225,8 @@ func (s *stream) pull() {
 	source, piece := s.from.Process.bodies, s.nextPiece()
 	content, arriving := source.serve(s.blob), source.inHand(s.blob.Key)
 	switch {
+	case s.dropped:
+		s.fail(0, env.Refused)
 	case content != nil:
 		s.send(piece, content)
 	case arriving == nil || arriving.size != s.body.size || s.from.Conduct == Denies:

@@ -31,36 +31,40 @@ type deadline struct {
 	starved time.Duration // for how long the processors have held the get up
 
 	inLine           bool          // see downlink.admits
-	waited           time.Duration // behind the node's other gets
+	waited           time.Duration // behind the node's other gets, if it is in line
 	carried, counted int64         // by the downlink, and by this get, when that was last reckoned
 }
 
 func (g *get) setDeadline(now peer.Time) {
-	g.downlink.age(now)
 	g.deadline = deadline{at: now + timeLimit, lookAt: now + budget.Call/2, carried: g.downlink.carried, inLine: g.downlink.admits(now, g.gets)}
 	g.Alarms.SetUnless(g.deadline.at, g.fetch.Over, g.expire)
 	g.Alarms.SetUnless(g.deadline.lookAt, g.fetch.Over, g.watch)
 }
 
-func (g *get) timeAt(rate int64) time.Duration {
-	return time.Duration(g.fetch.Size * int64(time.Second) / rate)
+func timeFor(bytes, rate int64) time.Duration {
+	return time.Duration(bytes * int64(time.Second) / rate)
 }
 
 func (g *get) wireTime() time.Duration {
 	if g.phase() != transferring {
 		return 0
 	}
-	return g.timeAt(slowestRate)
+	return timeFor(g.fetch.Size, slowestRate)
 }
 
 // earnedTime is the wire time of the bytes that have come, and a second for the next. A mere claim of a size earns none.
 func (g *get) earnedTime() time.Duration {
-	return time.Second + time.Duration(g.fetch.Received()*int64(time.Second)/slowestRate)
+	return time.Second + timeFor(g.fetch.Received(), slowestRate)
 }
+
+// due is when the search ends. A get that waits its turn may still change its source.
+func (g *get) due() peer.Time { return g.deadline.at + g.deadline.waited }
 
 // expire ends the search, but lets a transfer run on.
 func (g *get) expire(now peer.Time) {
 	switch {
+	case now < g.due():
+		g.Alarms.SetUnless(g.due(), g.fetch.Over, g.expire)
 	case g.phase() == transferring:
 		g.fetch.LastAttempt()
 	case g.fetch.FirstOffer != 0:
@@ -80,14 +84,10 @@ func (g *get) watch(now peer.Time) {
 		d.starved += now - d.lookAt + budget.Beat
 	}
 	g.noteWait(now)
-	end := d.at + min(g.wireTime(), g.earnedTime())
-	if d.inLine {
-		end += d.waited
-	}
 	switch {
-	case d.starved > took/4 && now+4*lag > d.at+g.timeAt(usualRate): // it waited before it began, and will wait ever longer
+	case d.starved > took/4 && now+4*lag > d.at+timeFor(g.fetch.Size, usualRate): // it waited before it began, and will wait ever longer
 		g.fetch.Abandon(now, errStarved)
-	case now > end:
+	case now > g.due()+min(g.wireTime(), g.earnedTime()):
 		g.fetch.Abandon(now, errStalled)
 	default:
 		d.lookAt = now + budget.Beat

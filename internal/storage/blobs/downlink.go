@@ -7,31 +7,11 @@ import (
 	"driftwood/internal/storage/budget"
 )
 
-// A downlink is what this node's gets have shown of its own link. A body that is slow for any other reason, such as
-// a full uplink of the campus, keeps no client waiting past its deadline. It goes on arriving, and serves the retry.
+// A downlink is the line of this node's gets that are slow.
 type downlink struct {
-	best   int64 // bytes a second, or zero
-	bestAt peer.Time
-
-	carried int64     // by gets that were slow
-	slowAt  peer.Time // when one of those was last under way
+	carried int64     // by those gets
+	slowAt  peer.Time // when one was last under way
 	room    int       // how many gets were under way before that
-}
-
-func (l *downlink) note(now peer.Time, bytes int64, took time.Duration) {
-	const telling = 256 << 10
-	rate := bytes * int64(time.Second) / int64(max(took, 1))
-	if bytes >= telling && rate >= min(l.best, usualRate/2) {
-		l.best, l.bestAt = rate, now
-	}
-}
-
-// age allows for a laptop that has moved to another network.
-func (l *downlink) age(now peer.Time) {
-	const memory = 10 * time.Minute
-	if now-l.bestAt > memory {
-		l.best = 0
-	}
 }
 
 // admits reports whether a new get, which makes so many, may wait its turn for however long. A burst may, and so may
@@ -46,30 +26,29 @@ func (l *downlink) admits(now peer.Time, gets int) bool {
 // noteWait counts a slow get's new bytes, and gives it the time that the link has meanwhile spent on other slow ones.
 func (g *get) noteWait(now peer.Time) {
 	d, l, took := &g.deadline, &g.downlink, now-g.result.Began
-	if took < budget.Call/2 || g.isLab() {
+	if took < budget.Call/2 {
 		return
 	}
-	d.waited = min(d.waited+time.Duration(l.carried-d.carried)*time.Second/slowestRate, took)
+	if d.inLine && g.fetch.Size > 0 {
+		d.waited = min(d.waited+timeFor(l.carried-d.carried, slowestRate), took)
+	}
 	received := g.fetch.Received()
 	l.carried, l.slowAt = l.carried+received-d.counted, now
 	d.carried, d.counted = l.carried, received
 }
 
-// isLab reports whether this node's link has room for many bodies at once.
-func (g *get) isLab() bool { return g.Campus.Limit == 0 && g.Overlay.Self().Stable }
+// waitsForCampus reports whether the body is held up in a queue that the campus shares: at its relay, or at a lab machine that
+// fetches it for others.
+func (g *get) waitsForCampus() bool {
+	return g.Campus.Limit == 0 && (g.fetch.Relayed() || g.Overlay.Self().Stable && g.visit.Lends())
+}
 
-// linkTime is the most that this node's own link may need for the body, and for those that it has carried meanwhile.
+// linkTime is what the body may need on the wire, with the others that this node's link has carried meanwhile.
+// A campus that is short of its uplink keeps no client waiting for bytes that only crawl. They go on arriving, and serve the retry.
 func (g *get) linkTime() time.Duration {
-	const slack = 4
-	if g.phase() != transferring {
-		return 0
-	}
-	rate, own := min(g.downlink.best, usualRate), g.wireTime()
-	if g.isLab() || g.Campus.Limit == 0 && g.fetch.Relayed() { // then the link is a campus's
-		rate = usualRate
-	}
-	if rate > 0 {
-		own = min(own, time.Second+slack*g.timeAt(rate))
+	own := g.wireTime()
+	if g.waitsForCampus() {
+		own = min(own, max(time.Second, timeFor(g.fetch.Received(), crawlRate)))
 	}
 	return own + g.deadline.waited
 }

@@ -100,7 +100,7 @@ func (g *get) phase() phase {
 
 // turn is for a get that has no offer. The first source that has anything left to try takes it.
 func (g *get) turn(now peer.Time, why need) {
-	if why == exhausted && now >= g.deadline.at { // a transfer that was let run on has failed
+	if why == exhausted && now >= g.due() { // a transfer that was let run on has failed
 		g.expire(now)
 		return
 	}
@@ -140,7 +140,6 @@ func (g *get) finish(now peer.Time, err error) {
 		err = env.ErrLost
 	}
 	g.searching = finished
-	g.downlink.note(now, g.fetch.Received(), now-g.result.Offered)
 	g.noteWait(now)
 	g.gets--
 	if g.isLarge {

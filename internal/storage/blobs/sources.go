@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"driftwood/internal/admission"
@@ -12,6 +13,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
 // A Source is one way to find nodes that may have a blob. A get turns to them in this order, the cheapest first.
@@ -174,7 +176,8 @@ func (g *get) trySecondOpinions(now peer.Time) bool {
 	return g.lookups > 0
 }
 
-// tryAllKeepers asks those that are not known to be silent. That costs about what a proof does, and is shed with those.
+// tryAllKeepers asks those that are not known to be silent, but for laptops that rank too low to have been given a copy.
+// That costs about what a proof does, and is shed with those.
 func (g *get) tryAllKeepers(now peer.Time, why need) bool {
 	if g.reached >= AllKeepers || !g.holdersAreSilent() || g.visit.Missed() {
 		return false
@@ -184,8 +187,10 @@ func (g *get) tryAllKeepers(now peer.Time, why need) bool {
 	}
 	g.reached = AllKeepers
 	admitted := g.Door.Admit(now, admission.Proof)
-	for _, k := range g.keepers {
-		if admitted && !g.Peers.Silent(now, k.ID) {
+	live := slices.DeleteFunc(slices.Clone(g.keepers), func(k peer.Info) bool { return g.Peers.Silent(now, k.ID) })
+	likely := placement.Rank(g.key, live, nil, 2*placement.Copies)
+	for _, k := range live {
+		if admitted && (k.Stable || placement.Includes(likely, k.ID)) {
 			g.fetch.Ask(now, fetch.Referral{Contact: k.Contact})
 		}
 	}

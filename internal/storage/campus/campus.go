@@ -54,7 +54,7 @@ type Campus struct {
 	halls      halls
 	notices    notices
 	shunned    map[ring.ID]shunning
-	inVain     map[blob.Key]peer.Time        // until when it does not search for a key again on another's behalf
+	inVain     map[blob.Key]failure
 	noFollower map[ring.ID]peer.Time         // until when a lab machine is taken to follow nothing
 	deserted   bool                          // all the homes of some key were silent, and no machine of the campus has answered since
 	probes     map[ring.ID][]func(peer.Time) // under way, with who waits for each
@@ -65,7 +65,7 @@ func New(parts Parts) *Campus {
 	c := &Campus{
 		Parts: parts, Get: func(peer.Time, blob.Key) func(peer.Time) { return nil },
 		visits: map[blob.Key]*Visit{}, shunned: map[ring.ID]shunning{}, probes: map[ring.ID][]func(peer.Time){},
-		inVain: map[blob.Key]peer.Time{}, noFollower: map[ring.ID]peer.Time{},
+		inVain: map[blob.Key]failure{}, noFollower: map[ring.ID]peer.Time{},
 	}
 	rpc.Handle(c.Calls, rpc.Want, c.serveWant)
 	rpc.Handle(c.Calls, rpc.Stock, c.serveStock)

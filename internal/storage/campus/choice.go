@@ -170,7 +170,7 @@ func (c choice) recruit(best *seat) *seat {
 	switch {
 	case best != nil && best.wired && c.cost(best) < bodyCost, c.now < c.slowUntil:
 		return nil
-	case best == nil && c.reader.named && c.request.proven > 0: // only the rest need cross
+	case best == nil && c.reader.named && c.request.proven > 0 && !c.request.served: // it has lost its source, and only the rest need cross
 		return nil
 	case c.reader.ID == c.Self.ID || c.request.helping: // or helpers would enlist each other for ever
 		return nil

@@ -17,6 +17,9 @@ type hall struct {
 	reading []*seat
 	// having is in order of finishing. The latest are the likeliest to have it still.
 	having []*seat
+	// outrun is whether the holders have won the latest race, which stands until racedUntil.
+	outrun     bool
+	racedUntil peer.Time
 }
 
 // A seat is one node in a hall.

@@ -2,6 +2,7 @@ package campus
 
 import (
 	"slices"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -9,61 +10,114 @@ import (
 	"driftwood/internal/storage/budget"
 )
 
-// This file keeps the campus a shortcut. A get that it would make late asks the holders too, and stays where it is until one has
-// answered promptly with an offer. That rules out a cut, a full uplink and a crowded access point, where leaving would do harm.
+// This file keeps the campus a shortcut. A get that it would make late asks the holders too, and leaves only if they have been seen
+// to do better. A slow home looks just like a full uplink or a slow link of the reader's own, where leaving would do harm.
+// So one reader of a hall has the holders race its source, and the home tells the others how that has ended.
 
 const (
-	// maxLeaves is as many changes of source as a get has time for.
-	maxLeaves = 3
 	// maxHedges is the parts of a file that are read at once. More gets that are all behind are likely to be in each other's way.
 	maxHedges = 8
+	// raceLife is how long the outcome of a race stands for a hall's other readers.
+	raceLife = 2 * time.Second
 )
 
-// hedge is for a get whose transfer is behind, or that has long had none.
-// It turns to the next home, and not to the holders, so that a class still shares one fetch.
+// hedge is for a get that is behind, or has long had nothing. A holder's prompt offer is then better already.
 func (v *Visit) hedge(now peer.Time) {
-	f := v.fetch
-	isSlow := f.IsBehind() || !f.Transferring() && now-f.Since >= 2*stepTime
-	if v.stage != onCampus || !isSlow || v.Peers.Congested(now) {
-		return
-	}
-	if !v.hedged && v.hedges < maxHedges {
+	isStuck := v.isStuck(now)
+	switch {
+	case v.stage != onCampus, !isStuck && !v.fetch.IsBehind(), v.Peers.Congested(now):
+	case !v.hedged && v.hedges < maxHedges:
 		v.hedged, v.hedges = true, v.hedges+1
 		v.askHolders(now)
-		return
-	}
-	patience := budget.Answer
-	if f.Relayed() { // the relay may be about to change its own source
-		patience = 2 * stepTime
-	}
-	switch {
-	case !f.HasBetterOffer(), now-v.askedAt < patience, f.Transferring() && !f.StaysBehind(now):
-	case v.home.ID == v.Self.ID && len(f.Lenders()) == 0: // it is the one that crosses for the rest
-		v.cross(now)
-	case v.leaves > 0 && f.Relayed() && v.pace.servedAt >= v.askedAt: // two relays that are kept waiting point to the uplink after all
-	case v.leaves == 0, v.leaves < maxLeaves && v.hedges < maxHedges:
-		v.leave(now)
+	case isStuck && v.mayLeave(now):
+		v.leave(now, true)
+	case v.isBehind(now) && !v.calling:
+		v.askHome(now, false)
 	}
 }
 
-// leave gives up the lenders, if those alone are at fault, and else the home. They go on sending until others take over.
-func (v *Visit) leave(now peer.Time) {
-	v.leaves, v.askedAt = v.leaves+1, now
-	if lenders := v.fetch.Lenders(); len(lenders) > 0 && !slices.Contains(lenders, v.home.ID) {
+// isStuck also takes a transfer that brings nothing for none, unless the node's other gets or a former source have done no better.
+func (v *Visit) isStuck(now peer.Time) bool {
+	if !v.fetch.Transferring() {
+		return now-v.fetch.Since >= 2*stepTime
+	}
+	return v.fetch.StuckFor(now) >= 2*stepTime && v.hedges == 1 && len(v.bad) == 0
+}
+
+// mayLeave gives a home time to act, and a relay time to change its own source.
+func (v *Visit) mayLeave(now peer.Time) bool {
+	patience := budget.Answer
+	if v.fetch.Relayed() {
+		patience = 2 * stepTime
+	}
+	return v.fetch.HasPromptOffer() && now-v.askedAt >= patience
+}
+
+// isBehind reports whether the get is ready to race, or to leave on the word of one that has.
+func (v *Visit) isBehind(now peer.Time) bool { return v.fetch.MayRace(now) && v.mayLeave(now) }
+
+// advise is a home's answer to a reader that is behind, and for which it has no better source.
+func (c *Campus) advise(now peer.Time, h *hall, reader *seat) verdict {
+	switch {
+	case now < h.racedUntil && h.outrun:
+		return leave
+	case now < h.racedUntil:
+		return stay
+	case !slices.ContainsFunc(h.reading, func(s *seat) bool { return s != reader && s.ID != c.Self.ID }):
+		return raceAlone
+	}
+	h.racedUntil, h.outrun = now+raceLife, false
+	return raceForAll
+}
+
+// race keeps to the holders only if they win, and nobody else is reading or all read from here. A class goes on to share one fetch.
+func (v *Visit) race(now peer.Time, alone bool) {
+	home := v.home
+	v.fetch.Race(now, func(now peer.Time, won bool) {
+		if won {
+			v.tell(now, home, have{outrun: true, reading: true})
+		}
+		switch {
+		case v.stage != onCampus, !won:
+		case alone || home.ID == v.Self.ID:
+			v.cross(now)
+		default:
+			v.leave(now, false)
+		}
+		if v.stage == onCampus {
+			v.fetch.DropHolders()
+		}
+	})
+}
+
+// leave gives up the lenders, if those alone are at fault, and else turns to the next home. They go on sending until others take over.
+func (v *Visit) leave(now peer.Time, isStuck bool) {
+	v.askedAt = now
+	switch lenders := v.fetch.Lenders(); {
+	case len(lenders) > 0 && !slices.Contains(lenders, v.home.ID):
 		v.bad = append(v.bad, lenders...)
-	} else {
+	case v.home.ID == v.Self.ID: // it is the one that crosses for the rest
+		v.cross(now)
+		return
+	default:
 		v.noteBad(v.home.ID)
-		v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), bodies: []held{{key: v.key}}})
+		v.tell(now, v.home, have{outrun: isStuck})
 	}
 	v.Alarms.SetUnless(now+budget.Answer, v.fetch.Over, v.hedge)
 	v.askHome(now, false)
 }
 
-// dropErrand ends a slow fetch that this home makes for readers who have all left it. It takes on no other for a while,
+// tell sends a home news of this get, which has nothing to lend yet.
+func (v *Visit) tell(now peer.Time, home peer.Contact, news have) {
+	news.lender, news.bodies = v.describe(), []held{{key: v.key}}
+	v.Calls.Tell(now, home, rpc.Have, news)
+}
+
+// dropErrand ends a slow fetch that this home makes for readers who have all done better elsewhere. It takes on no other for a while,
 // which would hold up their readers too, and fill the link that its own user needs.
 func (c *Campus) dropErrand(now peer.Time, key blob.Key, h *hall) {
 	v := c.visits[key]
-	if v == nil || v.release == nil || v.fetch == nil || !v.fetch.IsSlow() {
+	if !h.outrun || v == nil || v.release == nil || v.fetch == nil || !v.fetch.IsSlow() {
 		return
 	}
 	if !slices.ContainsFunc(h.reading, func(s *seat) bool { return s.ID != c.Self.ID }) {

@@ -125,7 +125,11 @@ func (c *Campus) assign(now peer.Time, r request) {
 	choice := choice{c, now, h, r, reader}
 	source := choice.source()
 	if r.served && source != nil && source.ID == reader.source {
-		r.answer(now, answer{verdict: stay})
+		a := answer{verdict: stay}
+		if r.behind {
+			a.verdict = c.advise(now, h, reader)
+		}
+		r.answer(now, a)
 		return
 	}
 	c.halls.send(reader, source)
@@ -134,7 +138,7 @@ func (c *Campus) assign(now peer.Time, r request) {
 		c.halls.leave(r.key, r.from.ID)
 		r.answer(now, answer{verdict: declined})
 	case source == nil:
-		r.answer(now, answer{verdict: cross})
+		r.answer(now, answer{verdict: cross, swept: c.hasSwept(now, r.key)})
 	case source.ID == c.Self.ID:
 		c.serve(now, r)
 	default:
@@ -210,6 +214,9 @@ func (c *Campus) serveHave(now peer.Time, from peer.Identity, m have, _ rpc.Resp
 	}
 	for _, body := range m.bodies {
 		h := c.halls.of(body.key)
+		if m.outrun {
+			h.outrun, h.racedUntil = true, now+raceLife
+		}
 		if place := h.place(from.ID); m.reading && place >= 0 {
 			h.reading[place].heard = now
 		} else {

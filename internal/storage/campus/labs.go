@@ -79,7 +79,7 @@ func (c *Campus) AskForNotes(now peer.Time, from blob.Key, heard func(peer.Time,
 // AskLabs asks the lab machines for a whole copy, once, and reports whether any has yet to answer.
 // A reader that is private, or whose home has searched in vain, leaves this to the home.
 func (v *Visit) AskLabs(now peer.Time) bool {
-	if v.askedLabs || v.Private || v.missed {
+	if v.askedLabs || v.Private || v.swept {
 		return v.labsLeft > 0
 	}
 	v.askedLabs = true

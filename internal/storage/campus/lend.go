@@ -17,6 +17,8 @@ const (
 	errandPrice = 16 << 10
 	// inVainFor is how long a search that found no holder stands for the next. Each reader still asks the holders itself.
 	inVainFor = 2 * time.Second
+	// For sweptFor after it, later searches ask only the holders, and not the other labs and keepers again.
+	sweptFor = 10 * time.Second
 )
 
 // relay lends a body, and first gets it if need be.
@@ -29,7 +31,7 @@ func (c *Campus) relay(now peer.Time, r request) {
 	switch {
 	case v != nil:
 		v.adopt(now, r.want)
-	case now < c.inVain[r.key]:
+	case now < c.inVain[r.key].until:
 		c.halls.leave(r.key, c.Self.ID)
 		r.answer(now, answer{verdict: missed})
 		return
@@ -57,15 +59,27 @@ func (c *Campus) relay(now peer.Time, r request) {
 	}
 }
 
-// noteIfInVain remembers an errand whose holders were all silent. A crowd's is left out: should the holders come back,
-// its readers would each fetch the body for themselves.
+// A failure is a search whose holders were all silent.
+type failure struct{ until, sweptUntil peer.Time }
+
+// noteIfInVain remembers such a search. A crowd's is repeated: should the holders come back, its readers would each fetch the body for themselves.
 func (v *Visit) noteIfInVain(now peer.Time) {
-	searched := v.errand != 0 && v.askedLabs && v.labsLeft == 0
-	if searched && len(v.borrowers) < crowd && v.fetch.Recorded() && !v.fetch.Denied() && v.fetch.FirstOffer == 0 && v.fetch.Size == 0 {
-		maps.DeleteFunc(v.inVain, func(_ blob.Key, until peer.Time) bool { return now >= until })
-		v.inVain[v.key] = now + inVainFor
+	swept := v.askedLabs && v.labsLeft == 0
+	if !swept && !v.swept || !v.fetch.Recorded() || v.fetch.Denied() || v.fetch.FirstOffer != 0 || v.fetch.Size != 0 {
+		return
 	}
+	maps.DeleteFunc(v.inVain, func(_ blob.Key, f failure) bool { return now >= max(f.until, f.sweptUntil) })
+	f := v.inVain[v.key]
+	if swept {
+		f.sweptUntil = now + sweptFor
+	}
+	if len(v.borrowers) < crowd {
+		f.until = now + inVainFor
+	}
+	v.inVain[v.key] = f
 }
+
+func (c *Campus) hasSwept(now peer.Time, key blob.Key) bool { return now < c.inVain[key].sweptUntil }
 
 // lend offers a body that is here or arriving. If this node is still looking for it, the answer waits.
 func (c *Campus) lend(now peer.Time, r request) {

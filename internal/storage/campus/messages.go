@@ -63,6 +63,7 @@ type want struct {
 	proven      int64     // the bytes that the asker has
 	served      bool      // it has a source, and says that it is still reading
 	crawling    bool      // that source is slow
+	behind      bool      // it will be late, and has a holder's offer in hand
 	private     bool      // it asks only members that may store
 	triedHolder bool      // so the home need not send it to one
 	helping     bool      // it reads for others, so nobody is to be enlisted for it
@@ -76,7 +77,7 @@ func (m want) Write(w *wire.Writer) {
 	w.U64(uint64(m.pass))
 	m.lender.Write(w)
 	w.Uvarint(uint64(m.proven))
-	w.Flags(m.served, m.crawling, m.private, m.triedHolder, m.helping)
+	w.Flags(m.served, m.crawling, m.private, m.triedHolder, m.helping, m.behind)
 	writeIDs(w, m.late)
 	writeIDs(w, m.bad)
 }
@@ -86,7 +87,7 @@ func (m *want) Read(r *wire.Reader) {
 	m.part, m.pass = part(r.U8()), fetch.Pass(r.U64())
 	m.lender.Read(r)
 	m.proven = fetch.ReadSize(r)
-	r.Flags(&m.served, &m.crawling, &m.private, &m.triedHolder, &m.helping)
+	r.Flags(&m.served, &m.crawling, &m.private, &m.triedHolder, &m.helping, &m.behind)
 	m.late, m.bad = readIDs(r), readIDs(r)
 }
 
@@ -118,6 +119,11 @@ const (
 	denied                   // the same, but its likely holders do not know it
 	missed                   // the same, though this node has tried in vain
 
+	// These answer only a reader that is behind.
+	raceAlone  // see whether the holders do better
+	raceForAll // the same, for the other readers too
+	leave      // they have done so for another
+
 	verdicts
 )
 
@@ -129,16 +135,19 @@ type answer struct {
 	next    fetch.Referral  // whom to ask
 	spares  fetch.Referrals // more laptops that have all of it
 	doubted bool            // they may have left, and the home is finding out
+	swept   bool            // the one that is to cross need ask only the holders
 }
 
 // keepsSeat reports whether a home that has given this answer waits to hear how the get ends.
 func (m answer) keepsSeat() bool {
-	return m.verdict == offered && !isEnclosed(m.offer) || m.verdict == referred || m.verdict == stay || m.verdict == cross
+	return m.verdict == offered && !isEnclosed(m.offer) || m.verdict == referred || m.verdict == stay || m.verdict == cross || m.verdict >= raceAlone
 }
 
 func (m answer) Write(w *wire.Writer) {
 	w.U8(uint8(m.verdict))
 	switch m.verdict {
+	case cross:
+		w.Flags(m.swept)
 	case offered:
 		w.Flags(m.afar)
 		m.offer.Write(w)
@@ -157,6 +166,10 @@ func (m *answer) Read(r *wire.Reader) {
 		r.Fail()
 	}
 	switch m.verdict {
+	case cross:
+		if r.More() {
+			r.Flags(&m.swept)
+		}
 	case offered:
 		r.Flags(&m.afar)
 		m.offer.Read(r)
@@ -176,6 +189,7 @@ type have struct {
 	lender
 	reading  bool // it is still getting them from the ring, and keeps its seats
 	isUpkeep bool // no client has caused it
+	outrun   bool // the holders have done better than its source
 	bodies   []held
 }
 
@@ -186,7 +200,7 @@ type held struct {
 
 func (m have) Write(w *wire.Writer) {
 	m.lender.Write(w)
-	w.Flags(m.reading, m.isUpkeep)
+	w.Flags(m.reading, m.isUpkeep, m.outrun)
 	w.Uvarint(uint64(len(m.bodies)))
 	for _, body := range m.bodies {
 		w.Raw(body.key[:])
@@ -196,7 +210,7 @@ func (m have) Write(w *wire.Writer) {
 
 func (m *have) Read(r *wire.Reader) {
 	m.lender.Read(r)
-	r.Flags(&m.reading, &m.isUpkeep)
+	r.Flags(&m.reading, &m.isUpkeep, &m.outrun)
 	m.bodies = make([]held, r.Count(maxHeld))
 	for i := range m.bodies {
 		r.Fill(m.bodies[i].key[:])

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/rpc"
 )
 
 // pace is how a visit's transfer is doing.
@@ -33,9 +32,9 @@ func (v *Visit) watch(now peer.Time) {
 		v.hedge(now)
 		switch {
 		case v.stage == onCampus && !v.calling:
-			v.askHome(now, crawling && !v.fetch.HasBetterOffer()) // or else it is about to leave
+			v.askHome(now, crawling && !v.fetch.HasPromptOffer()) // or else it may be about to leave
 		case v.stage == onRing && v.seated && v.home.ID != v.Self.ID:
-			v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), reading: true, bodies: []held{{key: v.key}}})
+			v.tell(now, v.home, have{reading: true})
 		}
 	})
 }

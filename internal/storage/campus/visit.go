@@ -24,7 +24,6 @@ type Visit struct {
 
 	askHolders func(peer.Time)
 	hedged     bool      // it has called that
-	leaves     int       // how often it has left a source that was too slow
 	askedAt    peer.Time // when it turned to its present home
 
 	home    peer.Contact // the last one asked
@@ -44,7 +43,7 @@ type Visit struct {
 	found       ring.ID   // the home that answered findAny
 	forgiven    bool      // a home has taken back its offer, and was asked again
 	triedHolder bool
-	missed      bool
+	swept       bool // see Missed
 
 	askedLabs bool
 	labsLeft  int // that have yet to answer
@@ -83,6 +82,7 @@ func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, askHolders, 
 		v = c.newVisit(key)
 	}
 	v.fetch, v.askHolders, v.crossed, v.stage, v.miss = f, askHolders, crossed, onCampus, missed
+	v.swept = c.hasSwept(now, key)
 	f.Since, f.Began, f.Failed, f.Hedge = now, v.began, v.failed, v.hedge
 	v.watch(now)
 	return v
@@ -102,11 +102,14 @@ func (v *Visit) Try(now peer.Time) bool {
 // Denied reports whether a home has found that the key's likely holders do not know it.
 func (v *Visit) Denied() bool { return v.miss == denied }
 
-// Missed reports whether a member that may store has just made the whole search for this node, in vain.
-func (v *Visit) Missed() bool { return v.missed }
+// Missed reports whether this node, or a member that may store, has lately made the whole search in vain.
+func (v *Visit) Missed() bool { return v.swept }
 
 // TriedHolder reports whether the likely holder on this campus has been asked in vain.
 func (v *Visit) TriedHolder() bool { return v.triedHolder }
+
+// Lends reports whether the body is passed on to others as it arrives.
+func (v *Visit) Lends() bool { return v.lent }
 
 // Deny notes that this node has found so, for those who wait for it.
 func (v *Visit) Deny() { v.miss = denied }
@@ -226,7 +229,7 @@ func (v *Visit) want(as part, pass fetch.Pass) want {
 func (v *Visit) askHome(now peer.Time, crawling bool) {
 	ask := func(now peer.Time, to peer.Contact, as part) {
 		w := v.want(as, v.passToShare(v.key))
-		w.crawling = crawling
+		w.crawling, w.behind = crawling, v.isBehind(now)
 		v.call(now, to, w)
 	}
 	if holder, ok := v.holder(now); ok {
@@ -350,7 +353,7 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 		a.verdict = declined
 	}
 	v.noteHeard(from.ID)
-	v.missed = a.verdict == missed && reply.From.MayStore
+	v.swept = v.swept || (a.verdict == missed || a.swept) && reply.From.MayStore
 	if as.seats() {
 		v.trusted = reply.From.MayStore
 		v.seated = a.keepsSeat()
@@ -368,10 +371,15 @@ func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Durat
 	case elsewhere:
 		v.setbacks++
 		v.call(now, a.next.Contact, v.want(asHome, v.passToShare(v.key)))
-	case stay:
-		if !v.fetch.Transferring() { // that source has failed meanwhile
+	case stay, raceAlone, raceForAll, leave:
+		switch {
+		case !v.fetch.Transferring(): // that source has failed meanwhile
 			v.setbacks++
 			v.askHome(now, false)
+		case a.verdict == leave:
+			v.leave(now, false)
+		case a.verdict != stay:
+			v.race(now, a.verdict == raceAlone)
 		}
 	case declined:
 		v.noteBad(from.ID)

@@ -94,7 +94,7 @@ func (f *Fetch) Recorded() bool { return len(f.named) > 0 }
 func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 	f.n.Alarms.SetUnless(now+usualTime, f.Over, func(now peer.Time) { f.late = true; f.Advance(now) })
 	f.n.Alarms.SetUnless(now+2*usualTime, f.Over, func(now peer.Time) {
-		if len(f.answered) == 0 && !f.Hopeless && !f.n.Peers.Congested(now) {
+		if len(f.answered) == 0 && f.ranked != nil && !f.Hopeless && !f.n.Peers.Congested(now) {
 			f.deserted, f.ranked = true, slices.Concat(f.ranked, keepers)
 			f.Advance(now)
 		}
@@ -116,6 +116,9 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 	}
 	slices.SortStableFunc(likely, func(a, b peer.Info) int { return cmp.Compare(distance(a), distance(b)) })
 	f.onLaptops = len(likely) > 0 && !likely[0].Stable
+	if f.placed && (f.Hedge != nil || f.Hopeless) { // a home asks those, or has asked them
+		f.ranked = nil
+	}
 	for _, k := range likely {
 		f.guesses = append(f.guesses, Referral{Contact: k.Contact})
 	}
@@ -180,7 +183,7 @@ func (f *Fetch) widen(now peer.Time) {
 			f.asks.Doubt(k.Contact)
 		}
 	}
-	if f.Hopeless && len(f.leads) > 0 {
+	if f.Hopeless && f.placed {
 		f.guesses = nil
 	}
 	isIdle := func(c candidate) bool { return f.rank(now, c) == idle }

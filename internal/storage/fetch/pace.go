@@ -9,12 +9,13 @@ import (
 
 // pace is how a client's transfer has done in its latest step.
 type pace struct {
-	slow       bool  // at this rate it will be late
-	behind     bool  // and yet this node's link has room for more
-	wasBehind  bool  // in the step before, and it has not doubled its rate since
-	crawling   bool  // it has hardly moved
-	intake     int64 // bytes a second, of all the node's gets together
-	measuredAt peer.Time
+	slow         bool  // at this rate it will be late
+	behind       bool  // and yet this node's link has room for more
+	wasBehind    bool  // in the step before, and it has not doubled its rate since
+	crawling     bool  // it has hardly moved
+	intake       int64 // bytes a second, of all the node's gets together
+	intakeBefore int64 // in the step before
+	measuredAt   peer.Time
 }
 
 const (
@@ -39,24 +40,32 @@ func (f *Fetch) IsSlow() bool { return f.transfer != nil && f.slow && f.intake <
 // IsBehind reports whether the transfer is too slow to be in time, and another source might do better.
 func (f *Fetch) IsBehind() bool { return f.transfer != nil && f.behind }
 
-// StaysBehind reports whether a step that has just ended shows that to be more than a pause.
-func (f *Fetch) StaysBehind(now peer.Time) bool {
-	return f.IsBehind() && len(f.successors) == 0 && f.wasBehind && f.measuredAt == now
+// staysBehind reports whether a step that has just ended shows that to be more than a pause.
+func (f *Fetch) staysBehind(now peer.Time) bool {
+	return f.IsBehind() && len(f.successors) == 0 && !f.racing && f.wasBehind && f.measuredAt == now
+}
+
+// StuckFor is how long a transfer that stays behind has brought nothing.
+func (f *Fetch) StuckFor(now peer.Time) time.Duration {
+	if !f.staysBehind(now) {
+		return 0
+	}
+	return now - f.movedAt
 }
 
 // watch measures a client's transfer. Its source may be on a bad link, or drip on purpose.
 func (f *Fetch) watch(since peer.Time) {
 	n, t, had, before := f.n, f.transfer, f.Received(), f.n.intake
 	n.Alarms.SetUnless(since+stepTime, func() bool { return f.Over() || f.transfer != t }, func(now peer.Time) {
-		f.count()
+		f.count(now)
 		step := (now - since).Seconds()
 		rate := float64(f.Received()-had) / step
-		isLate := float64(f.Size-f.Received()) > rate*(f.Since+aimTime-now).Seconds()
+		isLate := float64(f.Size-f.Received()) > rate*max(f.Since+aimTime-now, raceTime).Seconds()
 		intake := int64(float64(n.intake-before) / step)
 		gains := float64(n.intake-before-2*blob.PieceSize) > 2*float64(f.intake)*step
 		f.pace = pace{
 			slow: isLate, behind: isLate && !n.fills(n.intake-before, now-since), wasBehind: f.behind && !gains,
-			crawling: rate < crawlRate, intake: intake, measuredAt: now,
+			crawling: rate < crawlRate, intake: intake, intakeBefore: f.intake, measuredAt: now,
 		}
 		n.reach = max(n.reach, f.intake)
 		f.watch(now)
@@ -67,16 +76,10 @@ func (f *Fetch) watch(since peer.Time) {
 }
 
 // count adds a client's new bytes to the node's intake.
-func (f *Fetch) count() {
+func (f *Fetch) count(now peer.Time) {
 	received := f.Received()
-	f.n.intake, f.counted = f.n.intake+received-f.counted, received
-}
-
-// learn follows a client's transfer. If the body has come no faster for having had other sources, the limit is this node's own
-// link or its campus's, and later gets need not leave theirs at that rate.
-func (f *Fetch) learn(now peer.Time, hadOthers bool) {
-	if f.behind && hadOthers && f.intake > 0 {
-		f.n.reach = f.intake
+	if received > f.counted {
+		f.movedAt = now
 	}
-	f.n.reach = max(f.n.reach, int64(float64(f.received)/max(now-f.Since, stepTime/4).Seconds()))
+	f.n.intake, f.counted = f.n.intake+received-f.counted, received
 }

@@ -21,7 +21,10 @@ type moving struct {
 	borrowed   []candidate // and those that it was given
 	successors []candidate // wait for the transfer to end
 	yielding   bool        // it was cancelled for a smaller offer, through no known fault of theirs
-	joinedAt   peer.Time   // when it last gained a source
+	racing     bool        // see Race
+	lostRace   bool
+	movedAt    peer.Time // when it began, or last ended a step with new bytes
+	joinedAt   peer.Time // when it last gained a source
 	attempts   int
 	received   int64 // by the transfers that have ended
 	counted    int64 // in the node's intake
@@ -114,8 +117,8 @@ func (f *Fetch) Lenders() (ids []ring.ID) {
 	return ids
 }
 
-// HasBetterOffer reports whether others have offered the body, and at least half of those offers have met no queue.
-func (f *Fetch) HasBetterOffer() bool {
+// HasPromptOffer reports whether others have offered the body, and at least half of those offers have met no queue.
+func (f *Fetch) HasPromptOffer() bool {
 	var prompt, queued int
 	for _, c := range f.offers {
 		switch {
@@ -183,7 +186,7 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 		}
 	}
 	f.attempts++
-	f.Size, f.pace, f.yielding = first.Size, pace{}, false
+	f.Size, f.pace, f.yielding, f.movedAt = first.Size, pace{}, false, now
 	f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first, f.transferred)
 	if f.purpose == env.ForClient {
 		f.watch(now)
@@ -201,7 +204,7 @@ func (f *Fetch) keepsToCampus() bool {
 
 // reinforce adds the offers that are as good as the first, or all if the transfer is behind.
 func (f *Fetch) reinforce(now peer.Time) {
-	if f.Hedge != nil {
+	if f.Hedge != nil && !f.racing {
 		return
 	}
 	asGood := func(c candidate) bool { return len(f.sources) == 0 || f.rank(now, c) <= f.rank(now, f.sources[0]) }
@@ -239,8 +242,8 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	f.received = f.Received()
 	f.transfer, f.sources, f.borrowed, f.successors, f.Body = nil, nil, nil, nil, result.Body
 	if f.purpose == env.ForClient {
-		f.count()
-		f.learn(now, result.Err == nil && f.attempts+len(sources)+len(borrowed) > 2)
+		f.count(now)
+		f.n.reach = max(f.n.reach, int64(float64(f.received)/max(now-f.Since, stepTime/4).Seconds()))
 	}
 	last := f.attempts >= maxAttempts && len(successors) == 0
 	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || last
@@ -250,11 +253,14 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 			f.Failed(now, lender.ID, fault)
 		}
 	}
+	for _, dropped := range f.offers {
+		f.account(now, dropped, result)
+	}
 	for _, source := range sources {
 		fault := f.account(now, source, result)
 		switch {
 		case over || fault == env.Lied:
-		case f.yielding:
+		case f.yielding || len(successors) > 0:
 			f.offers = append(f.offers, source)
 		default:
 			f.n.strike(now, source.ID, 1)

@@ -51,6 +51,7 @@ type Source struct {
 	Campus   peer.Campus
 	Near     bool          // on this node's campus
 	Patience time.Duration // how long it may give no sign of life; zero is the usual
+	Dropped  bool          // it was given before, and is to begin no more pieces
 }
 
 // Request says what to fetch.

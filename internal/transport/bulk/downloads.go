@@ -130,7 +130,9 @@ func (c *call) end(err error) error {
 func (c *call) add(source Source, last bool) {
 	from := pull.Source{ID: source.ID, Addr: source.Addr, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}
 	c.do(func(now peer.Time) {
-		if c.reader.AddSource(now, c.fetch, from) {
+		if source.Dropped {
+			c.fetch.Retire(source.ID)
+		} else if c.reader.AddSource(now, c.fetch, from) {
 			c.sources = append(c.sources, source.Contact)
 		}
 		if last {

@@ -1,0 +1,52 @@
+package fetch
+
+import (
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/env"
+)
+
+// raceTime lets a transfer from another campus get up to speed. The race is judged every raceStep, so that a win costs few bytes.
+const raceTime, raceStep = 2 * stepTime, 5 * time.Millisecond
+
+// A winner brings raceGain times the rate, and raceLead besides, since bytes count in whole pieces.
+const raceGain, raceLead = 1.5, 2 * blob.PieceSize
+
+// MayRace reports whether the transfer stays behind, has lost no race, and has enough to go for one to be won.
+func (f *Fetch) MayRace(now peer.Time) bool {
+	return f.staysBehind(now) && !f.lostRace && f.Size-f.Received() > 2*raceLead
+}
+
+// Race has the holders whose offers are held back send beside the borrowed sources, and tells whether that has raised the rate.
+// It cannot if the limit is this node's own link or its campus's, and later gets then take that rate for all that there is.
+// The holders go on until DropHolders.
+func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
+	t, had, rate := f.transfer, f.Received(), max(f.intake, f.intakeBefore)
+	var judge func(peer.Time)
+	judge = func(now peer.Time) {
+		won := float64(f.Received()-had-raceLead) > raceGain*float64(rate)*(now-began).Seconds()
+		switch {
+		case won, f.transfer != t, f.Over():
+		case now-began < raceTime:
+			f.reinforce(now)
+			f.n.Alarms.Set(now+raceStep, judge)
+			return
+		default:
+			f.n.reach, f.lostRace = rate, true
+		}
+		f.racing = false
+		done(now, won)
+	}
+	f.racing = true
+	judge(began)
+}
+
+// DropHolders goes on with the borrowed sources alone. The holders' offers stay good.
+func (f *Fetch) DropHolders() {
+	for _, holder := range f.sources {
+		f.transfer.Add(env.Source{Contact: holder.Contact, Dropped: true})
+	}
+	f.offers, f.sources = append(f.offers, f.sources...), nil
+}
