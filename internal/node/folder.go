@@ -109,9 +109,13 @@ func (f *folder) check() error {
 	return err
 }
 
+// isHidden reports whether a disk of the node's is out of its reach. Any blob may have a copy there, whatever the journal
+// lists, since that may be old.
+func (f *folder) isHidden() bool { return f.diskless || f.covers.Load() || f.store.IsUnmounted() }
+
 // isBare asks the disk itself whether nothing would be lost with it, for the store may not yet know of a file or a mount.
 func (f *folder) isBare() bool {
-	return !f.diskless && f.fs.Do(func() error { return errors.Join(f.fs.CheckPath(), f.store.CheckIndexed()) }) == nil && f.store.Empty()
+	return !f.isHidden() && f.fs.Do(func() error { return errors.Join(f.fs.CheckPath(), f.store.CheckIndexed()) }) == nil && f.store.Empty()
 }
 
 // lost is the outcome of the latest check.

@@ -227,11 +227,11 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.core = core.New(now, n.coreConfig(*remembered, addresses))
 	n.core.Storage.Health.Machine, n.core.Storage.Outage.JudgeFiles = n.describeMachine, n.judgeFiles
-	n.core.Storage.Health.MayHoldMore = n.mayHoldMore
+	n.core.Storage.Health.MayHoldMore, n.core.Storage.Health.HasHiddenDisk = n.mayHoldMore, n.folder.isHidden
 	n.core.Storage.Health.RecallLabs(remembered.Labs)
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
-	n.core.Storage.Blobs.Fetcher.IsAway = func(key blob.Key) bool { return n.folder.diskless || n.folder.covers.Load() || n.shelf.IsAway(key) }
+	n.core.Storage.Blobs.Fetcher.IsAway = func(key blob.Key) bool { return n.folder.isHidden() || n.shelf.IsAway(key) }
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.core.Storage.Restore)
 	if err != nil {

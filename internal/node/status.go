@@ -175,8 +175,8 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("vanished", "%d copies have gone from the store, and a drain waits until three other machines are found to have each: if `driftwood health` misses blobs, "+
 			"mount this machine's disk or put the files back (after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT); "+
 			"if they are gone for good, the machine can go", files)
-	} else if n.folder.diskless && n.core.Storage.Role.Draining {
-		add("vanished", "the drain waits for the data folder's disk, which may have last copies: mount it, or see `driftwood status` if it is gone for good")
+	} else if n.folder.isHidden() && n.core.Storage.Role.Draining {
+		add("vanished", "the drain waits for a disk that is not mounted, and may have last copies: mount it, or see `driftwood status` if it is gone for good")
 	}
 	if used, limit := n.shelf.Space(); n.core.Overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")

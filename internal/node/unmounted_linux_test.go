@@ -319,3 +319,23 @@ func TestANodeThatCoversItsFormerFolderCallsNoBlobLostUntilItIsToldThatNothingLi
 		t.Error("it still waits for the folder")
 	}
 }
+
+// An old journal lists none of what the volume has, and the records need not name a fourth copy.
+func TestAMissingVolumeMayHoldWhatNoJournalLists(t *testing.T) {
+	f := newFleet(t)
+	n := f.thirdWhoseDiskGoes("store")
+	_ = n.Close()
+	f.nodes = f.nodes[:2]
+	f.must(os.Remove(filepath.Join(n.config.DataDir, journalFile)))
+	n = f.restart(n.config)
+	f.grow(4)
+	n.loop.enter(func(peer.Time) {
+		n.accounting.unaware = false
+		if !n.mayHoldMore() || !n.core.Storage.Blobs.Fetcher.IsAway(blob.Key{1}) {
+			t.Error("it speaks for its missing volume")
+		}
+	})
+	if obstacle := obstacleToWiping(n); obstacle != outage.Vanished || n.folder.isBare() {
+		t.Errorf("the obstacle is %d, and it is bare: %v", obstacle, n.folder.isBare())
+	}
+}

@@ -39,7 +39,7 @@ const (
 
 // mayHoldMore is health.Service.MayHoldMore.
 func (n *Node) mayHoldMore() bool {
-	return n.folder.lost() != nil || !n.folder.store.Empty() || n.accounting.unaware && n.core.Storage.Role.Draining
+	return n.folder.lost() != nil || n.folder.isHidden() || !n.folder.store.Empty() || n.accounting.unaware && n.core.Storage.Role.Draining
 }
 
 func (n *Node) accountForVanished(now peer.Time) {
@@ -122,7 +122,7 @@ func (n *Node) judgeFiles(asked peer.Time, done func(peer.Time, outage.Obstacle)
 	n.accounting.wantedUntil = asked + longestAccountingGap
 	readable := n.core.Storage.Role.CopiesCount() // a dead disk cannot be listed, and nobody can have put files there
 	go func() {
-		hasStrays := n.folder.diskless || readable && n.folder.fs.Do(n.folder.store.CheckIndexed) != nil
+		hasStrays := n.folder.isHidden() || readable && n.folder.fs.Do(n.folder.store.CheckIndexed) != nil
 		for over := false; !over && n.stopping.Err() == nil; time.Sleep(wipePoll) {
 			n.loop.enter(func(now peer.Time) {
 				n.accountForVanished(now)

@@ -50,6 +50,10 @@ func TestABlobIsLostOnlyIfNoDiskCanBringItBack(t *testing.T) {
 		"its holders are wiped":        {func(b *bench) { each(b.hosts[:4], (*host).wipe) }, 0},
 		"their disks are dead":         {func(b *bench) { each(b.hosts[:4], (*host).loseDisk) }, 1},
 		"their stores are not mounted": {func(b *bench) { each(b.hosts[:4], (*host).unmount) }, 1},
+		"one has a disk away, of which its journal knows nothing": {func(b *bench) {
+			each(b.hosts[:4], (*host).wipe)
+			b.hosts[0].Health.HasHiddenDisk = func() bool { return true }
+		}, 1},
 		"they are off, and then written off": {func(b *bench) {
 			holders := b.hosts[:4]
 			b.switchOff(4)

@@ -41,15 +41,16 @@ type audit struct {
 	holds  map[ring.ID]bool // has all who have answered
 	named  map[ring.ID]bool // by a record
 
-	blobs     Blobs
-	naming    *Losses // if set, it names those that it finds, and ends where it would have to estimate
-	halted    bool
-	unaudited int64                 // partitions
-	missed    []partners.Missed     // on its seats
-	awaited   map[ring.ID]bool      // all the labs that anybody misses
-	spoken    map[ring.ID]statement // what each lab has said of itself
-	words     map[ring.ID]Word      // the latest on each lab
-	refused   bool                  // by a holder, so the counts mean nothing
+	blobs      Blobs
+	naming     *Losses // if set, it names those that it finds, and ends where it would have to estimate
+	halted     bool
+	unaudited  int64                 // partitions
+	missed     []partners.Missed     // on its seats
+	awaited    map[ring.ID]bool      // all the labs that anybody misses
+	spoken     map[ring.ID]statement // what each lab has said of itself
+	words      map[ring.ID]Word      // the latest on each lab
+	hiddenDisk bool                  // of a machine that answers, which may have a copy of anything
+	refused    bool                  // by a holder, so the counts mean nothing
 }
 
 func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
@@ -89,7 +90,7 @@ func (a *audit) answers(id ring.ID) bool {
 	return heard && !a.isSilent(id)
 }
 
-// mayReturn reports whether a silent machine could still bring a copy of a blob whose record names some holders.
+// mayReturn reports whether a silent machine or a missing disk could still bring a copy of a blob whose record names some holders.
 // A record need not name them all, and a holder may have run on after its write-off. So any lab that is missed could.
 func (a *audit) mayReturn(named []ring.ID) bool {
 	for id := range a.awaited {
@@ -99,7 +100,7 @@ func (a *audit) mayReturn(named []ring.ID) bool {
 	}
 	inView := func(id ring.ID) bool { _, is := a.Directory.InView(id); return is }
 	isAwaited := func(id ring.ID) bool { return !a.answers(id) && !a.Index.IsGivenUp(id) }
-	return slices.ContainsFunc(a.silent, inView) || slices.ContainsFunc(named, isAwaited)
+	return a.hiddenDisk || slices.ContainsFunc(a.silent, inView) || slices.ContainsFunc(named, isAwaited)
 }
 
 func (a *audit) holding() []peer.Contact {
@@ -179,6 +180,7 @@ func (a *audit) ask(now peer.Time, holders []peer.Contact, q inquiry, heard func
 			}
 			if reply.OK && !m.unreadable {
 				a.holds[to.ID], a.refused = a.holds[to.ID] || m.holds, a.refused || m.refused
+				a.hiddenDisk = a.hiddenDisk || m.hasHiddenDisk
 				a.noteMissed(m.missed, m.words)
 				heard(m)
 			} else {

@@ -75,6 +75,7 @@ type statement struct {
 	unreadable        bool // its copies do not count, so it refuses to list them
 	isLab, handedOver bool
 	hasResigned       bool // it is neither a lab machine nor a keeper, but may have copies
+	hasHiddenDisk     bool
 	tallies           []tally
 	tags              []uint64
 	fellows           []peer.Contact
@@ -111,6 +112,7 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 	role := s.Role.Current()
 	m := statement{isLab: role.Stable, handedOver: s.Role.HandedOver(), unreadable: !s.Role.CopiesCount()}
 	m.hasResigned = !role.Stable && !role.Keeper && !s.IsEmpty()
+	m.hasHiddenDisk = s.HasHiddenDisk != nil && s.HasHiddenDisk()
 	if m.isLab && !role.Keeper {
 		m.troubles = s.troubles(s.Machine(now).Troubles)
 	}
@@ -200,7 +202,7 @@ func (q *inquiry) Read(r *wire.Reader) {
 }
 
 func (m statement) Write(w *wire.Writer) {
-	w.Flags(m.refused, m.holds, m.unreadable, m.isLab, m.handedOver, m.hasResigned)
+	w.Flags(m.refused, m.holds, m.unreadable, m.isLab, m.handedOver, m.hasResigned, m.hasHiddenDisk)
 	w.Uvarint(uint64(len(m.tallies)))
 	for _, t := range m.tallies {
 		writeNumbers(w, &t.One, &t.Two, &t.More, &t.Unsure)
@@ -236,7 +238,7 @@ func (m statement) Write(w *wire.Writer) {
 
 func (m *statement) Read(r *wire.Reader) {
 	const maxParts = 16
-	r.Flags(&m.refused, &m.holds, &m.unreadable, &m.isLab, &m.handedOver, &m.hasResigned)
+	r.Flags(&m.refused, &m.holds, &m.unreadable, &m.isLab, &m.handedOver, &m.hasResigned, &m.hasHiddenDisk)
 	m.tallies = make([]tally, r.Count(maxParts))
 	for i := range m.tallies {
 		t := &m.tallies[i]

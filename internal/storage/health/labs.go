@@ -128,6 +128,8 @@ func (s *Service) missedOn(now peer.Time, arc ring.Arc) (missed []partners.Misse
 type leave struct {
 	// MayHoldMore, if the host sets it, reports whether the machine may have copies that the inventory lacks, as on a disk that is away.
 	MayHoldMore func() bool
+	// HasHiddenDisk, if the host sets it, reports whether those could be any blob's.
+	HasHiddenDisk func() bool
 
 	wasLab, hadCopies bool
 	told              news
