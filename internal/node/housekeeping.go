@@ -38,7 +38,6 @@ type housekeeper struct {
 	addresses  []netip.Addr
 	wasReady   bool
 
-	hasHeardLab  bool
 	keepsNothing bool
 	lookedAt     peer.Time // at the disk
 }

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/admission"
 	"driftwood/internal/link"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/transport/datagram"
 )
@@ -122,13 +123,17 @@ func (s *sockets) close() error {
 }
 
 // steerTunnels says when the socket may give UDP up. Keepers that all turned guest at once would forget each other.
-// So a lab on the ring never does, and one that keeps anything does so beside a peer only if it has lost the labs.
+// So a lab on the ring never does, and no other keeper does so beside a peer unless it has lost most of the rest.
 func (h *housekeeper) steerTunnels() {
-	overlay := h.core.Overlay
+	overlay, storage := h.core.Overlay, h.core.Storage
 	if h.config.AlwaysOn && overlay.Ready() && !overlay.Guest() {
 		h.sockets.main.KeepToUDP()
 	}
-	hearsLab := overlay.Self().Stable || slices.ContainsFunc(overlay.Keepers().List, func(k peer.Info) bool { return k.Stable })
-	h.hasHeardLab = h.hasHeardLab || hearsLab
-	h.sockets.main.SetStranded(!hearsLab && (h.hasHeardLab || h.core.Storage.Index.Empty() && h.folder.store.Empty()))
+	keepsNothing := storage.Index.Empty() && h.folder.store.Empty()
+	h.sockets.main.SetStranded(!overlay.Self().Stable && isStranded(overlay.Keepers().List, keepsNothing, storage.Missing))
+}
+
+func isStranded(keepers []peer.Info, keepsNothing bool, missing func() []ring.ID) bool {
+	hearsLab := slices.ContainsFunc(keepers, func(k peer.Info) bool { return k.Stable })
+	return !hearsLab && (keepsNothing || len(missing()) > len(keepers))
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"driftwood/internal/admission"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
@@ -38,5 +40,16 @@ func TestAFloodOfHellosHoldsUpNoSession(t *testing.T) {
 		if ahead == 64 {
 			t.Fatal("the data waits behind the hellos")
 		}
+	}
+}
+
+func TestKeepersThatAreMostOfTheNetworkAreNotStrandedWithoutALab(t *testing.T) {
+	missing := func(count int) func() []ring.ID { return func() []ring.ID { return make([]ring.ID, count) } }
+	desktops, lab := make([]peer.Info, 8), []peer.Info{{Role: peer.Role{Stable: true}}}
+	if isStranded(desktops, false, missing(3)) || isStranded(lab, true, missing(6)) {
+		t.Error("a sound side would give UDP up")
+	}
+	if !isStranded(desktops[:3], false, missing(6)) || !isStranded(nil, true, missing(0)) {
+		t.Error("an island would not")
 	}
 }

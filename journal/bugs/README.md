@@ -119,6 +119,7 @@
 - [A restore of every disk undid orders](a-restore-of-every-disk-undid-orders.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
 - [A restored keeper counted as restarted if it had synced no record since the backup](a-restored-keeper-counted-as-restarted.md)
+- [A restored lab was drained without its store's disk](a-restored-lab-drained-without-its-disk.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
 - [A returning node served a taken-down blob (partly open)](a-returning-node-served-a-taken-down-blob.md)
 - [A revoked keeper and a restored campus took puts that the others denied (fixed; open after a write-off)](a-revoked-keeper-and-a-restored-campus.md)

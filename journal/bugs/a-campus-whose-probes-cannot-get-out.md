@@ -12,6 +12,6 @@
 
 **What failed.** At first every node that helped made that check, and stopped confirming after three misses. So each confirmed one probe too many, which in a large campus is enough, and every start cost one more exchange.
 
-**Cost.** Two new messages, only where a probe has been missed. A laptop behind a NAT takes a round trip or two longer to learn that it is a guest, and can take over ten seconds where one of only two campuses has such a firewall (simulated). Nodes of v0.3.0 do not make the check, nor answer it.
+**Cost.** Two new messages, only where a probe has been missed. A laptop behind a NAT takes a round trip or two longer to learn that it is a guest, and can take over ten seconds where one of only two campuses has such a firewall (simulated). Nodes of v0.3.0 do not make the check, nor answer it. So while one of two campuses has no upgraded member, its firewalled laptops stay on the ring, as they did in v0.3.0 (an independent test measured 24 of 24). To confirm on silence would bring this bug back for those networks.
 
 **Test.** `TestACampusWhoseProbesCannotGetOutMakesNoGuestsOfOthers`, on 30 seeds. It fails without the fix.

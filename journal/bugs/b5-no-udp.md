@@ -40,8 +40,9 @@ By the kernel the busiest lab spent 5,252 and 5,278 B/s in the second minute aft
 The second run kept idle tunnels for 150 s in place of 60. That gained nothing, and was not kept.
 
 **Peers on one LAN.** Silence was judged for the whole socket, so laptops that knew each other behind a border that passes only TCP never tried it. To judge each peer alone is not safe: both sides of such a border see a peer that answers by TCP alone, and one wrong firewall could make guests of a sound network.
-The labs tell the sides apart. A node that hears none, and has either lost them or keeps nothing, tries each peer that stays silent (`island.go`). Its neighbours' UDP then does not end its tunnels.
+The labs tell the sides apart. A node that hears none, and either keeps nothing or misses more keepers than it hears, tries each peer that stays silent (`island.go`). Its neighbours' UDP then does not end its tunnels.
 Three real laptops had 503 for all gets for over a minute, and now get all from 25 s after their start, or 25 to 60 s after the border has closed (measured, on a busy machine). At first only nodes that keep nothing did this, which left out the laptops that a small network has drafted.
+Then any keeper that had lost the labs did, and an independent test showed that one lab's firewall made guests of eight sound desktops, even after that lab was switched off. Hence the count of keepers, and the return to UDP once nobody beyond has answered for 20 s (`TestKeepersThatAreMostOfTheNetworkAreNotStrandedWithoutALab`, `TestAnIslandReturnsToUDPOnceNobodyBeyondAnswers`).
 The cost: while all labs are down, or in a network with none, laptops dial dead peers in vain, once in 20 s each. `TestAPeerOnTheSameLANKeepsNobodyFromTCP` now tells its socket that it is stranded, and also demands that the tunnel stays and that UDP's return ends it. `TestOnePeerWithoutUDPTakesNoSoundNodeToTCP` has the old set-up, with the other demand.
 
 ## Still open

@@ -9,13 +9,14 @@ import (
 
 // Laptops behind one border that passes only TCP still hear each other by UDP, so none of them is ever silent.
 // A node that hears no lab machine may be on such an island. It tries a tunnel to each peer that has
-// not answered, and once it has given UDP up so, only a datagram from beyond its neighbours brings that back.
+// not answered, and once it has given UDP up so, its neighbours' datagrams bring that back only when nobody beyond answers by TCP either.
 //
 // No other node does this, or one machine with a wrong firewall could make guests of a sound network.
 type island struct {
-	isOn       atomic.Bool // by the node's word
-	isCutOff   atomic.Bool // it has given UDP up, though its neighbours answered
-	neighbours called      // who has answered by UDP since it is on
+	isOn       atomic.Bool  // by the node's word
+	isCutOff   atomic.Bool  // it has given UDP up, though its neighbours answered
+	beyondAt   atomic.Int64 // the last answer from beyond through a tunnel, after tunnels.began
+	neighbours called       // who has answered by UDP since it is on
 
 	firstCalls map[netip.AddrPort]time.Time // to peers beyond; under the lock
 }
@@ -27,6 +28,18 @@ func (s *Socket) SetStranded(is bool) {
 		for at := range i.neighbours {
 			i.neighbours[at].Store(0)
 		}
+	}
+}
+
+// isNeighbourAlone reports whether a peer's UDP says nothing of the way to the rest of the network.
+func (ts *tunnels) isNeighbourAlone(addr netip.AddrPort) bool {
+	i := &ts.island
+	return i.isCutOff.Load() && i.neighbours.has(addr) && time.Since(ts.began)-time.Duration(i.beyondAt.Load()) < retryAfter
+}
+
+func (ts *tunnels) noteAnswer(by netip.AddrPort) {
+	if !ts.island.neighbours.has(by) {
+		ts.island.beyondAt.Store(int64(time.Since(ts.began)))
 	}
 }
 

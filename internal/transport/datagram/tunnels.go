@@ -190,7 +190,7 @@ func (ts *tunnels) mayTry(now time.Time, to netip.AddrPort) bool {
 // heard takes note of a datagram that came by UDP, and reports whether it was part of an echo.
 func (ts *tunnels) heard(from netip.AddrPort, datagram []byte) (isEcho bool) {
 	isEcho = len(datagram) == 1+len(nonce{}) && (datagram[0] == echoRequest || datagram[0] == echoReply)
-	isAnswer, isBehindBorder := ts.called.has(from), ts.island.isCutOff.Load() && ts.island.neighbours.has(from)
+	isAnswer, isBehindBorder := ts.called.has(from), ts.isNeighbourAlone(from)
 	if isAnswer && ts.island.isOn.Load() && !ts.island.isCutOff.Load() {
 		ts.island.neighbours.add(from)
 	}
@@ -268,6 +268,7 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 			return
 		}
 		t.run(conn, func(datagram []byte) {
+			ts.noteAnswer(to)
 			if t.answered.Store(true); len(datagram) > 0 {
 				ts.deliver(to, datagram)
 				return

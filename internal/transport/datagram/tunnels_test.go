@@ -347,13 +347,10 @@ func TestOtherTunnelsArePingedOnOnceTheFirstFewStall(t *testing.T) {
 }
 
 // Here the neighbour is a peer, which is called and answers.
-func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
-	t.Parallel()
-	var open atomic.Bool
-	guest, _ := withTunnels(t)
-	member, log := withTunnels(t)
-	neighbour, _ := serve(t, "127.92.0.9:0")
-	front := firewall(t, member, &open)
+// onAnIsland returns a stranded socket that keeps talking to a neighbour.
+func onAnIsland(t *testing.T) (guest, neighbour *Socket, neighboursLog <-chan heard) {
+	guest, _ = withTunnels(t)
+	neighbour, neighboursLog = withTunnels(t)
 	guest.SetStranded(true)
 	var chat sync.WaitGroup
 	t.Cleanup(chat.Wait)
@@ -363,6 +360,31 @@ func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
 			neighbour.Send(guest.Addr(), []byte("welcome"))
 		}
 	})
+	return guest, neighbour, neighboursLog
+}
+
+func TestAnIslandReturnsToUDPOnceNobodyBeyondAnswers(t *testing.T) {
+	t.Parallel()
+	guest, neighbour, neighboursLog := onAnIsland(t)
+	member, log := withTunnels(t)
+	sendUntil(t, guest, firewall(t, member, new(atomic.Bool)), log, func(heard) bool { return true })
+	sendUntil(t, guest, neighbour.Addr(), neighboursLog, func(got heard) bool { return got.from != guest.Addr() })
+	member.Close()
+	inARow := 0
+	sendUntil(t, guest, neighbour.Addr(), neighboursLog, func(got heard) bool {
+		if inARow++; got.from != guest.Addr() {
+			inARow = 0
+		}
+		return inARow > 20
+	})
+}
+
+func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
+	t.Parallel()
+	var open atomic.Bool
+	guest, _, _ := onAnIsland(t)
+	member, log := withTunnels(t)
+	front := firewall(t, member, &open)
 	first := sendUntil(t, guest, front, log, func(heard) bool { return true })
 
 	guest.SetStranded(false) // it now hears labs through the tunnel
