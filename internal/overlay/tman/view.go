@@ -114,7 +114,9 @@ func (v *View) admits(info *peer.Info) bool { return v.Admits == nil || v.Admits
 func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 	self, source := v.port.Self.ID, gossip.SourceOf(from)
 	if e := v.members.Find(self, d.ID); e != nil {
-		if d.Heard > e.Heard && d.Addr != e.Addr && v.port.Affords(now, upkeep.Ring) {
+		// Of a peer's two addresses all views settle on the IPv4 one. Else each would follow the other's word for ever.
+		mayHaveMoved := d.Addr != e.Addr && (d.Addr.Addr().Is4() || !e.Addr.Addr().Is4())
+		if d.Heard > e.Heard && mayHaveMoved && v.port.Affords(now, upkeep.Ring) {
 			// It may have moved. If so it will answer there, and its own word will say so.
 			v.port.Credit.Charge(now, source)
 			v.port.Send(now, d.Contact, v.Kind, nil)
