@@ -88,7 +88,7 @@ func New(now peer.Time, config Config) *Node {
 }
 
 func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
-	c.ID, c.Campus, c.Owns, c.Tag = self.ID, self.Campus, n.Link.Owns, n.Link.Tag
+	c.ID, c.Campus, c.MayStore, c.Owns, c.Tag = self.ID, self.Campus, self.MayStore, n.Link.Owns, n.Link.Tag
 	c.Rand, c.Ceiling, c.Peers = n.config.NewRand(), n.Mux.Ceiling, n.peers
 	c.Sender, c.Lookups, c.SendTap = n.sender(mux.Overlay), n.sender(mux.Lookups), n.config.Send
 	c.Private = c.Private || n.config.Storage != nil && n.config.Storage.Private

@@ -20,9 +20,10 @@ const DefaultRound = 2 * time.Second
 // There is no incarnation number: a peer's own word always overrides hearsay, so a restart needs
 // neither a disk nor a right clock.
 type Config struct {
-	ID     ring.ID
-	Campus peer.Campus
-	Role   peer.Role
+	ID       ring.ID
+	Campus   peer.Campus
+	Role     peer.Role
+	MayStore bool
 	// Private keeps the node from being one of its campus's homes.
 	Private bool
 

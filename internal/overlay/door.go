@@ -136,13 +136,16 @@ func (o *Overlay) takeReferral(now peer.Time, door peer.Contact, f referral) {
 }
 
 func (o *Overlay) answerEnquiry(now peer.Time, t gossip.Tap) (letIn bool, body []byte) {
-	letIn = o.door.visitors.Allows(now) && o.port.Ceiling.LetIn(now, t.Priority)
+	letIn = !o.isThronged(now) && o.door.visitors.Allows(now) && o.port.Ceiling.LetIn(now, t.Priority)
 	if letIn {
 		o.door.visitors.Spend(now, 1)
 	}
 	r := wire.NewReader(t.Body)
 	return letIn, o.refer(now, t, min(int(r.U8()), namesToJoin), r.Bytes())
 }
+
+// isThronged reports whether a large boom goes on. Samples then name mostly the first nodes, which are also the keepers.
+func (o *Overlay) isThronged(now peer.Time) bool { return o.port.Boom.Lasts(now) && o.Boom(now).Large }
 
 // refer returns a referral that is no longer than the enquiry.
 func (o *Overlay) refer(now peer.Time, t gossip.Tap, names int, doorPrints []byte) []byte {
@@ -180,6 +183,10 @@ func (o *Overlay) referees(now peer.Time, newcomer netip.AddrPort) []peer.Info {
 		return laptops
 	}
 	known = slices.Concat(known, o.table.Ring.Members().Infos())
+	others := slices.DeleteFunc(slices.Clone(known), func(m peer.Info) bool { return m.Keeper || isShort(m) })
+	if len(others) >= namesToJoin && o.isThronged(now) {
+		return others
+	}
 	if roomy := slices.DeleteFunc(slices.Clone(known), isShort); len(roomy) >= namesToJoin {
 		return roomy
 	}

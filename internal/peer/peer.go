@@ -90,6 +90,14 @@ func ReadInfo(r *wire.Reader) (i Info) {
 // WindowSize is how many keepers after a position record the keys that lie there: a preference list.
 const WindowSize = 24
 
+// Boom is what one node has seen of a fleet that doubles within a minute.
+type Boom struct {
+	Lately bool
+	Large  bool // the fleet is too large for all to become keepers at once
+	// Nodes and Labs are about how many members it has, and how many of those are stable, whether they keep yet or not.
+	Nodes, Labs float64
+}
+
 // Keepers is what one node believes about the keepers around it.
 type Keepers struct {
 	// Arc is the stretch of the ring on which List is thought to be complete. It is whole when the
@@ -102,6 +110,9 @@ type Keepers struct {
 	// Drained are lab machines that have left List by their own word.
 	Drained []ring.ID
 }
+
+// Count estimates the keepers of the whole ring.
+func (k Keepers) Count() float64 { return float64(len(k.List)) / k.Arc.Share() }
 
 // Index is the place in List of the first keeper at or after a position in Arc. It may be one past the end.
 func (k Keepers) Index(position ring.ID) int {

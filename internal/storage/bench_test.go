@@ -157,6 +157,7 @@ func (h *host) KeepersVersion() uint64              { return uint64(len(h.Keeper
 func (h *host) Labs() []peer.Info                   { return nil }
 func (h *host) Homes(ring.ID) []peer.Info           { return nil }
 func (h *host) Population() float64                 { return float64(len(h.hosts)) }
+func (h *host) Boom(peer.Time) peer.Boom            { return peer.Boom{} }
 func (h *host) Doubt(peer.Time, ring.ID)            {}
 
 func (h *host) Neighbours() []peer.Info { return nil }

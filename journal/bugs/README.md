@@ -454,6 +454,7 @@
 - [Upkeep passes its limit as most labs hand over (open)](upkeep-as-most-labs-hand-over.md)
 - [Upkeep went whatever the debt (open)](upkeep-went-whatever-the-debt.md)
 - [`status` showed vanished copies only in a drain](vanished-copies-showed-only-in-a-drain.md)
+- [Views never agreed on an address](views-never-agreed-on-an-address.md)
 - [Visitors put firewalled laptops on the ring (open for two campuses)](visitors-probe-from-within-a-border.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)

@@ -13,7 +13,9 @@ No other verdict failed. So this is the broken promise T4, and only its size is 
 We counted the bytes of the busiest node's reports by priority. On the worst seed of `rush`, 168 KB of 255 were its calls as a head, and 233 were `Vital`. On the next worst they were 70 and 148 of 196.
 On the worst of `roll-out`, 55 KB of 193 were its calls as a head, and another 78 had the priority `Puts`, which waits two seconds at most.
 
-**The fix to try.** Let a head take only as many runs as its account has room for, and leave the rest to the next head. None was tried now. [Three ways of having smaller or fewer heads](../runs/boots-and-upkeep-before-the-release.md#the-bounds-of-the-small-trials-are-tight) only moved the worst figure, and [making heads wait](../decisions/lists-under-a-hard-account.md) refused puts.
+**Mended in part.** A boom has [waves, and no heads](../decisions/keepers-come-in-waves.md), and [no report is exempt from the account](upkeep-went-whatever-the-debt.md). What is left is mostly the first nodes' gossip.
+
+**The fix that was proposed.** Let a head take only as many runs as its account has room for, and leave the rest to the next head. None was tried now. [Three ways of having smaller or fewer heads](../runs/boots-and-upkeep-before-the-release.md#the-bounds-of-the-small-trials-are-tight) only moved the worst figure, and [making heads wait](../decisions/lists-under-a-hard-account.md) refused puts.
 
 **Test.** `TestUpkeepStaysUnderItsLimitAsManyLabsStart` demands 5,000 B/s of both trials on eight seeds, and is marked.
 The bounds in `shortfalls_test.go` stay as they were. They give the same result on every run of one commit, but a change of protocol can still fail them by luck.

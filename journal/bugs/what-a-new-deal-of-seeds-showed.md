@@ -10,4 +10,4 @@ When every node began to ask several campuses whether they can dial it, all simu
 
 `TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP` began to pass, and we took its mark off too soon. The simulator's new IPv6 had swallowed the guests' stand-in addresses, so none joined. That is mended, the test now demands that all are ready, and it is marked again.
 
-Storm 100000028 ends with a node that still takes 5,082 B/s. It is not traced, and runs as the marked `TestTrafficDiesDownAfterStorm100000028`.
+Storm 100000028 ends with a node that still takes 5,082 B/s. Its [views never agreed on an address](views-never-agreed-on-an-address.md).

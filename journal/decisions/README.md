@@ -53,6 +53,7 @@
 - [A blob crosses into a campus once, through its home](homes.md)
 - [A disk that hangs](hung-disks.md)
 - [Knowing the keepers, when they are 2% of the nodes or all of them](keeper-view.md)
+- [In a large boot, keepers come in waves](keepers-come-in-waves.md)
 - [An independent check: the lab](lab.md)
 - [Labs that close at night](labs-that-close.md)
 - [Half a million blobs, on real processes](large-catalogue.md)

@@ -21,7 +21,7 @@ A relay was dropped if its receiver was short. And promise 5 was missed all the 
 
 ## The rule
 
-A leader, a member and a node's searches for keys each have a [`Patience`](../../internal/storage/budget/patience.go). Work that finds no room at either end waits 2 s if puts hang on it, 10 s if 404s or votes do, and 40 s otherwise.
+A leader, a member and a node's searches for keys each have a `Patience` ([since replaced](../bugs/upkeep-went-whatever-the-debt.md)). Work that finds no room at either end waits 2 s if puts hang on it, 10 s if 404s or votes do, and 40 s otherwise.
 Then 24 KB go whatever the debt, which is one change of a list, and it waits again. So in endless debt routine work takes 600 B/s, and a search 2,400 (reckoned). A change that has begun is seen through.
 
 The decision is the caller's alone, so no exchange is put off halfway. That deleted the quota, followers that were passed over and kept their seats, guessed votes of busy members, witnesses that could not be asked, and `rpc.Attempt`.

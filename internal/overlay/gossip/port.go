@@ -32,6 +32,7 @@ type Port struct {
 	Advertise netip.AddrPort
 	Started   peer.Time
 	RanBefore bool
+	MayStore  bool
 	Round     time.Duration
 	Rand      *rand.Rand
 	Sender    peer.Sender
@@ -43,6 +44,7 @@ type Port struct {
 	// Fingered is the finger requests that the node takes gladly. Without it the first nodes of a fleet become everybody's fingers.
 	Fingered peer.Allowance
 	Credit   Credit
+	Boom     Boom
 	Loss     Loss
 	LinkLoss Loss          // leaves out peers that have just restarted, and so may have been down
 	Traffic  [Kinds]uint64 // IP bytes, sent plus received
@@ -154,6 +156,9 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 			p.Peers.NoteRoundTrip(now, from, took)
 		}
 		p.Answered = max(p.Answered, now-took)
+		if !p.RanBefore || now-p.Started > arrival { // else the fleet may only have restarted
+			p.Boom.note(now, m)
+		}
 	}
 	return true
 }

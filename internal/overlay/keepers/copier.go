@@ -35,6 +35,7 @@ var pleas = [...]upkeep.Priority{upkeep.Routine, upkeep.Puts, upkeep.Ring}
 type copier struct {
 	port      *gossip.Port
 	neighbour func(keeper bool) (peer.Info, bool)
+	relay     relay
 
 	list     []peer.Info // clockwise from the node
 	whole    bool
@@ -84,6 +85,11 @@ func (c *copier) set(list []peer.Info, whole bool) {
 	}
 }
 
+func (c *copier) take(l *listing) {
+	sortFrom(c.port.Self.ID, l.list)
+	c.set(slices.CompactFunc(l.list, func(a, b peer.Info) bool { return a.ID == b.ID }), l.whole)
+}
+
 // pollBy brings the next poll forward, unless one is in flight.
 func (c *copier) pollBy(at peer.Time) {
 	if c.asked == 0 {
@@ -108,7 +114,10 @@ func (c *copier) tick(now peer.Time) {
 		c.port.WakeAt(c.pollAt)
 		return
 	}
-	to := c.next(now)
+	to, relayed := c.relay.next(now, c.port.Self)
+	if !relayed {
+		to = c.next(now)
+	}
 	c.asked, c.polledAt, c.pollAt = 0, now, now+minPause
 	if to.ID != 0 {
 		c.ask(now, to, to == c.source && c.hasChoice() && c.port.IsStranger(now, to))
@@ -190,7 +199,7 @@ func (c *copier) next(now peer.Time) peer.Contact {
 // receive takes a listing, and returns the keepers that it names.
 func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	l, ok := readListing(m, c.had)
-	if m.From.ID != c.asked || !ok {
+	if m.From.ID != c.asked || !ok || c.takeRelayed(now, m, &l) {
 		return nil
 	}
 	wasSource := c.asked == c.source.ID
@@ -217,8 +226,7 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 				c.drained.remove(keeper.ID)
 			}
 		}
-		sortFrom(c.port.Self.ID, l.list)
-		c.set(slices.CompactFunc(l.list, func(a, b peer.Info) bool { return a.ID == b.ID }), l.whole)
+		c.take(&l)
 		c.search, c.listedBy, c.disowned = firstSearch, m.From.ID, false
 		switch {
 		case wasSource && l.keeps:
@@ -234,7 +242,7 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 		c.disowned = c.disowned || !l.busy && c.index(m.From.ID) >= 0
 		c.source, c.lot, c.pollAt, c.search = peer.Contact{}, c.lot+1, now+c.search, minPause
 	case len(l.list) > 0 && l.list[0].ID != c.port.Self.ID:
-		c.source, c.pollAt = l.list[0].Contact, now
+		c.source, c.pollAt = Source(l.list, c.port.Self.ID, c.lot).Contact, now
 		return l.list
 	case len(c.list) > 0: // if no neighbour knows a keeper, only a poll of the list can show that all have gone
 		c.source, c.pollAt = Source(c.list, c.port.Self.ID, c.lot).Contact, now

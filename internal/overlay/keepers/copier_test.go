@@ -33,6 +33,7 @@ func newFollower(answers map[ring.ID]listing) *follower {
 	port := &gossip.Port{Self: member(1), Standing: gossip.Member, Rand: rand.New(rand.NewPCG(1, 2)), Sender: f, SendTap: f.answerTap, Peers: new(rpc.Peers)}
 	port.Peers.Sessions = func(peer.Time, peer.Contact) bool { return false }
 	f.copier = copier{port: port, search: minPause, neighbour: func(bool) (peer.Info, bool) { return member(neighbour), true }}
+	f.relay.pick = func(peer.Time) (peer.Info, bool) { return peer.Info{}, false }
 	return f
 }
 

@@ -34,10 +34,17 @@ const changeTime = 5 * time.Second
 // listAge is the age given to a keeper that is named from a list. A dead one may stay listed about that long.
 const listAge = 10 * time.Second
 
+// Host is the rest of the node.
+type Host interface {
+	tman.Host
+	// Relay names a member to copy the list from, while keepers are too few to give it to all.
+	Relay(now peer.Time) (peer.Info, bool)
+}
+
 // Keepers is one node's picture.
 type Keepers struct {
 	port *gossip.Port
-	host tman.Host
+	host Host
 
 	view    *tman.Nearest // nil unless the node is a keeper, or is still telling the others that it was
 	keeping bool
@@ -68,8 +75,8 @@ type ingredients struct {
 
 // New makes the picture of a node that knows no keeper, and does not act as one until Keep.
 // It finds its first keeper through a neighbour on the ring.
-func New(port *gossip.Port, host tman.Host, neighbour func(keeper bool) (peer.Info, bool), remembered []peer.Info) *Keepers {
-	c := copier{port: port, neighbour: neighbour, pollAt: port.Started, pause: minPause, search: firstSearch}
+func New(port *gossip.Port, host Host, neighbour func(keeper bool) (peer.Info, bool), remembered []peer.Info) *Keepers {
+	c := copier{port: port, neighbour: neighbour, relay: relay{pick: host.Relay}, pollAt: port.Started, pause: minPause, search: firstSearch}
 	return &Keepers{port: port, host: host, copier: c, remembered: remembered}
 }
 

@@ -37,6 +37,7 @@ type listing struct {
 	busy      bool          // it should, but cannot give the list just now
 	whole     bool          // list has every keeper
 	unchanged bool          // the asker's list is right, so it is left out
+	relayed   bool          // it is a neighbour's own list, since keepers are too few to give theirs to all
 	keeps     bool          // the asker may stay with this keeper, whoever has won its lot
 	pause     time.Duration // until its next turn
 	rest      time.Duration // for how long it need not poll, since it will be told of any change
@@ -47,7 +48,7 @@ type listing struct {
 const spelledOut = math.MaxUint8
 
 func (l *listing) encode(theirs []uint16, salt uint16) (w wire.Writer) {
-	w.Flags(l.covers, l.busy, l.whole, l.unchanged, l.keeps)
+	w.Flags(l.covers, l.busy, l.whole, l.unchanged, l.keeps, l.relayed)
 	writePause(&w, l.pause)
 	writePause(&w, l.rest)
 	if l.unchanged {
@@ -69,7 +70,7 @@ func (l *listing) encode(theirs []uint16, salt uint16) (w wire.Writer) {
 // readListing leaves out what nobody could dial, and puts in what the sender has proved about itself.
 func readListing(m *gossip.Message, ours []peer.Info) (l listing, ok bool) {
 	r := &m.Body
-	r.Flags(&l.covers, &l.busy, &l.whole, &l.unchanged, &l.keeps)
+	r.Flags(&l.covers, &l.busy, &l.whole, &l.unchanged, &l.keeps, &l.relayed)
 	l.pause, l.rest = max(minPause, readPause(r)), readPause(r)
 	if l.unchanged {
 		l.list = slices.Clone(ours)
@@ -134,10 +135,17 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 			l.pause = k.followers.join(now, m.From.ID)
 			l.rest = k.grantRest(now, m.ReplyTo, l.pause)
 		}
+	case k.relays(now):
+		l = relayed(l, list, picture, m.From)
 	case len(list) > 0:
 		l.unchanged, l.list = false, []peer.Info{Source(list, m.From.ID, lot)}
 	}
 	k.port.Reply(now, m, l.encode(theirs, m.Stamp))
+}
+
+func (k *Keepers) relays(now peer.Time) bool {
+	_, relays := k.host.Relay(now)
+	return relays
 }
 
 // hasFewFollowers reports whether they may stay, since a move costs a handshake. Where keepers are few, each change matters

@@ -23,6 +23,7 @@ func university(t *testing.T, labs, campuses int, play func(t *testing.T, s *sto
 			s := storyOf(t, seed, 0, shape{Campuses: campuses})
 			s.enrol(labs, whole.Spec{AlwaysOn: true})
 			s.Run(15 * time.Second)
+			s.demand(PutsWork, s.AwaitTurns())
 			s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 			play(t, s)
 		})

@@ -420,6 +420,7 @@ func TestFarPartnersAreMissedWhileGossipFillsTheCeiling(t *testing.T) {
 	b := s.stocked(1)[0]
 	s.addMachines(156)
 	s.Run(time.Minute)
+	s.demand(PutsWork, s.AwaitTurns())
 	i := slices.IndexFunc(b.Holders(), func(m *whole.Machine) bool {
 		return !slices.ContainsFunc(b.Holders(), func(other *whole.Machine) bool {
 			return other != m && m.Process.Overlay.Keepers().Arc.Contains(other.ID)

@@ -33,6 +33,7 @@ func ringOn(t *testing.T, campusOf func(place int) int, labs int, stayOn ...int)
 	}
 	each(nightly, s.openFor(6*time.Hour))
 	s.Run(time.Minute)
+	s.demand(PutsWork, s.AwaitTurns())
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 	s.demand(PutsWork, s.keepersNumber(labs)())
 	if s.Broken != nil {

@@ -52,6 +52,7 @@ func storyOf(t *testing.T, seed uint64, outAfter time.Duration, fleet shape) *st
 		s.Run(20 * time.Millisecond)
 	}
 	s.Run(15 * time.Second)
+	s.demand(PutsWork, s.AwaitTurns())
 	t.Cleanup(func() {
 		if s.Broken != nil {
 			t.Error(s.Broken)

@@ -75,15 +75,22 @@ func (f *fleet) rollOut() {
 		f.newcomer(true)
 	}
 	var gets tally
-	f.repeat(time.Minute, 5, f.get(new(tally), f.stored)) // none may get a 404
+	var meanwhile tally
+	stop := f.Poisson(5, f.get(&meanwhile, f.stored))
 	f.judgeGrowth()
+	stop()
 	f.load(5*time.Second, 20, f.get(&gets, f.stored))
+	f.judge(meanwhile.percent(inTime) == 100, "no get is late while the labs take over: %v", &meanwhile)
 	f.judge(gets.percent(forEver) == 100, "the pilot's blobs are found: %v", &gets)
 }
 
 // judgeGrowth begins at the last start. It looks at every partition, and makes calls to some.
 func (f *fleet) judgeGrowth() {
-	const putsBy, absenceBy, lookGap, calling = 10 * time.Second, time.Minute, 5 * time.Second, 2 * time.Second
+	const absenceBy, lookGap, calling, large = time.Minute, 5 * time.Second, 2 * time.Second, 500
+	putsBy := 10 * time.Second
+	if f.Nodes >= large { // it may take five minutes, and its first keepers have little room
+		putsBy = absenceBy - lookGap
+	}
 	perSecond := float64(min(f.Nodes, 500)) / calling.Seconds()
 	var puts, absent tally
 	for after := lookGap; after <= absenceBy; after += lookGap {
@@ -101,8 +108,17 @@ func (f *fleet) judgeGrowth() {
 		}
 	}
 	f.Run(lastAnswer)
+	f.awaitKeepers()
 	f.judge(puts.percent(forEver) == 100, "puts are taken after %v: %v", putsBy, &puts)
 	f.judge(absent.percent(forEver) == 100, "404s are given after %v: %v", absenceBy, &absent)
+}
+
+func (f *fleet) awaitKeepers() {
+	began := f.Now()
+	err := f.AwaitTurns()
+	if waited := f.Now() - began; waited > 0 {
+		f.judge(err == nil, "every lab has its turn: %d keep after %.0f s more", len(f.Keepers()), waited.Seconds())
+	}
 }
 
 // countPartitions adds up what the leaders say. A first keeper may not know that it leads, so it also counts

@@ -12,14 +12,7 @@ import (
 
 func (f *fleet) outages() {
 	f.assembleStocked()
-	stop := f.Poisson(2, func() {
-		b := f.NewBlob(f.blobSize)
-		f.Pick((*whole.Machine).Serving).Put(b, func(a whole.Answer) {
-			if a.Err == nil {
-				f.stored = append(f.stored, b)
-			}
-		})
-	})
+	stop := f.Poisson(2, f.putAndKeep)
 	defer stop()
 	f.judgeSets()
 	f.begin("disks are wiped")

@@ -227,6 +227,7 @@ func (f *fleet) strain() *strained {
 	}
 	s.awaitRing()
 	s.Run(settling)
+	s.awaitKeepers()
 	s.begin("the keepers restart with full stores")
 	s.stored = s.Stock(s.Config.Blobs, s.blobSize)
 	s.Run(settling)

@@ -40,7 +40,7 @@ var All = []Trial{
 	{"upkeep", "maintenance traffic while 4% of the nodes are replaced each minute", (*fleet).upkeep},
 	{"quiet", "maintenance traffic with a trickle of puts, while nobody comes or goes", (*fleet).quiet},
 	{"boot", "maintenance traffic after the whole fleet has started within three seconds", (*fleet).boot},
-	{"rush", "thousands of keepers start within half a minute: puts 10 s after the last, and 404s after 60", (*fleet).rush},
+	{"rush", "thousands of keepers start within half a minute: puts and 404s within a minute of the last", (*fleet).rush},
 	{"first-day", "the same where nine in ten are laptops, and 667 nodes start each second", (*fleet).firstDay},
 	{"drafted", "the same where half of the laptops keep for ten seconds, and resign again", (*fleet).drafted},
 	{"roll-out", "the same where a pilot of twelve labs has blobs already, and its founder is gone", (*fleet).rollOut},
@@ -172,31 +172,42 @@ func (f *fleet) measure(met bool, fig figure, format string, args ...any) {
 	f.verdicts = append(f.verdicts, verdict{met, fmt.Sprintf(format, args...), fig})
 }
 
-// assemble grows the fleet from one node, by a twentieth each second, and fills its stores.
+// assemble grows the fleet, and fills its stores.
 func (f *fleet) assemble() {
-	const leastJoins, growth, settling = 10, 0.05, 90 * time.Second
+	const settling = 90 * time.Second
+	f.grow()
+	f.Run(settling)
+	f.awaitKeepers()
+	f.fill()
+}
+
+// grow starts from one node, and adds a twentieth each second.
+func (f *fleet) grow() {
+	const leastJoins, growth = 10, 0.05
 	for i := range f.Nodes {
 		f.newcomer(f.isLab(i))
 		f.Run(time.Duration(float64(time.Second) / max(leastJoins, growth*float64(i))))
 	}
-	f.Run(settling)
-	f.fill()
 }
 
 // fill puts the blobs, within a minute.
 func (f *fleet) fill() {
 	gap := time.Minute / time.Duration(max(f.Config.Blobs, 600))
 	for range f.Config.Blobs {
-		b := f.NewBlob(f.blobSize)
-		f.Pick((*whole.Machine).Serving).Put(b, func(a whole.Answer) {
-			if a.Err == nil {
-				f.stored = append(f.stored, b)
-			}
-		})
+		f.putAndKeep()
 		f.Run(gap)
 	}
 	f.Run(lastAnswer)
 	f.require(len(f.stored) == f.Config.Blobs, fmt.Sprintf("a quiet fleet takes every put (it took %d)", len(f.stored)))
+}
+
+func (f *fleet) putAndKeep() {
+	b := f.NewBlob(f.blobSize)
+	f.Pick((*whole.Machine).Serving).Put(b, func(a whole.Answer) {
+		if a.Err == nil {
+			f.stored = append(f.stored, b)
+		}
+	})
 }
 
 // isLab spreads the always-on machines evenly over the order of joining.

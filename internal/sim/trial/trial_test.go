@@ -42,27 +42,11 @@ func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 			t.Parallel()
 			for _, v := range missedOn(t, trial, 1) {
 				expects := func(s shortfall) bool { return s.covers(v) && v.value <= s.bounds[v.phase] }
-				if !slices.ContainsFunc(shortfalls[trial.Name], expects) && !isPatchNightUpkeep(v) && !isStartOfSearches(trial, v) {
+				if !slices.ContainsFunc(shortfalls[trial.Name], expects) && !isPatchNightUpkeep(v) {
 					t.Error(v.line)
 				}
 			}
 		})
-	}
-}
-
-// isStartOfSearches picks the verdict that the next test judges.
-func isStartOfSearches(trial Trial, v verdict) bool {
-	return trial.Name == "searches" && v.of == upkeepRate && v.phase == "cold start"
-}
-
-func TestUpkeepStaysUnderItsLimitInTheStartBeforeSearches(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, `a node takes 50\d\d B/s`) // from 5,100 on it has got worse
-	searches := All[slices.IndexFunc(All, func(trial Trial) bool { return trial.Name == "searches" })]
-	for _, v := range missedOn(t, searches, 1) {
-		if isStartOfSearches(searches, v) {
-			t.Fatalf("a node takes %.0f B/s", v.value)
-		}
 	}
 }
 

@@ -61,6 +61,7 @@ type Overlay interface {
 	Homes(position ring.ID) []peer.Info
 	Labs() []peer.Info
 	Population() float64
+	Boom(now peer.Time) peer.Boom
 	Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found))
 	Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found))
 	Doubt(now peer.Time, id ring.ID)

@@ -171,9 +171,10 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, pr
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
+	list, complete := placement.PreferenceList(x.Overlay.Keepers(), told.First)
+	presumes = presumes && complete // far from a partition, the members in view are those that have left its list, and know no more
 	r := &rumour{run: told, had: had, teller: teller.ID, presumes: presumes, needed: 2}
 	r.present = x.judges(r, had.Current())
-	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
 	r.inFullList = len(list) == peer.WindowSize
 	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !r.isSound(had, r.present)
 	r.dispensable = !r.needy && x.canOutbid(had, r.present, teller)

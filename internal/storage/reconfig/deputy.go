@@ -33,7 +33,7 @@ type deputy struct {
 	disbelieved ring.ID // the leader, if its last report was refused
 
 	unfit    map[ring.ID]peer.Time    // when each of the keepers just ahead last restarted, or left a greeting unanswered
-	restarts map[ring.ID][2]peer.Time // the last two of each, the later first
+	restarts map[ring.ID][2]peer.Time // the last two of each keeper in view, the later first
 	mute     map[ring.ID]bool         // whether each has left the last greeting unanswered
 	probeAt  peer.Time
 	lookAt   peer.Time // in a calm it looks only now and then
@@ -181,7 +181,12 @@ func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
 	}
 	if placement.Includes(r.justAhead(), id) {
 		r.deputy.unfit[id] = now
-		r.deputy.restarts[id] = [2]peer.Time{now, r.deputy.restarts[id][0]}
+	}
+	if _, inView := r.Directory.InView(id); inView {
+		before := r.deputy.restarts[id][0]
+		if r.deputy.restarts[id] = [2]peer.Time{now, before}; before != 0 && now-before < budget.Settle {
+			r.loopSeenAt = now
+		}
 	}
 	if r.isDeputyOf(id) {
 		r.deputy.restartedAt = now

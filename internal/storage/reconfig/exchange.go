@@ -36,13 +36,15 @@ type Parts struct {
 type exchanger struct {
 	Parts
 	// StartedAt is when this run began.
-	StartedAt peer.Time
-	writeOffs writeOffs
-	growth    growth
-	met       map[ring.ID]quorum.Member // see belief.go
-	fellows   map[ring.ID]bool          // see fellows.go
-	outbox    map[peer.Contact]*letter  // see pair.go
-	inquiries []*rumour                 // under way
+	StartedAt  peer.Time
+	writeOffs  writeOffs
+	orderedAt  peer.Time // when the last fresh write-off came
+	growth     growth
+	loopSeenAt peer.Time                 // when a keeper last restarted twice in a row
+	met        map[ring.ID]quorum.Member // see belief.go
+	fellows    map[ring.ID]bool          // see fellows.go
+	outbox     map[peer.Contact]*letter  // see pair.go
+	inquiries  []*rumour                 // under way
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// renewed is told when a report on any partition shows that its sender has become another member.
@@ -56,12 +58,8 @@ type exchanger struct {
 	untold partition.Map[flag]
 }
 
-const (
-	// replyWithin is how long a reply waits for the pull. After that it says "catching up".
-	replyWithin = 900 * time.Millisecond
-	// exchangeBytes is about what one takes.
-	exchangeBytes = 350
-)
+// replyWithin is how long a reply waits for the pull. After that it says "catching up".
+const replyWithin = 900 * time.Millisecond
 
 // anyHistory reports whether this node's history of some partition of a span passes a test.
 func (x *exchanger) anyHistory(span partition.Span, test func(quorum.History) bool) bool {

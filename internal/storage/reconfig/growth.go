@@ -84,9 +84,9 @@ func (x *exchanger) hasOnlyRestarted() bool {
 }
 
 // isSparse is the first rule. Those who have died have not made way for newcomers, and those who return are none.
-// A node that has just restarted cannot tell.
+// A node that has just restarted cannot tell. Those of a boom come in waves (package role), each too small to be worth a head.
 func (l *leader) isSparse(c quorum.Config) bool {
-	if len(l.list) < peer.WindowSize || len(c.Members) == 0 || l.hasOnlyRestarted() {
+	if len(l.list) < peer.WindowSize || len(c.Members) == 0 || l.hasOnlyRestarted() || l.boom.Lately {
 		return false
 	}
 	pushedOut := func(m quorum.Member) bool { return !placement.Includes(l.list, m.ID) && !l.hasLeftView(m.ID) }
@@ -199,7 +199,7 @@ func (l *leader) turnsFrom(now peer.Time, c quorum.Config) peer.Time {
 // awaitsView reports whether a new keeper's short list, or wide span, may only be all that it has found so far. Many such leaders would propose
 // overlapping lists of a few members, and each of those would have to be retired everywhere.
 func (l *leader) awaitsView(now peer.Time) bool {
-	isNew := l.Index.Start == keyindex.FirstStart && now < l.StartedAt+2*budget.Settle
+	isNew := l.Index.Start == keyindex.FirstStart && now < l.Role.TurnCameAt()+2*budget.Settle
 	isSettled := l.growth.small && now-l.movedAt >= l.Waits.Still
 	isEarly := func(h quorum.History) bool { return len(h.Current().Members) < smallestConfig }
 	if !isNew || isSettled || !l.anyHistory(l.span, isEarly) || l.Overlay.Population() < peer.WindowSize {
@@ -207,6 +207,17 @@ func (l *leader) awaitsView(now peer.Time) bool {
 	}
 	reach := ring.Arc{First: l.Self.ID, Last: l.list[len(l.list)-1].ID}.Share()
 	return len(l.list) < peer.WindowSize || l.span.Arc().Share() > reach/2
+}
+
+// awaitsWave reports whether a wave of keepers has yet to show in full in the views. Until then a view has holes, and its lists are wrong.
+// The configurations from before the wave serve meanwhile, unless they are a network's first.
+func (l *leader) awaitsWave(now peer.Time) bool {
+	isFirst := l.isFounding() && l.Overlay.Keepers().Count() < 2*peer.WindowSize
+	isDeadLab := func(m quorum.Member) bool { return l.Directory.IsLost(m.ID) && l.hasLeftView(m.ID) }
+	needsLeader := func(h quorum.History) bool {
+		return h.Unsettled() > 1 || l.hasRebooted(h) || slices.ContainsFunc(h.Current().Members, isDeadLab)
+	}
+	return l.boom.Large && l.growth.lately(now, turnTime*2) && !isFirst && !l.anyHistory(l.span, needsLeader)
 }
 
 // standsBy reports whether the leader leaves its partitions alone, since they have only gained keepers, and are gaining more or have a head.
@@ -219,7 +230,7 @@ func (l *leader) standsBy(now peer.Time) bool {
 		hasLost := slices.ContainsFunc(c.Members, l.seemsGone) || l.writeOffs.gone.Among(c) != 0
 		return h.Unsettled() > 1 || hasLost || l.hasRebooted(h) || l.awaited(h) || !h.Empty() && len(l.list) == peer.WindowSize && l.hasOutrun(c)
 	}
-	return l.awaitsView(now) || l.leavesToHead(now) || l.growth.lately(now, 0) && !l.anyHistory(l.span, needsLeader)
+	return l.awaitsView(now) || l.awaitsWave(now) || l.leavesToHead(now) || l.growth.lately(now, 0) && !l.anyHistory(l.span, needsLeader)
 }
 
 // guessCounts is count for a leader that has stood by, and has only its view to go on.

@@ -24,7 +24,7 @@ type leader struct {
 	stir                  // of the list
 
 	priority          upkeep.Priority // of its calls
-	patience          budget.Patience
+	shortfall         shortfall
 	pressed           bool // it does not wait for its list to be still
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
@@ -39,6 +39,7 @@ type leader struct {
 	turn       turn
 	share      int // if it is a head: the shareOf the configuration that it replaces
 	standingBy bool
+	boom       peer.Boom // as of its last work
 
 	fetching   wait // for a history
 	callingUp  bool // see callUpFor
@@ -93,6 +94,7 @@ func (l *leader) work(now peer.Time) {
 	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
 		return
 	}
+	l.boom = l.Overlay.Boom(now)
 	l.enrol(now)
 	l.judgeUrgency(now)
 	l.standingBy = l.standsBy(now)
@@ -426,18 +428,6 @@ func (l *leader) contact(now peer.Time, f *follower) {
 	})
 }
 
-// mayCall reports whether both ends have room for a call, or the leader has waited long enough for that.
-// A change that has begun is seen through.
-func (l *leader) mayCall(now peer.Time, f *follower) bool {
-	priority := l.priorityFor(f)
-	if l.Ceiling.Welcomes(now, f.ID, priority) && l.Ceiling.Grant(now, priority, exchangeBytes) || now < l.busyUntil && !f.silent {
-		return true
-	}
-	overdue := l.patience.Overdue(now, priority)
-	l.patience.Spend(exchangeBytes)
-	return overdue
-}
-
 // call leaves out the members that the follower is thought to know.
 func (l *leader) call(now peer.Time, f *follower) {
 	known := l.knownTo(f.ID, l.span)
@@ -445,7 +435,8 @@ func (l *leader) call(now peer.Time, f *follower) {
 		known = configsWhere(f.report.runs, func(c quorum.Config) bool { return c.Members != nil })
 	}
 	mine := l.compose(l.span, known)
-	mine.asLeader, mine.priority, mine.sought, mine.amongStrangers = true, l.priorityFor(f), l.sought(now), l.isHead()
+	mine.asLeader, mine.priority, mine.sought = true, l.priorityFor(f), l.sought(now)
+	mine.amongStrangers = l.growth.lately(now, headTime)
 	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
 }
 

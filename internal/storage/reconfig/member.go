@@ -20,13 +20,12 @@ type member struct {
 	spoken    partition.Map[spoken]
 	readyAt   peer.Time // when this run first worked
 	stir                // of its ranges
-	orderedAt peer.Time // when the last fresh write-off came
 	keys      int       // in its index
 	learntAt  peer.Time // when that last changed
 	lookAt    peer.Time
 	locating  bool
 	reporting int
-	patience  budget.Patience
+	shortfall shortfall
 
 	advertiseAt   peer.Time
 	advertiseFrom uint64 // it has nothing to post before this revision of the index
@@ -226,17 +225,6 @@ func (m *member) offer(now peer.Time, to peer.Contact, mine report, done func(pe
 		again.priority = mine.priority
 		m.exchange(now, to, again, done)
 	})
-}
-
-// mayReport reports whether this node has room for a report, or has waited long enough for that.
-func (m *member) mayReport(now peer.Time, priority upkeep.Priority) bool {
-	const bytes = exchangeBytes + budget.LookupBytes
-	if m.Ceiling.Grant(now, priority, bytes) {
-		return true
-	}
-	overdue := m.patience.Overdue(now, priority)
-	m.patience.Spend(bytes)
-	return overdue
 }
 
 // urgencyOf is the priority of a report on a partition.

@@ -252,7 +252,7 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 		r.writeOffs.namedAt[id] = now
 	}
 	if isNews || r.Wall(now).Sub(issued).Abs() < orderInForce { // whoever has a history now brings it to the leader
-		r.member.orderedAt = now
+		r.orderedAt = now
 	}
 	r.reviewNow()
 }
@@ -273,7 +273,7 @@ func (r *Reconfigurer) Revoke(id ring.ID) {
 func (r *Reconfigurer) Abandon(now peer.Time, span partition.Span, allowed keyindex.Ruling) {
 	r.Index.Abandon(span, allowed)
 	if r.member.readyAt != 0 { // it did not come from this node's disk, and only this node may have the history that is to be replaced
-		r.member.orderedAt = now
+		r.orderedAt = now
 	}
 	r.reviewNow()
 }

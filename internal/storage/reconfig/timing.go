@@ -66,7 +66,7 @@ func (l *leader) judgeUrgency(now peer.Time) {
 	switch {
 	case l.anyHistory(l.span, quorum.History.Empty) && !l.growth.small && !l.growth.lately(now, budget.Refresh):
 		l.priority = upkeep.Puts // just after a cut, a view can make it the leader of far too much
-	case l.pressed, l.anyHistory(l.span, l.cannotWait), l.growth.lately(now, budget.Refresh) && l.anyHistory(l.span, l.restsOnLaptops):
+	case l.pressed, l.anyHistory(l.span, l.cannotWait):
 		l.priority = upkeep.Vital
 	case now < l.busyUntil: // half of a change refuses puts
 		l.priority = min(l.priority, upkeep.Puts)
@@ -79,16 +79,7 @@ func (l *leader) judgeUrgency(now peer.Time) {
 func (l *leader) cannotWait(h quorum.History) bool {
 	hasHeir := func(m quorum.Member) bool { return l.met[m.ID].HeirOf(m) }
 	return l.isSparse(oldest(h)) || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
-		leftBehind := l.hasOutrun(c) && !slices.ContainsFunc(c.Members, l.seemsGone)
-		return !c.Settled() && (leftBehind || l.writeOffs.gone.Among(c) != 0 || slices.ContainsFunc(c.Pending(), hasHeir))
-	})
-}
-
-// restsOnLaptops reports whether a lab's history waits for laptops that have resigned, and may be switched off at any moment.
-func (l *leader) restsOnLaptops(h quorum.History) bool {
-	return l.Role.Stable && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
-		f := find(l.followers, m.ID)
-		return f != nil && !f.silent && l.Directory.WasLost(m.ID) && l.hasLeftView(m.ID) && !l.Directory.IsLost(m.ID)
+		return !c.Settled() && (l.writeOffs.gone.Among(c) != 0 || slices.ContainsFunc(c.Pending(), hasHeir))
 	})
 }
 
@@ -192,7 +183,9 @@ func (l *leader) waitsForList(now peer.Time) bool {
 	if justBack && l.anyHistory(l.span, lacksMany) { // its view is filling
 		return true
 	}
-	small := func(h quorum.History) bool { return !h.Newest().Open || len(h.Newest().Members) < smallestConfig }
+	small := func(h quorum.History) bool {
+		return !h.Newest().Open || len(h.Newest().Members) < quorum.BearsTwoCrashes
+	}
 	pressing := l.pressed || l.refusing > 0
 	return now < l.stillAt(l.Waits) && !pressing && !l.anyHistory(l.span, small)
 }
@@ -210,12 +203,26 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	harmless := l.doubting+l.refusing == 0
 	restless := l.isRestless(now, soleChange(pieces, next))
 	keepsCampus := l.dropsCampus(pieces[0].history().Newest(), next) && now-l.outgrownAt < l.Waits.Campus
-	if harmless && (restless || keepsCampus && !l.pressed) || l.waitsForList(now) || l.awaitsHeal(now, pieces) {
+	if harmless && (restless || keepsCampus && !l.pressed) || l.waitsForList(now) || l.awaitsHeal(now, pieces) || l.awaitsCampus(now, pieces[0].history().Current()) {
 		return false
 	}
 	begun := l.dueAt != 0 && now < l.busyUntil // or its fresh reports would be wasted
-	hasRoom := l.Ceiling.Affords(now, l.priority, len(l.followers)*exchangeBytes)
-	return begun || hasRoom || l.patience.Overdue(now, l.priority) // the changes that wait become one
+	return begun || l.mayChange(now)           // the changes that wait become one
+}
+
+// awaitsCampus reports whether a member has rebooted, and others of its campus may be about to come back too. It has them asked.
+// After a power cut they come within seconds of each other, and each would bring about a change of its own.
+func (l *leader) awaitsCampus(now peer.Time, c quorum.Config) (awaits bool) {
+	for _, m := range c.Members {
+		sharesCut := func(other quorum.Member) bool { return other.Campus == m.Campus && l.met[other.ID].HeirOf(other) }
+		f := find(l.followers, m.ID)
+		if f == nil || !f.listed || now-l.outgrownAt >= l.Waits.Still || sharesCut(m) || !slices.ContainsFunc(c.Members, sharesCut) {
+			continue
+		}
+		f.stale = f.stale || !f.silent && max(f.heardAt, f.overheardAt) < l.outgrownAt-budget.Answer
+		awaits = awaits || f.silent || f.stale
+	}
+	return awaits
 }
 
 // awaitsHeal reports whether lab machines have lost so many that no change would bring the 404s back, while puts go on.

@@ -30,6 +30,7 @@ type Role struct {
 	current            peer.Role
 	draft              draft
 	nights             nights
+	turn               turn
 	keptAt, reviewedAt peer.Time
 	weighAt            peer.Time // before which its weight only falls to zero, since each change goes to its whole view
 	healthyAt          peer.Time
@@ -65,7 +66,9 @@ const (
 func New(e *env.Env) *Role { return &Role{env: e} }
 
 // Volunteer has the founder keep from the start, and until it has had time to hand over.
-func (r *Role) Volunteer(now peer.Time) { r.draft.needed, r.draft.stayUntil = true, now+budget.Settle }
+func (r *Role) Volunteer(now peer.Time) {
+	r.draft.needed, r.draft.stayUntil, r.turn.cameAt = true, now+budget.Settle, max(1, now)
+}
 
 // Arrive says that the node has never run before, so that an empty view is no sign that keepers are scarce.
 func (r *Role) Arrive() { r.draft.firstRun, r.draft.isNew = true, true }
@@ -116,7 +119,7 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest() && !r.Spared()
 	rests := r.Resting || r.Unreadable
 	wanted := (!rests || r.lastResort()) && (r.Stable || d.needed || d.fillsIn) && !r.HandedOver()
-	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && wanted, Stable: able && r.Stable}
+	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && wanted && r.hasTurn(now), Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {
 		r.keptAt, healthy, next.LeftOn = now, healthy && !rests, d.leftOn && now-d.byDay.closedAt < placement.LongestWeekend
 		if next.Nightly, next.Failing = r.Stable && (r.Off != 0 || r.Closing), !healthy; healthy && r.env.Bodies.Writable() {
@@ -183,13 +186,15 @@ func (r *Role) judgeScarcity(now peer.Time) {
 	case !scarce:
 		d.scarceFrom, d.hadPlenty, d.byDay = 0, true, labsIn(overlay.Keepers())
 		d.needed, d.fillsIn = d.needed && now < d.stayUntil, false
+	case d.needed && overlay.Boom(now).Large: // it resigns with a wave, so that both cost one change of each list
+		d.stayUntil = max(d.stayUntil, r.nextWave(now, 0))
 	case d.needed:
 	case r.onlyClosed(now):
 		d.leftOn = r.Stable
 		r.fillIn(now)
 	case r.hearsOfNight():
 		r.fillIn(now)
-	case r.env.Peers.Congested(now):
+	case r.env.Peers.Congested(now), r.labsAwaitTurns(now):
 		d.scarceFrom = now // a node that is late does not trust its view, and is in no state to take on more
 	case first && stable == 0 && len(overlay.Keepers().List) > 0: // only laptops store
 		d.needed = true

@@ -13,11 +13,12 @@ import (
 // noKeepers is the overlay of a laptop that knows of no keeper.
 type noKeepers struct{ env.Overlay }
 
-func (noKeepers) Ready() bool            { return true }
-func (noKeepers) Guest() bool            { return false }
-func (noKeepers) Keepers() peer.Keepers  { return peer.Keepers{Arc: ring.Whole} }
-func (noKeepers) KeepersVersion() uint64 { return 0 }
-func (noKeepers) Population() float64    { return 50 }
+func (noKeepers) Ready() bool              { return true }
+func (noKeepers) Guest() bool              { return false }
+func (noKeepers) Keepers() peer.Keepers    { return peer.Keepers{Arc: ring.Whole} }
+func (noKeepers) KeepersVersion() uint64   { return 0 }
+func (noKeepers) Boom(peer.Time) peer.Boom { return peer.Boom{} }
+func (noKeepers) Population() float64      { return 50 }
 
 func TestALaptopThatIsItselfLateIsNotDrafted(t *testing.T) {
 	e := &env.Env{Overlay: noKeepers{}, Peers: new(rpc.Peers)}
