@@ -131,18 +131,12 @@ func (o *Overlay) anybody() (peer.Contact, bool) {
 
 // lookUpSelf is a guest's way to its own part of the ring. No client waits for that, so it is upkeep.
 func (o *Overlay) lookUpSelf(now peer.Time, withWindow bool, done func(peer.Time, peer.Found)) {
-	const ownBytes, perKeeper = 200, 18 // about; those on its way count their own
-	o.port.Ceiling.Bill(func() {
-		o.router.Lookup(now, o.port.Self.ID, withWindow, func(now peer.Time, found peer.Found) {
-			o.port.Count(now, gossip.Copy, ownBytes+perKeeper*len(found.Window))
-			done(now, found)
-		})
-	})
+	o.port.Ceiling.Bill(func() { o.router.Lookup(now, o.port.Self.ID, withWindow, done) })
 }
 
 // findKeepers gives a guest a keeper to copy from.
 func (o *Overlay) findKeepers(now peer.Time) {
-	if !o.Guest() || o.lonely() || o.lookingUp || !o.keepers.Lost() {
+	if !o.Guest() || o.lonely() || o.lookingUp || !o.keepers.Lost(now) {
 		return
 	}
 	o.lookingUp = true

@@ -47,7 +47,7 @@ The cost: while all labs are down, or in a network with none, laptops dial dead 
 
 ## Still open
 
-**A crowd of guests.** `TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP` is the expected failure. The busiest of six labs takes 6,333 to 6,483 B/s as they come, and 5,340 to 5,543 if they have UDP (simulated, three seeds).
+**A crowd of guests** has [its own entry](a-crowd-of-guests-fed-on-itself.md). Before that, the busiest of six labs took 6,333 to 6,483 B/s as they come, and 5,340 to 5,543 if they have UDP (simulated, three seeds).
 So most of the excess is TCP's headers, and the rest is that of any crowd. No further fix was tried.
 
 **A lab that loses UDP while it runs** stays cut off until it is restarted, since labs that all lose it together would all turn guest (`TestALabThatHasBeenOnTheRingTriesNoTunnel` pins that). `TestALabThatLosesUDPReachesMembersByTCP` is marked.

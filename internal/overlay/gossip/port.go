@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
@@ -94,6 +95,12 @@ func (p *Port) GrantHaste(now peer.Time, stranger bool) bool {
 		bytes += upkeep.Handshake
 	}
 	return !p.Peers.Congested(now) && p.Ceiling.Affords(now, upkeep.Ring, maxExchange) && p.Ceiling.Grant(now, upkeep.Ring, bytes)
+}
+
+// Spares reports whether this node is a guest, and a member has said that it is short of room. A few members may have hundreds of guests,
+// so those then leave out all that their users can do without.
+func (p *Port) Spares(now peer.Time, member ring.ID) bool {
+	return p.Standing == Guest && p.Ceiling != nil && p.Ceiling.WasShort(now, member)
 }
 
 func (p *Port) short(now peer.Time, priority upkeep.Priority) bool {

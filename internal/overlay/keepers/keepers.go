@@ -182,12 +182,14 @@ func (k *Keepers) Window(target ring.ID) []peer.Info {
 }
 
 // Lost reports whether the node has no keeper to copy from. A guest, which has no ring neighbours to name one,
-// must then be given one by Suggest.
-func (k *Keepers) Lost() bool { return k.copier.source.ID == 0 }
+// must then be given one by Suggest. That waits for its turn, or the longer the keepers' lines were, the more often it would call.
+func (k *Keepers) Lost(now peer.Time) bool {
+	return k.copier.source.ID == 0 && (k.copier.isAtALoss() || k.copier.pollAt <= now+minPause)
+}
 
 // Suggest names keepers of which any should know the node's list.
 func (k *Keepers) Suggest(now peer.Time, keepers []peer.Info) {
-	if len(keepers) > 0 && k.Lost() {
+	if len(keepers) > 0 && k.Lost(now) {
 		if keeper := keepers[k.port.Rand.IntN(len(keepers))]; gossip.Dialable(keeper.Addr) {
 			k.copier.source, k.copier.lot = keeper.Contact, uint8(k.port.Rand.Uint32()) // a lab of clones has one id
 			k.copier.pollBy(now)

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"driftwood/internal/link"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -77,6 +78,10 @@ func (t *Tester) confirm(now peer.Time, e *errand) {
 
 // help prefers a third member, because some NATs let in any port of a host that has been sent to.
 func (t *Tester) help(now peer.Time, e *errand, replyTo peer.Contact, campus peer.Campus) {
+	if peer.StandIns.Contains(e.dial.Addr()) { // it has come by TCP, and no probe could reach that address
+		t.port.Send(now, replyTo, gossip.DialDone, e.write)
+		return
+	}
 	if third, ok := t.host.Third(campus); ok && !e.alone && third.ID != e.asker {
 		t.relayed = slices.DeleteFunc(t.relayed, func(r relayed) bool { return r.asker == e.asker }) // one each
 		t.relayed = append(t.relayed[max(0, len(t.relayed)+1-maxErrands):], relayed{*e, replyTo})
@@ -86,11 +91,12 @@ func (t *Tester) help(now peer.Time, e *errand, replyTo peer.Contact, campus pee
 	t.probe(now, confirmation{errand: *e, kind: gossip.DialDone, to: replyTo})
 }
 
-func (t *Tester) sendProbes(e *errand) {
+func (t *Tester) sendProbes(now peer.Time, e *errand) {
 	w := wire.Writer{probeMark}
 	w.U64(e.nonce)
 	w.Addr(e.dial)
 	for range probeCopies {
 		t.host.SendProbe(e.dial, w)
+		t.port.Count(now, gossip.DialSent, link.Cost(e.dial, w))
 	}
 }

@@ -36,13 +36,13 @@ func (o *outlet) noteStray(nonce uint64) {
 
 // probe sends an errand's probes, and confirms that.
 func (t *Tester) probe(now peer.Time, c confirmation) {
-	t.sendProbes(&c.errand)
+	t.sendProbes(now, &c.errand)
 	if !c.first && now >= t.outlet.openUntil {
 		if other, ok := t.host.Third(t.port.Self.Campus); ok && other.Campus != t.port.Self.Campus {
 			check := errand{nonce: t.port.Rand.Uint64(), dial: other.Addr}
 			c.check = check.nonce
 			t.outlet.waiting = append(t.outlet.waiting[max(0, len(t.outlet.waiting)+1-maxErrands):], c)
-			t.sendProbes(&check)
+			t.sendProbes(now, &check)
 			t.port.Send(now, other.Contact, gossip.DialCheck, check.write)
 			return
 		}

@@ -187,7 +187,9 @@ func (t *Tester) ask(now peer.Time) {
 	t.nextAt = now + min(askPatience*time.Duration(1+t.unconfirmed/lonelyAfter), t.port.Round)
 	if t.stage != byCampuses {
 		if helper, ok := t.helper(); ok {
-			t.AskAlso(now, helper)
+			if t.AskAlso(now, helper); t.port.Spares(now, helper.ID) { // which may not answer
+				t.nextAt = now + guestRetest/2
+			}
 		}
 	} else if prober, ok := t.host.Prober(t.reachedBy); ok {
 		nonce := t.nonce + 2*uint64(len(t.asked))

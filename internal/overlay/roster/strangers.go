@@ -31,7 +31,7 @@ func (r *Roster) Heard(now peer.Time, m *gossip.Message) {
 	case m.From.Campus == r.port.Self.Campus:
 		r.noteStranger(m.From, now+newsTime)
 		r.greet(now)
-	case lost && m.Answers() && r.enquiries.Allows(now) && r.takeTurn(now, hailSize):
+	case lost && m.Answers() && !r.port.Spares(now, m.From.ID) && r.enquiries.Allows(now) && r.takeTurn(now, hailSize):
 		r.enquiries.Spend(now, 1)
 		r.port.Send(now, m.ReplyTo, gossip.Hail, nil)
 	}

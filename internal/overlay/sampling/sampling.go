@@ -114,6 +114,9 @@ func (v *View) shuffleWithOldest(now peer.Time) {
 		return
 	}
 	partner := v.oldest()
+	if v.port.Spares(now, partner.ID) {
+		return
+	}
 	v.Drop(partner.ID)
 	if !v.port.IsStranger(now, partner.Contact) {
 		v.shuffleWith(now, partner)

@@ -144,6 +144,9 @@ func (f *Fingers) idlePeer(now peer.Time) *Entry {
 	if e != nil && e.answered && f.port.Standing == gossip.Member && now-e.Heard < leastRest*f.port.Round {
 		return nil
 	}
+	if e != nil && len(f.members) < fewFingers && peer.StandIns.Contains(f.port.Self.Addr.Addr()) {
+		f.sweepAt = max(f.sweepAt, now+f.Sweep.Longest) // few members bear all such guests, and each exchange costs double by TCP
+	}
 	return e
 }
 

@@ -309,7 +309,7 @@ func (v *View) stalest(now peer.Time, staleness func(*Entry) peer.Time) (found *
 	}
 	for i := range v.members {
 		e := &v.members[i]
-		idle := e.tries == 0 && v.port.Ceiling.Welcomes(now, e.ID, v.Imposes)
+		idle := e.tries == 0 && v.port.Ceiling.Welcomes(now, e.ID, v.Imposes) && !v.port.Spares(now, e.ID)
 		if idle && (found == nil || staleness(e) > staleness(found)) {
 			found = e
 		}

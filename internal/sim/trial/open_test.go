@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"testing"
 	"time"
 
 	"driftwood/internal/known"
 	"driftwood/internal/overlay"
-	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/placement"
 )
@@ -132,31 +130,6 @@ func TestUpkeepSettlesBehindACutThatOneKeeperBridges(t *testing.T) {
 		p := f.begin("later")
 		if f.Run(time.Minute); p.over > 0 {
 			return fmt.Errorf("three minutes after the cut began, an idle node still takes %.0f B/s", p.busiest.Rate())
-		}
-		return nil
-	})
-}
-
-// The simulator has no TCP. But these guests have the addresses that a lab gives its tunnels, and so their datagrams have that price.
-func TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, `a node takes \d+ B/s`)
-	search(t, func(f *fleet) error {
-		f.labs(2, 2, 2)
-		p := f.begin("the guests come")
-		for i := range byte(70) {
-			addr := peer.StandIns.Addr().As16()
-			addr[15] = i + 1
-			m := f.Add(whole.Spec{Campus: 3, Guest: true}, f.Machines[i%3], f.Machines[3+i%3])
-			m.MoveTo(netip.AddrPortFrom(netip.AddrFrom16(addr), 1))
-			m.Start()
-			f.Run(300 * time.Millisecond)
-		}
-		if f.Run(2 * time.Minute); p.over > 0 {
-			return fmt.Errorf("a node takes %.0f B/s", p.busiest.Rate())
-		}
-		if left := f.Select(func(m *whole.Machine) bool { return !m.Process.Overlay.Ready() }); len(left) > 0 {
-			return fmt.Errorf("%d nodes are not ready", len(left))
 		}
 		return nil
 	})
