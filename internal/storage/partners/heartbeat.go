@@ -124,7 +124,7 @@ func (t *Table) Starting(id ring.ID) bool {
 
 // suspect has a partner asked at once, and its blobs compared.
 func (p *partner) suspect() {
-	p.beatAt, p.books = 0, books{news: p.news, checks: p.checks, waiting: p.waiting}
+	p.beatAt, p.books = 0, books{news: p.news, checks: p.checks, yield: barren, waiting: p.waiting}
 }
 
 func (w watcher) heartbeatFor(id ring.ID) heartbeat {
@@ -251,11 +251,8 @@ func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool 
 	if w.Role.Current().Keeper && w.Overlay.Keepers().Copied && now < w.SettleAt { // its own view will soon show most
 		return false
 	}
-	if w.Directory.NeedsLookup(now, p.ID) {
-		if !w.Ceiling.Fits(now, priority, budget.LookupBytes) {
-			return false
-		}
-		w.Calls.Wasted(now, budget.LookupBytes)
+	if w.Directory.NeedsLookup(now, p.ID) && !w.Ceiling.Fits(now, priority, budget.LookupBytes) {
+		return false
 	}
 	p.calling = true
 	w.Directory.Search(now, p.ID, func(now peer.Time, at peer.Contact, found bool) {
@@ -328,7 +325,7 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	for key := range p.news.On(ring.Whole) {
 		p.enter(key)
 	}
-	p.books = books{checks: p.checks}
+	p.books = books{checks: p.checks, yield: barren}
 	if p.Stable && p.state != placement.Out {
 		w.Log.Append(p.entry(now))
 	}

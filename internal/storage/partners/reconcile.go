@@ -43,7 +43,7 @@ type yield uint8
 const (
 	untold yield = iota
 	rich         // the next do not wait for the ceiling
-	barren       // the next wait for all else
+	barren       // the next wait for all else, as do those that a silence has held up
 )
 
 const (
