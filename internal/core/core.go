@@ -96,7 +96,7 @@ func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
 		c.Young = func(id ring.ID) { n.Storage.Young(id) }
 	}
 	n.Overlay = overlay.New(now, c)
-	n.Link.Resent = n.Overlay.CountResent
+	n.Mux.Stray = n.Overlay.CountStray
 	n.attach(mux.Overlay, overheard{n.Overlay, n})
 	n.attach(mux.Lookups, n.Overlay.Router())
 }
@@ -120,7 +120,7 @@ func (n *Node) Start(now peer.Time, boot storage.Boot) {
 	n.Storage.Inventory.LogStored()
 	n.Orders = orders.New(now, orders.Config{
 		Network: n.config.Authority, Sender: n.sender(mux.Orders), Rand: n.config.NewRand(), Ceiling: n.Mux.Ceiling,
-		Partner: n.Overlay.RandomMember, Calling: n.Link.Calling, Founder: boot.Founding == keyindex.Founder,
+		Partner: n.Overlay.RandomMember, Calling: n.Link.Calling, Unread: n.Mux.NoteUnread, Founder: boot.Founding == keyindex.Founder,
 		Keep: n.config.Host.KeepOrder, KeepSheet: n.config.Host.KeepSheet, Obey: n.obey,
 	})
 	n.attach(mux.Storage, n.Orders.Guard(n.Storage))
@@ -152,6 +152,7 @@ func (n *Node) NoteWait(now peer.Time, datagram []byte, waited time.Duration) {
 func (n *Node) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
 	switch {
 	case overlay.IsProbe(datagram):
+		n.Mux.NoteDatagram(from, datagram)
 		n.Overlay.ReceiveProbe(now, datagram)
 	case overlay.IsTap(datagram):
 		n.Overlay.ReceiveTap(now, from, datagram)

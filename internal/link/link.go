@@ -31,8 +31,6 @@ type Config struct {
 	// Trusted are the addresses that the operator has given. Whoever has one is believed not to pass calls on,
 	// nor to lie about where it sees us.
 	Trusted []netip.AddrPort
-	// Resent, if set, is told the IP bytes of a public message that bounced and went again, of which its layer knows nothing.
-	Resent func(now peer.Time, bytes int)
 }
 
 // A Port takes what comes out of a link. It must not keep the bytes that it is given.

@@ -231,11 +231,7 @@ func (l *Link) receiveBounce(in arrival, r *wire.Reader) bool {
 	}
 	if len(l.opened) > 0 && len(l.opened) <= MaxSealed {
 		// Not to where the bounce came from: anybody on the path could have sent it.
-		public := in.port.IsPublic(l.opened)
-		cost := l.Send(in.now, peer.Contact{ID: s.peer, Addr: s.addr.addrPort(in.from)}, l.opened, in.port)
-		if public && l.Resent != nil {
-			l.Resent(in.now, Cost(in.from, in.datagram)+cost)
-		}
+		l.Send(in.now, peer.Contact{ID: s.peer, Addr: s.addr.addrPort(in.from)}, l.opened, in.port)
 	}
 	return true
 }

@@ -55,6 +55,8 @@ type Mux struct {
 	Ceiling *upkeep.Ceiling
 	// Crossed counts the IP bytes of messages from other campuses.
 	Crossed int64
+	// Stray, if set, is told of IP bytes that were put down to no message, such as bounces and hellos that came to nothing.
+	Stray func(now peer.Time, bytes int)
 
 	link     *link.Link
 	campus   peer.Campus
@@ -64,13 +66,14 @@ type Mux struct {
 	message  []byte // the one being sent
 	excused  int    // bytes of replies to the one being received
 
+	strays          strays
 	upkeep, replies debtors
 	crowd           debt // of all readers together
 }
 
 // New returns a Mux with no layers. transmit must neither keep the datagram nor call the Mux.
 func New(l *link.Link, transmit func(to netip.AddrPort, datagram []byte)) *Mux {
-	return &Mux{Ceiling: new(upkeep.Ceiling), link: l, campus: peer.CampusOf(l.Credential.Campus), transmit: transmit}
+	return &Mux{Ceiling: new(upkeep.Ceiling), link: l, campus: peer.CampusOf(l.Credential.Campus), transmit: transmit, strays: newStrays()}
 }
 
 // Sender is what the layer id is to be made with.
@@ -82,11 +85,13 @@ func (m *Mux) Attach(id LayerID, layer peer.Layer) { m.layers[id] = layer }
 // Receive handles a datagram from anybody, and does not keep it.
 func (m *Mux) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
 	m.excused = 0
+	m.NoteDatagram(from, datagram)
 	m.link.Receive(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram, port{m})
 }
 
 // Tick ticks the layers from the bottom up. Those that are not due get their turn too, which may save them a wake-up of their own.
 func (m *Mux) Tick(now peer.Time) {
+	m.countStrays(now)
 	for _, layer := range m.layers {
 		if layer != nil {
 			layer.Tick(now)
@@ -121,13 +126,17 @@ func (s sender) Send(now peer.Time, to peer.Contact, message []byte) int {
 	s.message = append(append(s.message[:0], head), message...)
 	cost := s.link.Send(now, to, s.message, port{s.Mux})
 	s.meters[s.id].Sent += uint64(cost)
+	s.strays.bytes -= cost
 	return cost
 }
 
 // port is the Mux as its link sees it.
 type port struct{ *Mux }
 
-func (p port) Transmit(to netip.AddrPort, datagram []byte) { p.transmit(to, datagram) }
+func (p port) Transmit(to netip.AddrPort, datagram []byte) {
+	p.NoteDatagram(to, datagram)
+	p.transmit(to, datagram)
+}
 
 // IsPublic is true only of gossip and of a lookup's answer: whatever else is said may hold a key, or the start of one.
 func (port) IsPublic(message []byte) bool {
@@ -149,6 +158,7 @@ func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {
 	}
 	if id := layerOf(message); id < layerCount && p.layers[id] != nil && len(message) <= 1+id.longest() {
 		p.meters[id].Received += uint64(from.Cost)
+		p.strays.bytes -= from.Cost
 		p.Ceiling.NoteShortage(now, from.ID, upkeep.Shortage(message[0]>>shortageShift))
 		p.deliverWithinShares(now, id, from, message[1:])
 	}

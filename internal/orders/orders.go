@@ -69,6 +69,8 @@ type Config struct {
 	Partner func() (peer.Info, bool)
 	// Calling is link.Link.Calling.
 	Calling func(peer.Time) (waiting, challenged bool)
+	// Unread, if set, is told the IP bytes of each message that Guard keeps from its layer.
+	Unread func(bytes int)
 	// Founder says that the node starts a new network, so there is nothing that it can have missed.
 	Founder bool
 

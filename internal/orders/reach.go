@@ -94,6 +94,9 @@ func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
 	if g.Briefed(now) {
 		g.heard(now)
 	} else if g.Overhear(now, from.Contact); !g.keepsUp(now) {
+		if g.config.Unread != nil {
+			g.config.Unread(from.Cost)
+		}
 		return
 	}
 	l.Layer.Receive(now, from, message)

@@ -116,8 +116,8 @@ func (o *Overlay) Traffic() Traffic {
 	}
 }
 
-// CountResent is link.Config.Resent.
-func (o *Overlay) CountResent(now peer.Time, bytes int) { o.port.Count(now, gossip.Ring, bytes) }
+// CountStray is mux.Mux.Stray.
+func (o *Overlay) CountStray(now peer.Time, bytes int) { o.port.Count(now, gossip.Ring, bytes) }
 
 // MaintenanceBytes is all of Traffic but clients' lookups.
 func (o *Overlay) MaintenanceBytes() int64 {

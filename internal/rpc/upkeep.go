@@ -88,11 +88,21 @@ func (e *Endpoint) handshake(now peer.Time, with peer.Contact) (bytes int) {
 }
 
 // Wasted counts bytes as maintenance although the kind of their call does not show it: those of a repair that
-// delivered nothing, or of a lookup that was made for upkeep.
+// delivered nothing, or of a call that no client has asked for.
 func (e *Endpoint) Wasted(now peer.Time, bytes int) {
 	e.bytes[Maintenance] += int64(bytes)
 	e.upkeep[e.handling] += int64(bytes)
 	e.Ceiling.Charge(now, bytes)
+}
+
+// AsUpkeep has a request and its reply count as maintenance, although their kind is a client's.
+func (e *Endpoint) AsUpkeep(from peer.Identity, respond Respond) Respond {
+	return func(now peer.Time, reply Message) {
+		respond(now, reply)
+		if from.ID != e.Self.ID {
+			e.Wasted(now, from.Cost+Size(reply))
+		}
+	}
 }
 
 // UpkeepOf counts the maintenance that some kinds of call have caused. What was wasted outside any call is put down to Query.

@@ -111,6 +111,26 @@ func TestOthersTakeNoMinutePastTheLimit(t *testing.T) {
 	}
 }
 
+func TestOverdueWorkTakesNoMinutePastTheLimit(t *testing.T) {
+	var c Ceiling
+	var totals []int64
+	for now := time.Duration(0); now < 5*time.Minute; now += time.Second {
+		c.Charge(now, calmRate)
+		for c.MayOverdraw(now, 500) {
+			c.Charge(now, 500)
+		}
+		totals = append(totals, c.Total())
+	}
+	if totals[0] < perMinute*2/3 || totals[59] > 60*Limit {
+		t.Errorf("it took %d bytes at once, and %d in the first minute", totals[0], totals[59])
+	}
+	for i, total := range totals[60:] {
+		if total-totals[i] > 60*Limit {
+			t.Fatalf("%d B/s from second %d", (total-totals[i])/60, i)
+		}
+	}
+}
+
 func TestARestartDoesNotRenewTheRoomButTheViewsStillFill(t *testing.T) {
 	date := time.Unix(1<<30, 0)
 	var first, second, later Ceiling

@@ -14,6 +14,7 @@
 - [A class left a sound lab](a-class-leaves-a-sound-lab.md)
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
+- [A crowd of guests fed on itself (open)](a-crowd-of-guests-fed-on-itself.md)
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)
 - [A cut-off campus could not open by name what its lab followed](a-cut-off-campus-cannot-name-what-it-follows.md)
 - [A cut-off campus missed copies that its labs had](a-cut-off-campus-missed-its-own-copies.md)
@@ -422,6 +423,7 @@
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
 - [The link to allow scripts lost its TLS](the-link-to-consent-lost-its-tls.md)
+- [The meter of upkeep missed bytes](the-meter-missed-bytes.md)
 - [The package's unit had three lines of a template](the-packages-unit-was-still-a-template.md)
 - [The page let in a name of another case](the-page-let-in-another-case.md)
 - [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)

@@ -42,7 +42,7 @@ func (r *Router) serveQuery(now peer.Time, from peer.Identity, q query, respond 
 		q.origin = from.Contact // which is proved; and a founder may not know its own address yet
 	}
 	h := &hop{query: q, from: from.ID, began: now - q.age}
-	r.bill(now, h, from.Cost+rpc.Size(rpc.Yes(true)))
+	r.bill(now, h.question, from.Cost+rpc.Size(rpc.Yes(true)))
 	r.forward(now, h)
 }
 
@@ -87,7 +87,7 @@ func (r *Router) forward(now peer.Time, h *hop) {
 		}
 	}
 	c.Heard = func(now peer.Time, to peer.Info, taken rpc.Yes, reply rpc.Reply) {
-		r.bill(now, h, reply.Cost)
+		r.bill(now, h.question, reply.Cost)
 		if h.avoid, h.failed = append(h.avoid, to.ID), append(h.failed, to.ID); taken {
 			end()
 		}
@@ -146,7 +146,7 @@ func (r *Router) answer(now peer.Time, h *hop, owner peer.Info) {
 	} else if h.origin.ID != r.Self().ID && gossip.Dialable(h.origin.Addr) {
 		c := rpc.Canvass[rpc.Raw, *rpc.Raw]{
 			Endpoint: r.calls, Kind: rpc.Answer, Request: func(peer.Contact) rpc.Message { return answer{h.id, found} },
-			Heard: func(now peer.Time, _ peer.Info, _ rpc.Raw, reply rpc.Reply) { r.bill(now, h, reply.Cost) },
+			Heard: func(now peer.Time, _ peer.Info, _ rpc.Raw, reply rpc.Reply) { r.bill(now, h.question, reply.Cost) },
 		}
 		c.Ask(now, peer.Info{Contact: h.origin, Campus: h.originCampus})
 	}

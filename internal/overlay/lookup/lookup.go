@@ -109,11 +109,11 @@ func (r *Router) Deadline() peer.Time { return r.alarms.Next() }
 // Bytes counts the IP bytes of lookups' messages, sent and received.
 func (r *Router) Bytes() int64 { return r.calls.Bytes(rpc.Client) }
 
-// UpkeepBytes is the part of Bytes that went on the upkeep of others.
+// UpkeepBytes is the part of Bytes that went on upkeep.
 func (r *Router) UpkeepBytes() int64 { return r.calls.Bytes(rpc.Maintenance) }
 
-func (r *Router) bill(now peer.Time, h *hop, bytes int) {
-	if h.upkeep && h.own == nil {
+func (r *Router) bill(now peer.Time, q question, bytes int) {
+	if q.upkeep {
 		r.calls.Wasted(now, bytes)
 	}
 }
@@ -159,7 +159,7 @@ func (r *Router) attempt(now peer.Time, s *started) {
 	} else if to, found := r.Routes.Relay(s.target, slices.Concat(s.firstHops, s.dead)); found {
 		s.firstHops = append(s.firstHops, to.ID)
 		rpc.Call(r.calls, now, to.Contact, rpc.LookUp, s.question, func(now peer.Time, a answer, reply rpc.Reply) {
-			if !reply.OK {
+			if r.bill(now, s.question, reply.Cost); !reply.OK {
 				r.Routes.Doubt(now, to.ID)
 			} else if a.OK {
 				r.take(now, s, reply.From, a.Found)
@@ -170,6 +170,9 @@ func (r *Router) attempt(now peer.Time, s *started) {
 
 // serveLookUp looks up for a guest, whose firewall would drop an answer from an owner to whom it has sent nothing.
 func (r *Router) serveLookUp(now peer.Time, from peer.Identity, q question, respond rpc.Respond) {
+	if q.upkeep {
+		respond = r.calls.AsUpkeep(from, respond)
+	}
 	if !r.Routes.Placed() || len(r.started) >= maxOpen/2 || !r.hold(from.ID) {
 		respond(now, answer{})
 		return
@@ -184,6 +187,7 @@ func (r *Router) serveLookUp(now peer.Time, from peer.Identity, q question, resp
 func (r *Router) serveAnswer(now peer.Time, from peer.Identity, a answer, respond rpc.Respond) {
 	respond(now, rpc.Raw{})
 	if s := r.started[a.id]; s != nil && a.OK {
+		r.bill(now, s.question, from.Cost+rpc.Size(rpc.Raw{}))
 		r.take(now, s, from, a.Found)
 	}
 }

@@ -88,9 +88,6 @@ func (d *Directory) Posters(now peer.Time, p partition.ID, claim, try int, found
 
 func (d *Directory) findBoard(now peer.Time, first int, found func(peer.Time, peer.Contact)) {
 	take := func(now peer.Time, list Located) {
-		if !list.FirstHand && !list.Recalled {
-			d.Calls.Wasted(now, budget.LookupBytes)
-		}
 		if len(list.Keepers) > 0 {
 			found(now, list.Keepers[0].Contact)
 		}

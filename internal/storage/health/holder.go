@@ -95,6 +95,9 @@ func tagOf(key blob.Key) (tag uint64) {
 }
 
 func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
+	if q.leaves || q.isLaptop || q.compares { // no operator has asked
+		respond = s.Calls.AsUpkeep(from, respond)
+	}
 	if q.leaves || q.isLaptop {
 		lab, known := s.find(from.ID)
 		if staysLab := known && !lab.Laptop && !lab.Empty && !q.leaves; from.MayStore && !staysLab {

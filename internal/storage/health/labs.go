@@ -181,6 +181,7 @@ func (s *Service) GiveWord(now peer.Time, isEmpty bool) {
 		one := rpc.Countdown(now, len(whom), done)
 		for _, to := range whom {
 			rpc.Call(s.Calls, now, to, rpc.Tally, inquiry{leaves: due == hasNone, isLaptop: !s.wasLab}, func(now peer.Time, m statement, reply rpc.Reply) {
+				s.Calls.Wasted(now, reply.Cost)
 				taken = taken || reply.OK
 				for _, k := range m.fellows {
 					if len(told) < maxMissed && !slices.Contains(told, k) {

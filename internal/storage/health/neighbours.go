@@ -40,7 +40,10 @@ func (s *Service) CompareLabs(now peer.Time) {
 	}
 	if count := len(view.List); count > 1 {
 		to := view.List[(view.Index(s.Self.ID)+count+place)%count]
-		rpc.Call(s.Calls, now, to.Contact, rpc.Tally, inquiry{seats: ring.Whole, compares: true}, func(_ peer.Time, m statement, _ rpc.Reply) { s.adopt(m) })
+		rpc.Call(s.Calls, now, to.Contact, rpc.Tally, inquiry{seats: ring.Whole, compares: true}, func(now peer.Time, m statement, reply rpc.Reply) {
+			s.Calls.Wasted(now, reply.Cost)
+			s.adopt(m)
+		})
 	}
 }
 

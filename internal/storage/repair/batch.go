@@ -123,21 +123,12 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 		b.Directory.Candidates(now, p, found)
 		return
 	}
-	lookedUp := false
 	if !b.Ceiling.Fits(now, upkeep.Routine, budget.LookupBytes) {
 		list, _ := placement.PreferenceList(b.Overlay.Keepers(), p)
 		found(now, list)
 		return
 	}
-	b.Ceiling.Bill(func() {
-		b.Directory.Candidates(now, p, func(now peer.Time, list []peer.Info) {
-			if lookedUp {
-				b.Calls.Wasted(now, budget.LookupBytes*max(1, len(list)/peer.WindowSize))
-			}
-			found(now, list)
-		})
-	})
-	lookedUp = true
+	b.Ceiling.Bill(func() { b.Directory.Candidates(now, p, found) })
 }
 
 // copy chooses the keeper for one more copy. If there is none, a drain makes do with three, and any other step has failed for now.

@@ -98,7 +98,6 @@ func (r *Role) searchOn(now peer.Time, s *search) {
 	}
 	s.nextAt = peer.Never
 	take := func(now peer.Time, found peer.Found) {
-		r.env.Calls.Wasted(now, budget.LookupBytes)
 		if s.nextAt = now + budget.Call; found.Hearsay || len(found.Window) == 0 {
 			return
 		}
