@@ -21,7 +21,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
-	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/memo"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
@@ -222,22 +221,14 @@ func (g gateway) hold(ctx context.Context, oid blob.Key, size int64) {
 	}
 }
 
+// prove tries again by itself, since it is too late to have git-lfs do so.
 func (g gateway) prove(ctx context.Context, oid blob.Key, isHopeless *atomic.Bool) error {
-	var file manifest.Entry
-	err := persist(ctx, isHopeless, func() (err error) {
-		file, err = g.courses.Library.OpenBytes(ctx, oid)
-		return err
-	})
-	if err == nil {
-		_, err = client.Retry(ctx, heartbeat, func() (any, error) { return nil, g.courses.Library.CheckSafe(ctx, file) })
-	}
-	return err
-}
-
-// persist tries the work on one object of a batch again by itself, since it is too late to have git-lfs do so.
-func persist(ctx context.Context, isHopeless *atomic.Bool, try func() error) error {
 	for tries := 0; ctx.Err() == nil; time.Sleep(heartbeat) {
-		err := try()
+		file, err := g.courses.Library.OpenBytes(ctx, oid)
+		if err == nil {
+			_, err = client.Retry(ctx, heartbeat, func() (any, error) { return nil, g.courses.Library.CheckSafe(ctx, file) })
+			return err
+		}
 		if !errors.Is(err, course.ErrProofsBusy) {
 			tries++
 		}

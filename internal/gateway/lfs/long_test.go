@@ -112,18 +112,24 @@ func TestManyBatchesAtOnceMakeFewCalls(t *testing.T) {
 }
 
 func TestABatchRidesOutALinkThatDropsDuringItsProofs(t *testing.T) {
-	if got := batchAcrossADrop(t, "download"); !strings.Contains(got, "href") {
-		t.Errorf("a pull gets %s", got)
-	}
-	if got := batchAcrossADrop(t, "upload"); strings.Contains(got, "href") || !strings.Contains(got, "oid") {
-		t.Errorf("a push gets %s", got)
+	if got, _ := batchAcrossADrop(t, "download", 3*time.Minute); !strings.Contains(got, "href") {
+		t.Errorf("got %s", got)
 	}
 }
 
-func batchAcrossADrop(t *testing.T, operation string) (text string) {
+func TestAPushTriesAStoredObjectTwiceAndThenAsksForIt(t *testing.T) {
+	if got, _ := batchAcrossADrop(t, "upload", 20*time.Second); strings.Contains(got, "href") || !strings.Contains(got, "oid") {
+		t.Errorf("after a short drop: %s", got)
+	}
+	if got, took := batchAcrossADrop(t, "upload", time.Hour); !strings.Contains(got, "href") || took > time.Minute {
+		t.Errorf("with a part out of reach, after %v: %s", took, got)
+	}
+}
+
+func batchAcrossADrop(t *testing.T, operation string, drop time.Duration) (text string, took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		store, data := coursetest.NewStore(), coursetest.Random(1, 5<<20)
-		file, back := store.AddFile(data, data[:3<<20], data[3<<20:]), time.Now().Add(3*time.Minute)
+		file, back := store.AddFile(data, data[:3<<20], data[3<<20:]), time.Now().Add(drop)
 		course.PostHint(t.Context(), store, file)
 		store.Before(func(call coursetest.Call) error {
 			if call.Key == blob.KeyOf(data[3<<20:]) && time.Now().Before(back) {
@@ -137,8 +143,8 @@ func batchAcrossADrop(t *testing.T, operation string) (text string) {
 		request.RemoteAddr = "127.0.0.1:1"
 		request.Header.Set("Authorization", "Bearer token")
 		server.ServeHTTP(answer, request)
-		text = answer.Body.String()
+		text, took = answer.Body.String(), time.Since(back.Add(-drop))
 		time.Sleep(time.Hour)
 	})
-	return text
+	return text, took
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -93,7 +92,7 @@ func (g gateway) spool(w http.ResponseWriter, r *http.Request, oid blob.Key) err
 // Copies alone prove nothing, since a refused upload can leave three. So this node puts their bytes again.
 func (g gateway) skipStored(ctx context.Context, objects []object) {
 	var puts errgroup.Group
-	var isHopeless atomic.Bool
+	crowdedOut := make([]bool, len(objects))
 	turns := make(chan struct{}, maxProofs)
 	checking, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
@@ -109,7 +108,8 @@ func (g gateway) skipStored(ctx context.Context, objects []object) {
 				err = pending.(*spooled).wait(ctx)
 			} else if err == nil {
 				turns <- struct{}{}
-				err = persist(ctx, &isHopeless, func() error { return g.putAgain(ctx, oid, o.Size) })
+				err = g.putAgain(ctx, oid, o.Size)
+				crowdedOut[i] = errors.Is(err, client.ErrRetryLater)
 				<-turns
 			}
 			if err == nil {
@@ -119,6 +119,16 @@ func (g gateway) skipStored(ctx context.Context, objects []object) {
 		})
 	}
 	_ = puts.Wait() // none fails
+
+	// Those may only have had too little of a slow link. One that fails alone is out of reach, and its client should not wait for more.
+	for i, o := range objects {
+		if oid, _ := blob.ParseKey(o.OID); crowdedOut[i] {
+			if g.putAgain(ctx, oid, o.Size) != nil {
+				return
+			}
+			objects[i].Actions = nil
+		}
+	}
 }
 
 func (g gateway) putAgain(ctx context.Context, oid blob.Key, size int64) error {
