@@ -10,3 +10,5 @@ At first its next round erased the proofs from the disk, so a restart before tha
 **Cost.** Until the lab has the next edition, its cut-off campus gets 503 for that name.
 
 **Test.** `TestALabMachineNamesNoWithdrawnEditionWhileItLacksTheNext`, and `TestALabMachineThatRestartsKnowsAWithdrawalThatOnlyItsUserSaw`. Both failed before.
+
+An independent test of that found a withdrawal which was not remembered: one that the follower alone had seen, of an edition before the one that its user had opened. It is now. `TestALabMachineRemembersTheWithdrawalOfAnEditionBeforeTheOneThatItServed` failed before.

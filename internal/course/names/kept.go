@@ -56,7 +56,7 @@ func (g *Registry) Peek(ctx context.Context, asked Name) (Resolved, []byte, erro
 	found, err := g.look(ctx, online, asked)
 	switch {
 	case err != nil:
-	case found.newest.disowns(found.served): // the name must stop leading there, also with no network
+	case found.newest.disowns(found.served), found.newest.disowns(g.kept(ctx, found.newest.Name)): // the name must stop leading there, also with no network
 		_, err = g.serve(ctx, asked, found.newest)
 	default:
 		err = g.rememberOwner(ctx, asked, found.newest)

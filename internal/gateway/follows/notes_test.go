@@ -108,3 +108,26 @@ func TestALabMachineThatRestartsKnowsAWithdrawalThatOnlyItsUserSaw(t *testing.T)
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestALabMachineRemembersTheWithdrawalOfAnEditionBeforeTheOneThatItServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLaptop(t, vfs.NewMem(1<<30))
+		l.publish(l.network.AddSmallFile("exam", "with answers"))
+		l.follow("algebra")
+		time.Sleep(time.Minute)
+		video := l.network.AddSmallFile("video", "a long one")
+		video.Key = blob.KeyOf([]byte("out of reach"))
+		l.publish(video)
+		l.call("GET", "/v1/courses/algebra")
+		if _, err := l.lecturer.WithdrawEdition(t.Context(), names.Name{Title: "algebra"}, 1, nil); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(15 * time.Minute)
+		l.goOffline()
+		l.restart(l.disk)
+		time.Sleep(time.Minute)
+		if proofs := l.follower.Proofs(blob.LabelFor(blob.ExclusivePrefix + "course/algebra")); len(proofs) > 0 {
+			t.Errorf("it names %v", proofs)
+		}
+	})
+}
