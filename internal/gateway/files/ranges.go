@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -80,9 +79,6 @@ func (c *Courses) needsEdition(r *http.Request, file Found) bool {
 	if r.Header.Get("Range") != "bytes=0-" {
 		return false
 	}
-	if file.Edition.InDoubt {
-		return true
-	}
 	ctx, cancel := context.WithTimeout(r.Context(), startPatience)
 	defer cancel()
 	others, err := c.OtherFiles(ctx, file)
@@ -112,10 +108,6 @@ func (c *Courses) ServeUnjoined(w http.ResponseWriter, r *http.Request, file Fou
 	}
 	advice := fmt.Sprintf("download it from its start, send If-Range, or put %s in place of the course's name", file.Edition.Key)
 	others, err := c.OtherFiles(r.Context(), file)
-	if err == nil && len(others) == 0 && strings.HasSuffix(r.Header.Get("Range"), "-") && !isPlayer(r) {
-		// A download that is resumed may have begun at another node, in an edition that this one has not heard of.
-		err = c.CheckListable(r.Context(), file)
-	}
 	switch {
 	case err != nil:
 		api.WriteError(w, Unproved(err, advice))
