@@ -9,6 +9,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -16,6 +17,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/outage"
+	"driftwood/internal/storage/placement"
 )
 
 // restartInTurn restarts every host with what its node would have saved of the labs.
@@ -160,6 +162,27 @@ func TestADrainedLabIsAwaitedByNoKeeperOfALargeFleet(t *testing.T) {
 		binary.BigEndian.PutUint64(key[:], uint64(h.self.ID))
 		if !answerTo(b, func(now peer.Time, done func(peer.Time, bool)) { h.Health.IsFinal(now, key, done) }) {
 			t.Fatalf("no blob near %v can be called lost", h.self.ID)
+		}
+	}
+}
+
+func TestACampusWithoutCopiesIsClosedOnlyInTheHoursThatItWasTold(t *testing.T) {
+	for closesIn, wantDown := range map[time.Duration]int64{6 * time.Hour: 2, 5 * time.Minute: 0} {
+		b := benchOf(8, 4)
+		b.restartWith(0, 0)
+		campus, from := b.hosts[0].self.Campus, uint32(fake.Wall(b.now+closesIn).Unix()/60)
+		isThere := func(h *host) bool { return h.self.Campus == campus }
+		for _, h := range b.hosts {
+			if isThere(h) {
+				h.Role.Off, h.Role.Closure = 1, placement.Closure{From: from, Until: from + 600}
+			}
+		}
+		b.run(time.Minute)
+		each(b.hosts, func(h *host) { h.Health.Follow(b.now) }) // the bench tells of no change of a role
+		b.hosts = slices.DeleteFunc(slices.Clone(b.hosts), isThere)
+		b.run(time.Minute)
+		if down, closed := absentIn(b.health()); down != wantDown || closed != 2-wantDown {
+			t.Errorf("%v before closing time, %d are down and %d closed", closesIn, down, closed)
 		}
 	}
 }

@@ -11,3 +11,5 @@ A keeper now goes only by the lab's own word. `TestALaptopListsNoDrainedMachineA
 **`write-off` without ids omitted a lab that had died in its drain,** while `health` called it down until it was written off. So it did with one that had died before the node's last start.
 `status` can only say what the node has seen, and a lab that drains looks the same alive or dead. So the command's roll call now also has the node ask the keepers in its view whom they miss, and call those, as `health` does.
 `TestAWriteOffNamesALabThatDiedInItsDrain` shows it on real processes.
+
+**A drained lab came back as down** once its eight successors had been retired too, as the same test found. That had the first cause, and its case passes.

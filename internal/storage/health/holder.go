@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/wire"
 )
 
@@ -43,7 +44,8 @@ type inquiry struct {
 	silent []ring.ID // their copies do not count
 	// With either of these the caller asks nothing. It says whether it is empty, and whether it is no lab machine.
 	leaves, isLaptop bool
-	compares         bool // it asks only for words and survivors
+	told             placement.Closure // if it is set, the caller is a lab that says only this
+	compares         bool              // it asks only for words and survivors
 }
 
 func (q inquiry) parts() []ring.Arc {
@@ -95,8 +97,16 @@ func tagOf(key blob.Key) (tag uint64) {
 }
 
 func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respond rpc.Respond) {
-	if q.leaves || q.isLaptop || q.compares { // no operator has asked
+	if q.leaves || q.isLaptop || q.compares || q.told.Until != 0 { // no operator has asked
 		respond = s.Calls.AsUpkeep(from, respond)
+	}
+	if q.told.Until != 0 {
+		i := slices.IndexFunc(s.labs, func(lab Lab) bool { return lab.ID == from.ID })
+		if i >= 0 {
+			s.labs[i].Told, s.LabsChanged = q.told, true
+		}
+		respond(now, statement{refused: i < 0}) // it is not in view yet
+		return
 	}
 	if q.leaves || q.isLaptop {
 		lab, known := s.find(from.ID)
@@ -191,7 +201,10 @@ func (q inquiry) Write(w *wire.Writer) {
 	keyset.Arc(q.arc).Write(w)
 	keyset.Arc(q.seats).Write(w)
 	writeTags(w, q.silent)
-	w.Flags(q.leaves, q.isLaptop, q.compares)
+	if w.Flags(q.leaves, q.isLaptop, q.compares); q.told.Until != 0 {
+		w.U32(q.told.From)
+		w.U32(q.told.Until)
+	}
 }
 
 func (q *inquiry) Read(r *wire.Reader) {
@@ -201,6 +214,9 @@ func (q *inquiry) Read(r *wire.Reader) {
 	q.silent = readTags[ring.ID](r, maxHolders)
 	if r.More() {
 		r.Flags(&q.leaves, &q.isLaptop, &q.compares)
+	}
+	if r.More() {
+		q.told = placement.Closure{From: r.U32(), Until: r.U32()}
 	}
 }
 

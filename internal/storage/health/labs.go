@@ -32,6 +32,9 @@ type Lab struct {
 	Nightly bool `json:",omitempty"`
 	Laptop  bool `json:",omitempty"`
 	Word
+	// Told is the closure that a lab without partners has named, and LeftAt is when it left the view, in Unix seconds.
+	Told   placement.Closure `json:",omitzero"`
+	LeftAt int64             `json:",omitempty"`
 
 	inView bool
 }
@@ -86,12 +89,16 @@ func (s *Service) Follow(now peer.Time) {
 	}
 	for i, lab := range s.labs {
 		k, stays := s.Directory.InView(lab.ID)
+		if lab.inView && !stays {
+			s.labs[i].LeftAt, s.LabsChanged = s.Wall(now).Unix(), s.LabsChanged || lab.Told.Until != 0
+		}
 		s.labs[i].inView = lab.inView && stays && k.Stable && k.Contact == lab.Contact && k.Nightly == lab.Nightly
 	}
 	for _, k := range view.List {
 		isKnown := func(lab Lab) bool { return lab.ID == k.ID && lab.inView }
 		if k.Stable && k.ID != s.Self.ID && !slices.ContainsFunc(s.labs, isKnown) {
-			s.note(Lab{k.Contact, k.Campus, k.Nightly, false, Word{At: s.Wall(now).Unix()}, true})
+			before, _ := s.find(k.ID)
+			s.note(Lab{Contact: k.Contact, Campus: k.Campus, Nightly: k.Nightly, Word: Word{At: s.Wall(now).Unix()}, Told: before.Told, inView: true})
 		}
 	}
 	isWhole := !view.Copied && len(view.List) > 2*peer.WindowSize
@@ -117,8 +124,12 @@ func (s *Service) missedOn(now peer.Time, arc ring.Arc) (missed []partners.Misse
 			continue
 		}
 		isOpen := func(k peer.Info) bool { return k.Nightly && k.Campus == lab.Campus }
+		m := partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly && !slices.ContainsFunc(view.List, isOpen), Guess: true, Laptop: lab.Laptop}
+		if wall := s.Wall(now); lab.Told.Until != 0 && lab.LeftAt != 0 && lab.LeftAt/60 < int64(lab.Told.Until) {
+			m.Closed, m.Guess = placement.Habit{Told: lab.Told}.IsClosed(peer.Role{}, wall.Sub(time.Unix(lab.LeftAt, 0)), wall, nil), false
+		}
 		if words = append(words, lab); !lab.Empty {
-			missed = append(missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly && !slices.ContainsFunc(view.List, isOpen), Guess: true, Laptop: lab.Laptop})
+			missed = append(missed, m)
 		}
 	}
 	return missed[:min(len(missed), maxMissed)], words
@@ -133,6 +144,7 @@ type leave struct {
 
 	wasLab, hadCopies bool
 	told              news
+	toldClosure       placement.Closure
 	retryAt           peer.Time
 }
 
@@ -142,6 +154,7 @@ const (
 	nothing news = iota
 	hasCopies
 	hasNone
+	hasHours // and no copies, so that no partner knows them
 )
 
 // IsEmpty reports whether this machine is known to have no copy.
@@ -152,7 +165,7 @@ func (s *Service) IsEmpty() bool {
 // HasLeft reports whether other keepers know that this node is empty.
 func (l *leave) HasLeft() bool { return l.told == hasNone }
 
-// GiveWord tells them so once it is neither a lab machine nor a keeper. A laptop also tells them while it has copies.
+// GiveWord tells them so once it is neither a lab machine nor a keeper. A laptop also tells them while it has copies, and a lab its hours while it has none.
 func (s *Service) GiveWord(now peer.Time, isEmpty bool) {
 	role, due := s.Role.Current(), nothing
 	s.wasLab = s.wasLab || role.Stable || s.Role.Draining || s.Role.Stable && !isEmpty
@@ -161,8 +174,11 @@ func (s *Service) GiveWord(now peer.Time, isEmpty bool) {
 		due, s.hadCopies = hasCopies, true
 	case (s.wasLab || s.hadCopies) && isEmpty && !role.Stable && !role.Keeper:
 		due = hasNone
+	case role.Stable && role.Keeper && s.Role.Closure.Until != 0 && s.Inventory.Len() == 0:
+		due = hasHours
 	}
-	if s.told != due || due == hasCopies && now >= s.retryAt+wordPeriod {
+	isOld := due != hasNone && now >= s.retryAt+wordPeriod || due == hasHours && s.toldClosure != s.Role.Closure
+	if s.toldClosure = s.Role.Closure; s.told != due || isOld {
 		s.told = nothing
 	}
 	if s.told == due || now < s.retryAt {
@@ -176,13 +192,16 @@ func (s *Service) GiveWord(now peer.Time, isEmpty bool) {
 	for _, k := range keepers {
 		told = append(told, k.Contact)
 	}
-	taken := false
+	taken, q := false, inquiry{leaves: due == hasNone, isLaptop: !s.wasLab}
+	if due == hasHours {
+		q.told = s.Role.Closure
+	}
 	tell := func(now peer.Time, whom []peer.Contact, done func(peer.Time)) {
 		one := rpc.Countdown(now, len(whom), done)
 		for _, to := range whom {
-			rpc.Call(s.Calls, now, to, rpc.Tally, inquiry{leaves: due == hasNone, isLaptop: !s.wasLab}, func(now peer.Time, m statement, reply rpc.Reply) {
+			rpc.Call(s.Calls, now, to, rpc.Tally, q, func(now peer.Time, m statement, reply rpc.Reply) {
 				s.Calls.Wasted(now, reply.Cost)
-				taken = taken || reply.OK
+				taken = taken || reply.OK && !m.refused
 				for _, k := range m.fellows {
 					if len(told) < maxMissed && !slices.Contains(told, k) {
 						told, others = append(told, k), append(others, k)
