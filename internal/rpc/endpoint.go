@@ -41,6 +41,7 @@ type Endpoint struct {
 	number   uint32
 	open     map[uint32]*outgoing
 	served   served
+	slow     slowPeers
 	bytes    [classes]int64
 	upkeep   [kinds]int64 // the part of bytes[Maintenance] that each kind has taken
 	handling Kind         // of the frame that is being received, or Query
@@ -49,7 +50,7 @@ type Endpoint struct {
 // NewEndpoint returns one that answers nothing until it is told to Handle something.
 func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{
-		Config: config, handling: Query, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{},
+		Config: config, handling: Query, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{}, slow: slowPeers{},
 		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}},
 	}
 }
@@ -235,6 +236,8 @@ func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.D
 	switch {
 	case rules[c.kind].patient:
 		return 9 * time.Second / patience
+	case e.isSlow(now, c):
+		return slowWait
 	case c.near > 0 && c.unanswered == 1 && c.heard: // it waits for another campus
 		return min(max(c.near/2, 2*(now-c.began)), 2*firstWait)
 	case c.near > 0 && c.unanswered == 2:
@@ -303,6 +306,9 @@ func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
 	// Most hops of a lookup are idle laptops, which would hide the keepers' lag.
 	if (behind || known && !c.heard) && from.MayStore && from.ID != e.Self.ID && f.of == 1 && !rules[f.kind].prompt {
 		e.Peers.lag.noteKeeper(now, from.ID, f.lag)
+	}
+	if rules[f.kind].class == Maintenance && !behind && (!known || !c.heard) {
+		e.slow.note(now, from.ID, !known || now-c.began > firstWait+2*laterWait)
 	}
 	if behind || !known {
 		e.count(now, f.kind, from.Cost)

@@ -81,6 +81,8 @@ type rule struct {
 	// A member that may only read can ask, look up, and offer a body that it has read, and change nothing.
 	mayAsk, mayAnswer func(peer.Identity) bool
 	class             Class
+	// lenient calls wait longer for a peer that is known to be slow, since nobody else can answer for it: see slow.go.
+	lenient bool
 	// work is how long the callee may be at work with no progress to show. Zero is for one that answers at once.
 	work time.Duration
 	// progresses is set if the callee's Progress is believed.
@@ -145,7 +147,7 @@ var rules = [kinds]rule{
 	Roll:    {mayAsk: anybody, mayAnswer: keeper},
 	Health:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
 	Tally:   {mayAsk: keeper, mayAnswer: keeper, work: brief},
-	Losses:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
+	Losses:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping, lenient: true},
 	Stop:    {mayAsk: anybody, mayAnswer: anybody, work: sweeping},
 	Muster:  {mayAsk: keeper, mayAnswer: keeper},
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
@@ -164,18 +166,18 @@ var rules = [kinds]rule{
 	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true, vital: true},
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
-	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Post:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance},
-	Poster:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance},
-	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, lenient: true},
+	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, lenient: true},
+	Post:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, lenient: true},
+	Poster:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, lenient: true},
+	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, lenient: true},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, vital: true},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Statement: {mayAsk: anybody, mayAnswer: keeper, work: sweeping, patient: true},
 	Attend:    {mayAsk: keeper, mayAnswer: anybody, patient: true},
-	CallUp:    {mayAsk: keeper, mayAnswer: anybody, class: Maintenance, work: sweeping},
-	Bring:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: long},
-	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief},
+	CallUp:    {mayAsk: keeper, mayAnswer: anybody, class: Maintenance, work: sweeping, lenient: true},
+	Bring:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: long, lenient: true},
+	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief, lenient: true},
 }

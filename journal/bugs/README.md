@@ -20,6 +20,7 @@
 - [A cut-off campus missed copies that its labs had](a-cut-off-campus-missed-its-own-copies.md)
 - [A cut passed for a restart, and was asked about twice](a-cut-passed-for-a-restart.md)
 - [A damaged inode stopped a node](a-damaged-inode-stopped-a-node.md)
+- [A dead campus without copies counted as closed](a-dead-campus-counted-as-closed.md)
 - [One dead lab slowed every read by name](a-dead-lab-slowed-reads-by-name.md)
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
@@ -444,6 +445,7 @@
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
+- [Two labs on slow links held up the others (open beyond 3.5 s)](two-slow-labs-held-up-the-others.md)
 - [Two storms that failed with no wrong answer](two-storms-traced.md)
 - [Two storms ended without their 404s](two-storms-without-404s.md)
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)

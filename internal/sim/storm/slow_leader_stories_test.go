@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -34,5 +35,42 @@ func rebootBeside(t *testing.T, trouble func(*whole.Machine)) {
 		trouble(s.Machines[8])
 		s.Run(30 * time.Second)
 		s.rebootInTurn(s.Machines[3:6], serviceTime)
+	})
+}
+
+// Of nine, they and a lab that has rebooted are a quorum. They are neighbours, so one is the other's deputy.
+func TestTwoLabsOnSlowLinksHoldUpNoOtherLab(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(*storm, *whole.Machine){
+		"reboot": func(s *storm, m *whole.Machine) { s.rebootInTurn([]*whole.Machine{m}, serviceTime) },
+		"drain": func(s *storm, m *whole.Machine) {
+			m.Process.Drain()
+			s.demand(DrainEnds, s.Await(2*serviceTime, func() error {
+				if !m.Process.Storage.Released() {
+					return errors.New("its votes are still needed")
+				}
+				return nil
+			}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+				s.mustPut(s.Machines, 20)
+				labs := s.Keepers()
+				labs[0].Lag, labs[1].Lag = time.Second, time.Second
+				s.Run(30 * time.Second)
+				play(s, labs[5])
+			})
+		})
+	}
+}
+
+// See journal/bugs/two-slow-labs-held-up-the-others.md.
+func TestTwoLabsOnTheSlowestLinksCostNoVouch(t *testing.T) {
+	known.Issue(t, "has no votes")
+	campuses(t, []int{9}, func(t *testing.T, s *storm) {
+		labs := s.Keepers()
+		labs[0].Lag, labs[1].Lag = 2500*time.Millisecond, 2500*time.Millisecond
+		s.rebootInTurn(labs[2:], serviceTime)
 	})
 }

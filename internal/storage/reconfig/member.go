@@ -44,7 +44,7 @@ type spoken struct {
 	quiet  time.Duration // how long the leader may now say nothing
 	called bool          // by the leader
 	met    bool          // a leader has called this run, or answered it
-	missed bool          // the leader left this report unanswered, so a drain's next goes to its deputy
+	missed bool          // the leader left this report unanswered, so a drain's next goes to a deputy
 
 	span partition.Span // that they spoke of
 	keys uint32         // that this node had there
@@ -165,7 +165,8 @@ func (m *member) report(now peer.Time) {
 		span.Last = runs[min(len(runs), maxReported)-1].Last
 		mine, last := m.compose(span, nil), m.spoken.At(first)
 		if last.missed && len(found.Keepers) > 1 && m.Role.Draining {
-			leader = leaderOf(slices.DeleteFunc(slices.Clone(found.Keepers), func(k peer.Info) bool { return k.ID == leader.ID }))
+			deputies := slices.DeleteFunc(slices.Clone(found.Keepers), func(k peer.Info) bool { return k.ID == leader.ID })
+			leader = leaderOf(deputies[m.Rand.IntN(min(len(deputies), mayLead-1)):]) // the first may be as slow
 		}
 		if last.gap == 0 || last.called { // if the guess is wrong, the next report makes up for it
 			mine = m.compose(span, m.knownTo(leader.ID, span))
