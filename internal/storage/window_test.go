@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
@@ -98,9 +97,8 @@ func TestAPutPassesOverACampusWhoseStoresAllHang(t *testing.T) {
 	}
 }
 
-// The link has no limit, but from the publisher's side a line behind slow round trips looks like one behind a full link.
+// The link has no limit, so the wait in line is a part of a put's ten seconds.
 func TestALineOfSmallPutsBehindSlowRoundTripsIsAnsweredInTime(t *testing.T) {
-	known.Issue(t, "the last is answered after")
 	b, transfers := newBench(), 0
 	b.run(10 * time.Second)
 	for _, h := range b.hosts[1:] {

@@ -179,10 +179,31 @@ func TestBurstsOfSmallPutsAreTakenAtEveryRate(t *testing.T) {
 
 // Each is just too large for the window, and comes in two pieces.
 func TestPutsOfAThirdOfAMegabyteAreTakenAtOneMegabit(t *testing.T) {
-	known.Issue(t, "is refused: .* too slow")
 	for _, a := range putAtOnce(t, 20, 300_000) {
 		if a.Err != nil {
 			t.Errorf("a put is refused: %v", a.Err)
+		}
+	}
+}
+
+// Keepers tell of their progress only every few seconds at these rates.
+func TestBurstsOfLargePutsAreTakenAroundOneMegabit(t *testing.T) {
+	for _, rate := range []int64{90_000, oneMegabit} {
+		for _, size := range []int64{500_000, 1_500_000} {
+			t.Run(fmt.Sprint(size, " at ", rate), func(t *testing.T) {
+				s, publisher := slowPublisher(t, rate)
+				taken := 0
+				for range 12 {
+					publisher.Put(s.NewBlob(size), func(a whole.Answer) {
+						if a.Err == nil {
+							taken++
+						}
+					})
+				}
+				if s.Run(10 * time.Minute); taken < 12 {
+					t.Errorf("%d of 12 puts are taken", taken)
+				}
+			})
 		}
 	}
 }

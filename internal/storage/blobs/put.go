@@ -182,18 +182,19 @@ func (p *put) watch(now peer.Time) {
 	if p.over {
 		return
 	}
-	p.slow = p.slow || p.stores != nil && now-p.began >= budget.Call && p.partway(now) > 0
+	crawls := p.size > chainAbove && p.uplink.crawls(now) && p.uplink.full(now)
+	p.slow = p.slow || p.stores != nil && now-p.began >= budget.Call && (p.partway(now) > 0 || crawls && p.fetching() > 0)
 	if p.crowded && !p.uplink.crowded(now, p) {
 		p.crowded = false
 		if p.stores.Advance(now); p.over {
 			return
 		}
 	}
-	if p.stores == nil || p.size > chainAbove && p.uplink.crawls(now) && p.uplink.full(now) {
+	if p.stores == nil || crawls {
 		p.followLine(now)
 	}
-	if p.stores != nil && p.stores.Flowing() > quickBody {
-		p.until = max(p.until, min(p.stores.Moved(), p.began+p.timeAt(slowestRate))+timeLimit)
+	if p.stores != nil && (p.stores.Flowing() > quickBody || p.slow && p.size > chainAbove) {
+		p.until = max(p.until, min(max(p.moved, p.stores.Moved()), p.began+p.timeAt(slowestRate))+timeLimit)
 	}
 	if deadline := p.deadline(); now >= deadline {
 		p.fail(now)

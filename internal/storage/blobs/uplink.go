@@ -39,9 +39,23 @@ func (u *uplink) taken(now peer.Time) (shares int64) {
 	return shares
 }
 
-// crawls reports whether some body has been flowing for seconds.
+// crawls reports whether some body has been on its way for seconds. Keepers tell of their progress only piece by piece,
+// so on a link that has shown itself slow it is enough that one has asked for the body.
 func (u *uplink) crawls(now peer.Time) bool {
-	return slices.ContainsFunc(u.sending, func(p *put) bool { return now-p.began >= budget.Call && p.partway(now) > 0 })
+	slow := u.carried > 0 && u.carried < firstGuess
+	return slices.ContainsFunc(u.sending, func(p *put) bool {
+		return now-p.began >= budget.Call && (p.partway(now) > 0 || slow && p.fetching() > 0)
+	})
+}
+
+// fetching counts the other keepers that have asked this node for the body, and have yet to answer.
+func (p *put) fetching() (count int) {
+	for _, keeper := range p.stores.Waiting() {
+		if _, lent := p.lentAt[keeper.ID]; lent && keeper.ID != p.Self.ID {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *put) partway(now peer.Time) int { return p.stores.Partway(now, uint64(p.size)) }
@@ -79,12 +93,7 @@ func (u *uplink) crowded(now peer.Time, p *put) bool {
 	if !slices.Contains(u.sending, p) { // the others can have it from a holder
 		return false
 	}
-	fetching := 0
-	for _, keeper := range p.stores.Waiting() {
-		if _, lent := p.lentAt[keeper.ID]; lent && keeper.ID != p.Self.ID {
-			fetching++
-		}
-	}
+	fetching := p.fetching()
 	return (p.partway(now) > 0 || u.crawls(now)) && (fetching > 1 || fetching == 1 && len(u.sending) > 1) && u.full(now)
 }
 

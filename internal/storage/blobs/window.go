@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,12 +17,13 @@ import (
 type window struct {
 	waiting, sending []*put
 	size             int64
-	turns            int       // that have been given
-	quickTurn        int       // the latest of which a keeper has had the body quickly
-	narrowedTurn     int       // the last that was given before it was narrowed
-	movedAt          peer.Time // when a body last arrived, or it was narrowed
-	crawledAt        peer.Time // the same, for one that was slow
-	fullAt           peer.Time // when it was last the link that puts waited for
+	turns            int           // that have been given
+	quickTurn        int           // the latest of which a keeper has had the body quickly
+	narrowedTurn     int           // the last that was given before it was narrowed
+	movedAt          peer.Time     // when a body last arrived, or it was narrowed
+	crawledAt        peer.Time     // the same, for one that was slow
+	fullAt           peer.Time     // when it was last the link that puts waited for
+	quickest         time.Duration // that a body has taken since the link was idle, or zero
 }
 
 // turn is a small put's part in the window.
@@ -64,7 +66,7 @@ func (p *put) unsent() int64 {
 // advance starts the puts that there is room for, and any that is far smaller than all that are being sent.
 func (w *window) advance(now peer.Time) {
 	if w.size == 0 || len(w.sending) == 0 && now-w.movedAt > timeLimit {
-		w.size = firstWindow
+		w.size, w.quickest = firstWindow, 0
 	}
 	for {
 		var unsent, puts int64
@@ -90,7 +92,10 @@ func (w *window) advance(now peer.Time) {
 // stored takes another node's word that it has a body, so long after it asked for it.
 func (w *window) stored(now peer.Time, p *put, took time.Duration) {
 	// mostPuts keeps each body quick on a full link. But not even the first of a put then comes as it would on an idle one.
-	if len(w.waiting) > 0 && (w.isFull(now) || len(w.sending) >= mostPuts && !p.turn.quick && took >= quickBody/3) {
+	// Round trips and syncs delay all bodies alike, and a queue spares the first.
+	w.quickest = min(cmp.Or(w.quickest, took), took)
+	queued := took >= max(quickBody/3, 2*w.quickest)
+	if len(w.waiting) > 0 && (w.isFull(now) || len(w.sending) >= mostPuts && !p.turn.quick && queued) {
 		w.fullAt = now
 	}
 	if w.movedAt = now; took < quickBody {
