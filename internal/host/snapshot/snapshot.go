@@ -3,6 +3,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -63,7 +64,7 @@ func (w *Watch) read(wait bool) (latest Sign, failure error) {
 			case err == syscall.EPIPE || err == syscall.EINTR: // the former says that records have made way for newer ones
 			case size <= 0:
 				failure = cmp.Or(err, io.EOF)
-			default:
+			case bytes.Contains(w.record[:size], []byte("machine fork")): // which spares each start the matching of thousands of records
 				for _, found := range signs.FindAllSubmatch(w.record[:size], -1) {
 					latest = Sign(found[1])
 				}
