@@ -330,6 +330,7 @@
 - [B2 to B5, S7 and T4: how they first showed](open-under-load.md)
 - [Orders never crossed a slow link](orders-never-crossed-a-slow-link.md)
 - [Orders that met a full disk were never saved](orders-that-met-a-full-disk.md)
+- [Outages used up the reserve, and surplus copies stopped puts](outages-used-up-the-reserve.md)
 - [A woken node served its own copy of a blob that was taken down](own-copy-after-a-takedown.md)
 - [The page made a folder of a backslash](page-backslash-became-a-folder.md)
 - [The page blamed unreachable machines for a gap](page-blamed-reach-for-a-gap.md)

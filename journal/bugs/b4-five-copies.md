@@ -51,6 +51,29 @@ A store in two steps only moves that doubt to the second step. Behind a cut betw
 Simulated, on eight seeds: about 95% of the blobs that were put behind a cut had a surplus, and none did 90 s after the heal. A minute after a flood of puts, five seeds had none.
 On the other three the surplus stayed or grew for the four more minutes that were played, on hosts that the usual load keeps 70% busy.
 
-**Still open.** Both marked tests look while the cut or the load lasts. Youth is not saved, so a restart of all of a blob's holders leaves its surplus until a store is 80% full.
-
 **Tests.** `TestTheSurplusOfPutsBehindACutGoesOnceItHeals` and `TestCopiesThatAPutDidNotHearOfLeaveNoSurplus`.
+
+## Why no program can always stop at four
+
+Three things are promised: each holder has three copies in its reach, the copies are on three campuses, and a put succeeds though two keepers die.
+
+1. Let campus A be cut from B, and let C, which reaches both, have one machine. Three campuses need a copy on A and one on B. The holder on A reaches only A and C, so A needs two. So does B. That is five.
+2. Let a put ask three keepers, and hear from one. If the other two are dead, it must ask two more. If they have synced the blob and their answers are late, it sees just the same, and so does the same. That is five.
+
+With four machines on C, four copies could serve the first case, but only if the cut were known before the first three were placed, or copies were then moved. `TestAPutBehindACutBetweenTwoCampusesLeavesFourCopiesAtMost`, which looked while such a cut lasted, is gone.
+
+## Youth was the wrong thing to keep
+
+Youth was lost at a restart, and repair's own surplus was never young. So the check of everything at once still ended with over four copies of about 500 blobs of 1,900.
+
+**Fix.** Any surplus copy is trimmed, which follows from the holders alone (`repair/surplus.go`). Two kinds stay: one that the next night needs, and one beside laptops, once the put's own record has been replaced.
+Trimming goes in passes, at random times and from a random key, twenty seconds after the last machine came or went.
+
+**Wrong guesses** (simulated). To ask only four of the other holders saved bytes, but the rest then did not know of each other, and made one copy in twelve again. And passes that all began at the lowest key foiled each other.
+
+**Cost.** Up to 2 KB/s of upkeep for as long as there is a surplus, if the account has room. A second split costs as much repair as the first.
+
+**Still open.** Trimming comes last in the account. After the storm of that check, other upkeep left it no room for 80 s, and 584 blobs still had a surplus at the count, 140 s after the storm (measured).
+Twelve simulated labs were rid of 2,600 of 3,000 surplus copies five minutes after a heal. And on five seeds of sixteen the overload of `TestAPutInAnOverloadLeavesFourCopiesAtMost` outlasts its flood, so that test stays marked.
+
+**Test.** `TestTheSurplusOfACutGoesThoughAllItsHoldersRestart`.

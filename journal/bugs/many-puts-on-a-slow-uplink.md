@@ -50,7 +50,7 @@ It also timed a body from its put's start. A put that had long found no keepers 
 
 **Test.** `TestPutsOfWhatTheKeepersHaveSayNothingOfTheUplink` fails without the fix.
 
-## Still open: an uplink of 1 Mbit/s
+## An uplink of 1 Mbit/s
 
 Found by an independent check of uploads, on real processes: `git lfs push` of twelve files of 3.9 MB had 98 of 100 puts refused, and gave up ten files. The fix above does not mend it.
 
@@ -75,7 +75,14 @@ Five kinds of burst at eight rates from 125 to 600 KB/s are then all taken in ti
 **Tests.** `TestEightPutsOfFourMegabytesAreTakenAtOneMegabit`, `TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime` and `TestBurstsOfSmallPutsAreTakenAtEveryRate`.
 
 **What is left.** On real processes behind a cable of 1 Mbit/s, measured once each on busy cores and before the rule of the second holder: 120 puts of 30 KB were all taken in 126 s, where seven had been refused in 175 s. But five of eight puts of 1.5 MB were still refused, where seven had been.
-The simulator refuses most large puts at 90 KB/s, and two of twenty of 300 KB at 125. The likely cause is that a put gives up its place before its first piece has been reported. `TestPutsOfAThirdOfAMegabyteAreTakenAtOneMegabit` is expected to fail.
+The simulator refuses most large puts at 90 KB/s, and two of twenty of 300 KB at 125. 
+
+**The cause of that.** Keepers tell of their progress piece by piece. A put that had shown none in three seconds was taken to wait for a hung keeper, so another began beside it, and both then ran out of time.
+Now, on a link that has shown itself slow, a put keeps its place for as long as a keeper that has asked for the body has yet to answer. And its time counts from when any such put last moved.
+
+Simulated, six kinds of burst are all taken from 90 KB/s up, where 33 puts had been refused. At 60 KB/s three kinds still lose puts. On real processes at 1 Mbit/s, by `--upload-limit` and by a shaped cable, eight puts of 1.5 MB
+were all taken within 103 s, of a least possible 96, and twenty of 300 KB within 55, of 48 (measured once each). The cost is that on such a link a hung keeper holds up the line for up to seven seconds.
+`TestPutsOfAThirdOfAMegabyteAreTakenAtOneMegabit` and `TestBurstsOfLargePutsAreTakenAroundOneMegabit` fail without it.
 
 ## Puts were answered late on a fast link
 
@@ -101,4 +108,7 @@ one of 2, one of 4, one of 8, and 14 of 190. The rest were taken as before. No f
 **A bug in the fix.** An independent check put 700 blobs of 5 KB over a cable of 3.2 Mbit/s, 160 or 190 at a time, and 449 and 501 were refused. The limit of 40 puts kept each body quick, so the link never looked full.
 Each put then left the line just in time to send its bodies in vain. Now the link also counts as full if puts wait behind 40 others, and the first body of one takes a second or more. Then 2 and none were refused, as 1 and none had been before the fix (measured once each).
 Without the condition of the 40, the test of lost datagrams failed on 20 seeds of 20. The cost, reckoned: a line behind 40 puts also gets longer than ten seconds where round trips or all syncs take that second, for as long as it moves.
-`TestASteadyStreamOfSmallPutsIsTakenOverAFullUplink` fails without it, and `TestALineOfSmallPutsBehindSlowRoundTripsIsAnsweredInTime`, which shows that cost, is expected to fail.
+`TestASteadyStreamOfSmallPutsIsTakenOverAFullUplink` fails without it.
+
+**That cost is gone.** Round trips and syncs delay all bodies alike, and a queue spares the first. So a body now speaks against the link only if it took twice as long as the quickest of its burst.
+The last puts of a line that needs over nine seconds are then refused in time. `TestALineOfSmallPutsBehindSlowRoundTripsIsAnsweredInTime` shows it.

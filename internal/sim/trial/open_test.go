@@ -294,16 +294,6 @@ func noSurplus(blobs []*whole.Blob) error {
 	return nil
 }
 
-func TestAPutBehindACutBetweenTwoCampusesLeavesFourCopiesAtMost(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, `blobs have five copies or more`)
-	search(t, func(f *fleet) error {
-		f.labs(4, 4, 4)
-		f.Sever(betweenTwoCampuses)
-		return f.surplus(time.Minute, 2)
-	})
-}
-
 // Behind the cut a deletion would only be undone.
 func TestTheSurplusOfPutsBehindACutGoesOnceItHeals(t *testing.T) {
 	t.Parallel()

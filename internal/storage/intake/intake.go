@@ -43,8 +43,8 @@ type Intake struct {
 	Parts
 	// RepairedCopies and RepairedBytes count what has arrived other than for puts.
 	RepairedCopies, RepairedBytes int64
-	// Placed is to be set, and is told of each copy that arrives for a put.
-	Placed func(peer.Time, blob.Key)
+	// Abandoned has the copies whose put was never recorded. Repair takes them out.
+	Abandoned map[blob.Key]bool
 	// These are to be kept up to date: the share of the store's placement.Exposure, and its copies that have no record here.
 	Exposed    float64
 	Unrecorded int
@@ -118,6 +118,8 @@ const (
 	headStart = budget.Refresh / 2
 	// leastFlow earns another head start. It is about 64 KB/s.
 	leastFlow = 2 << 20
+	// maxAbandoned is three minutes of puts at ninety a second. Those beyond it are repaired like acknowledged blobs.
+	maxAbandoned = 1 << 14
 	// putsHeadStart is headStart for a put's, which any publisher can make crawl.
 	putsHeadStart = budget.Call
 )
@@ -129,7 +131,7 @@ var (
 
 // New begins to serve.
 func New(parts Parts) *Intake {
-	n := &Intake{Parts: parts, arriving: map[blob.Key][]*arrival{}, putBy: map[blob.Key]ring.ID{}}
+	n := &Intake{Parts: parts, Abandoned: map[blob.Key]bool{}, arriving: map[blob.Key][]*arrival{}, putBy: map[blob.Key]ring.ID{}}
 	for class := range n.loads {
 		n.loads[class].senders = map[ring.ID]int{}
 	}
@@ -436,9 +438,12 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	if n.Inventory.Add(r.Key); r.Reason == placement.Put {
 		n.Inventory.SetPutting(r.Key, true) // but not for ever: its publisher may go
 		n.putBy[r.Key] = sender
-		n.Placed(now, r.Key)
 		ended := func() bool { return n.putBy[r.Key] != sender }
-		n.Alarms.SetUnless(now+2*budget.Settle, ended, func(peer.Time) { n.endPut(r.Key) })
+		n.Alarms.SetUnless(now+2*budget.Settle, ended, func(peer.Time) {
+			if n.endPut(r.Key); len(n.Abandoned) < maxAbandoned && n.Inventory.Has(r.Key) {
+				n.Abandoned[r.Key] = true
+			}
+		})
 		return
 	}
 	n.RepairedCopies++

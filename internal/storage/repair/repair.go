@@ -2,7 +2,7 @@
 // that have them: one holder of each blob acts, the riskiest blobs first, and waits for no index and no ceiling.
 //
 // A sweep compares what is with what should be, so no lost message or odd order of events can leave work undone.
-// What it finds is done in batches (batch.go), copies are given up in shed.go, and records.go keeps the keys' records true.
+// What it finds is done in batches (batch.go), copies are given up in shed.go and surplus.go, and records.go keeps the keys' records true.
 package repair
 
 import (
@@ -66,7 +66,6 @@ type Repairer struct {
 	waking  bool
 	stores  stores
 	returns returns
-	young   map[blob.Key]*youth
 	freeing int64 // the room of the deletions that are under way
 
 	startAt   peer.Time
@@ -75,9 +74,10 @@ type Repairer struct {
 	sweepAt   peer.Time
 	sweptWith int64 // the room that was in use when the last began
 	retryGap  time.Duration
-	trimmed   int  // the bytes of upkeep that deletions have taken since the last sweep began
-	mistrusts bool // the next sweep is to
-	resets    int  // of the index, that it has seen
+	trimAt    peer.Time // when the next pass may begin
+	trimmed   int       // the bytes of upkeep that the last has taken
+	mistrusts bool      // the next sweep is to
+	resets    int       // of the index, that it has seen
 	scrubber  scrubber
 }
 
@@ -86,7 +86,7 @@ type priority uint8
 
 const (
 	nothing priority = iota
-	// trimming deletes a surplus copy from a store that is crowded, and still takes new ones.
+	// trimming deletes a surplus copy from a store that still takes new ones.
 	trimming
 	// standingIn is for another holder to do. This one does it if that has had its time.
 	standingIn
@@ -157,8 +157,7 @@ func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 
 // New begins to serve.
 func New(parts Parts) *Repairer {
-	r := &Repairer{Parts: parts, working: map[blob.Key]*claim{}, late: map[blob.Key]int{}, stores: stores{}, young: map[blob.Key]*youth{}}
-	r.Intake.Placed = r.markYoung
+	r := &Repairer{Parts: parts, working: map[blob.Key]*claim{}, late: map[blob.Key]int{}, stores: stores{}}
 	r.Log.Attach(&r.scrubber)
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
@@ -177,10 +176,8 @@ func (r *Repairer) review(now peer.Time, key blob.Key) {
 		r.queues[backingUp].Remove(key)
 		r.savedAt = now
 	}
-	if a.priority > relocating && r.mayClaim(key, a.priority) {
+	if (a.priority > relocating || a.priority == trimming) && r.mayClaim(key, a.priority) {
 		r.queues[a.priority].Put(key, keyset.None{})
-	} else if a.priority == trimming {
-		r.trimSoon(now, key)
 	}
 	r.mayBeDown(now, key, a.need.Reason) // every holder asks, or the last to hear of a takedown would find the blob at risk
 }
@@ -200,6 +197,7 @@ func (r *Repairer) Beat(now peer.Time) {
 	}
 	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest
 		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0
+		r.returns.gone = nil // what comes back now has another cause
 	}
 	r.returns.beat(now)
 	r.Inventory.TakeChanged(2*sweepStep, func(key blob.Key, left []ring.ID) {
@@ -216,7 +214,7 @@ func (r *Repairer) Beat(now peer.Time) {
 		if r.Inventory.Has(key) {
 			r.returns.stored(now, key)
 		} else {
-			delete(r.young, key)
+			delete(r.Intake.Abandoned, key)
 		}
 		r.review(now, key)
 	})
@@ -231,7 +229,7 @@ func (r *Repairer) Beat(now peer.Time) {
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
-		r.mistrusts, r.resets, r.trimmed, r.sweptWith = false, r.Index.Resets, 0, used
+		r.mistrusts, r.resets, r.sweptWith = false, r.Index.Resets, used
 		r.stores.forgetIdle(now)
 		r.advanceSweep(now)
 	}
@@ -256,8 +254,8 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 		if a.priority != nothing && r.mayClaim(key, a.priority) {
 			r.queues[a.priority].Put(key, keyset.None{})
 		}
-		if r.mature(now, key, a.copies); a.priority == trimming {
-			r.trimSoon(now, key)
+		if r.Intake.Abandoned[key] && !r.seemsRefused(key) {
+			delete(r.Intake.Abandoned, key)
 		}
 		if a.priority >= routine && a.priority != backingUp { // its copy may be long in coming
 			r.reviewRecord(key, a.copies)
@@ -297,7 +295,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		return a
 	}
 	a.need = placement.NeedOf(a.copies, r.choice)
-	if a.need.Reason >= placement.Urgent && r.young[key] != nil && r.seemsRefused(key) { // it takes neither the turn nor the room of acknowledged blobs
+	if a.need.Reason >= placement.Urgent && r.Intake.Abandoned[key] && r.seemsRefused(key) { // it takes neither the turn nor the room of acknowledged blobs
 		a.need.Reason = placement.Routine
 	}
 	primary := r.isPrimary(key, a) && r.late[key] == 0 // or it stands in for itself, after all other work
@@ -309,9 +307,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		a.priority = backingUp
 	case unwanted && !r.hasSlack():
 		a.priority = shedding
-	case reason == placement.None && unwanted && r.young[key] != nil:
-		a.priority = trimming
-	case reason == placement.None && r.guidanceOf(key, a.copies) == sound:
+	case reason == placement.None && (unwanted && !primary || r.guidanceOf(key, a.copies) == sound):
 		if unwanted {
 			a.priority = trimming
 		}
@@ -339,6 +335,9 @@ func (r *Repairer) work(now peer.Time) {
 	for p := critical; p > nothing && now >= r.startAt && r.keepsPace(now, p.class()); p-- {
 		// The primary has a head start, but cannot renew it for ever by coming and going.
 		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.backUpAt() {
+			continue
+		}
+		if p == trimming && !r.beginPass(now) {
 			continue
 		}
 		queue := &r.queues[p]

@@ -11,18 +11,13 @@ import (
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
-	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
-// A surplus copy is kept until its room is needed, for it makes the next repair free (as in Carbonite). A put's is not: see young.go.
-//
-// To delete one, a holder first marks it as leaving, and then asks the others. Each hashes its own copy, and
+// To delete a copy, a holder first marks it as leaving, and then asks the others. Each hashes its own copy, and
 // vouches only if that is not leaving. Whoever marked last was answered by enough that had not, so no race,
 // cut or stale belief leaves too few. Hashing may take a minute, in which those who answered first may die.
 // So if it was not quick, all who vouched are asked once more.
-//
-// Asking delivers nothing, so it is upkeep, and waits for room in the account unless copies may be waiting for room in the store.
 
 // liveOthers are the copies that could vouch for this node's.
 func liveOthers(copies []placement.Copy) []placement.Copy {
@@ -50,13 +45,20 @@ func (r *Repairer) wouldShed(key blob.Key, copies []placement.Copy) placement.Re
 	}
 	used, limit := r.Bodies.Space()
 	switch fill := placement.Fill(used, limit); {
-	case fill < placement.Crowded && r.young[key] == nil:
+	case fill < placement.Crowded && (len(copies) <= placement.Copies || !r.isSpent(key, copies) && !r.isPressed()):
 	case r.returns.keeping && used <= limit: // nothing comes back to a store that is beyond its limit
 	case len(copies) > placement.Copies && r.needWithout(key, liveOthers(copies)).Reason == placement.None,
 		fill >= placement.Overfull && r.choice.HasRoom():
 		return placement.MakeRoom
 	}
 	return placement.None
+}
+
+// isPressed reports whether copies have eaten into the store's reserve. Its surplus then goes before that of other holders,
+// or each outage would leave the survivors fuller, and the machines that return with room for puts.
+func (r *Repairer) isPressed() bool {
+	used, limit := r.Bodies.Space()
+	return used-r.freeing > limit-r.Intake.Reserve()*7/8 // a reserve varies a little from sweep to sweep
 }
 
 // hasSlack reports whether the store still takes every kind of copy, so that its deletions can wait.
@@ -66,28 +68,6 @@ func (r *Repairer) hasSlack() bool {
 		return role.Weight > 0
 	}
 	return !r.Role.Draining && placement.Fill(r.Bodies.Space()) < placement.Full
-}
-
-// Each of the other holders is asked about a deletion, and then told of it. These are the IP bytes of both, for a call and for each key in it.
-const trimCallBytes, trimKeyBytes = 2 * 200, 2 * len(blob.Key{})
-
-// trimPerSweep leaves as much room for the deletions of partners, which may all begin at the same instant.
-const trimPerSweep = 20_000
-
-// trim is giveUp for a store with slack. What does not fit the account of every holder is left to the next sweep.
-func (b *batch) trim(now peer.Time, key blob.Key, others []placement.Copy) {
-	short := func(c placement.Copy) bool {
-		return !b.Calls.MayMaintain(now, c.Contact, upkeep.Routine, len(others)*(trimCallBytes+trimKeyBytes))
-	}
-	if b.trimmed >= trimPerSweep || slices.ContainsFunc(others, short) || !b.takesTurn(now, key, others) {
-		b.release(now, key)
-		return
-	}
-	calls := len(b.vouches)
-	b.giveUp(now, key, others, placement.Copies)
-	bytes := (len(b.vouches)-calls)*trimCallBytes + len(others)*trimKeyBytes
-	b.trimmed += bytes
-	b.Calls.Wasted(now, bytes)
 }
 
 // A deletion waits for the other holders' word.
@@ -120,16 +100,17 @@ func (b *batch) ask(now peer.Time, d *deletion, others []placement.Copy) {
 
 // A vouchRequest is about copies that the caller would like to do without.
 type vouchRequest struct {
-	keys  keyset.Keys
-	again bool // the callee has just vouched for them, and need not hash them
-	trims bool // the call is upkeep
-	// holders is an optional last field. For each copy that is young, it has the others that the caller knows of.
+	keys   keyset.Keys
+	again  bool // the callee has just vouched for them, and need not hash them
+	trims  bool // the call is upkeep
+	defers bool // a callee that is pressed may delete its own copy instead
+	// holders is an optional last field. For each copy that can wait, it has the others that the caller knows of.
 	holders [][]ring.ID
 }
 
 func (m vouchRequest) Write(w *wire.Writer) {
 	m.keys.Write(w)
-	w.Flags(m.again, m.trims)
+	w.Flags(m.again, m.trims, m.defers)
 	for _, ids := range m.holders {
 		w.Uvarint(uint64(len(ids)))
 		for _, id := range ids {
@@ -140,7 +121,7 @@ func (m vouchRequest) Write(w *wire.Writer) {
 
 func (m *vouchRequest) Read(r *wire.Reader) {
 	m.keys.Read(r)
-	r.Flags(&m.again, &m.trims)
+	r.Flags(&m.again, &m.trims, &m.defers)
 	for m.holders = nil; len(m.holders) < len(m.keys) && r.More(); {
 		ids := make([]ring.ID, r.Count(inventory.MaxOthers))
 		for i := range ids {
@@ -151,10 +132,9 @@ func (m *vouchRequest) Read(r *wire.Reader) {
 }
 
 func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*deletion) {
-	m := vouchRequest{again: deletions[0].asked > deletions[0].began, trims: r.hasSlack()}
-	for i, d := range deletions {
-		if m.keys = append(m.keys, d.key); m.trims && r.young[d.key] != nil {
-			m.holders = append(m.holders, make([][]ring.ID, i-len(m.holders))...)
+	m := vouchRequest{again: deletions[0].asked > deletions[0].began, trims: r.hasSlack(), defers: !r.Role.Draining && !r.isPressed()}
+	for _, d := range deletions {
+		if m.keys = append(m.keys, d.key); m.trims && !m.again {
 			m.holders = append(m.holders, slices.Clone(r.Inventory.Others(d.key)))
 		}
 	}
@@ -237,7 +217,11 @@ func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest,
 		return
 	}
 	var spared keyset.Keys
+	first := m.defers && r.isPressed()
 	for i, key := range m.keys {
+		if first && r.wouldShed(key, r.assess(key).copies) != placement.None {
+			continue
+		}
 		if i >= len(m.holders) || len(m.holders[i]) == 0 || r.agreesOnSurplus(now, from.ID, key, m.holders[i]) {
 			spared = append(spared, key)
 		}
