@@ -52,5 +52,5 @@ Only once that is acknowledged does it leave the request out. After any failure 
 **Tests.** `TestAnObjectThatIsStoredIsNotAskedFor` failed without the fix. `TestAnObjectIsAskedForUnlessItsPutIsAcknowledged` guards the other side.
 
 **On a slow link that still failed.** An independent test of the clients pushed such a clone at 4 Mbit/s, and git called large objects missing. The node read each only once, and took a passing 503 for a reason to ask the client. The first mend tried again as a pull does, 16 times. A second test showed that a client which had all the bytes then waited over 400 s for an object with a part out of reach, where it had taken 20.
-Now each such object is tried once more, alone on the link, and the first that fails again ends that. `TestAPushTriesAStoredObjectTwiceAndThenAsksForIt` has both demands.
+Now each such object that is not proved lost is tried once more, alone on the link, and the first that fails again ends that. `TestAPushTriesAStoredObjectTwiceAndThenAsksForIt` has both demands.
 The tester also measured the download: a second push of 144 MB took 134 s at 5 Mbit/s, where 83ccac27 took 3 s.
