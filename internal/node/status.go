@@ -194,6 +194,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("cloned", "this node's credential is also in use at %v (%d in all): leave this machine as it is, since it keeps the copies, and give the others credentials of their own",
 			clones[:min(len(clones), 3)], len(clones))
 	}
+	if n.core.Storage.Role.Narrow() {
+		add("mtu", "this machine's link drops large packets, so it can send no blob, and its copies do not count: give the link an MTU of 1,280 or more")
+	}
 	if n.config.AlwaysOn && n.core.Overlay.Guest() && !n.core.Overlay.SetAside() {
 		add("unreachable", "others cannot dial this always-on node, so it keeps no copies: open its port in the firewall, or set --advertise")
 	}

@@ -120,7 +120,7 @@ func (n *Node) askAfterNext(now peer.Time) {
 // judgeFiles is outage.Service.JudgeFiles. Files that were put back by hand are otherwise found only at the next audit.
 func (n *Node) judgeFiles(asked peer.Time, done func(peer.Time, outage.Obstacle)) {
 	n.accounting.wantedUntil = asked + longestAccountingGap
-	readable := n.core.Storage.Role.CopiesCount() // a dead disk cannot be listed, and nobody can have put files there
+	readable := !n.core.Storage.Role.Unreadable // a dead disk cannot be listed, and nobody can have put files there
 	go func() {
 		hasStrays := n.folder.isHidden() || readable && n.folder.fs.Do(n.folder.store.CheckIndexed) != nil
 		for over := false; !over && n.stopping.Err() == nil; time.Sleep(wipePoll) {
@@ -146,7 +146,7 @@ func (n *Node) obstacleInFiles(hasStrays bool) outage.Obstacle {
 	}
 	isNews := func(key blob.Key) bool { return !unfound[key] && !n.core.Storage.Inventory.Has(key) }
 	switch {
-	case hasStrays || unreadable > 0 && n.core.Storage.Role.CopiesCount() || slices.ContainsFunc(store.Vanished(), isNews):
+	case hasStrays || unreadable > 0 && !n.core.Storage.Role.Unreadable || slices.ContainsFunc(store.Vanished(), isNews):
 		return outage.Vanished
 	case n.accounting.reading:
 		return outage.Reading

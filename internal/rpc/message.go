@@ -115,6 +115,9 @@ type Raw []byte
 func (m Raw) Write(w *wire.Writer) { w.Raw(m) }
 func (m *Raw) Read(r *wire.Reader) { *m = r.Rest() }
 
+// Padding is a request of upkeep that fills one datagram.
+func Padding() Raw { return make(Raw, partSize-termsSize-processSize) }
+
 // Key is a message of one key.
 type Key blob.Key
 

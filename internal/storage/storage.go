@@ -194,6 +194,9 @@ func (n *Node) beat(now peer.Time) {
 	n.relay.Flush(now)
 	n.Health.GiveWord(now, n.isEmpty())
 	n.Health.CompareLabs(now)
+	if n.Inventory.Len() > 0 || n.Role.Narrow() {
+		n.Role.SoundLink(now, n.partners.LatelyLost() > 0)
+	}
 	if n.Role.CopiesCount() {
 		n.partners.Beat(now)
 		n.repair.Beat(now)

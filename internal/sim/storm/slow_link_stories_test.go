@@ -209,7 +209,6 @@ func TestBurstsOfLargePutsAreTakenAroundOneMegabit(t *testing.T) {
 }
 
 func TestTheCopiesOfALabThatDropsLargePacketsAreReplaced(t *testing.T) {
-	known.Issue(t, "can be read at only")
 	s := story(t, shape{Campuses: 3, AlwaysOn: 1})
 	s.OutAfter = 0 // a dead lab is waited for, as in the program
 	for range 9 {

@@ -31,6 +31,7 @@ type Role struct {
 	draft              draft
 	nights             nights
 	turn               turn
+	sounding           sounding
 	keptAt, reviewedAt peer.Time
 	weighAt            peer.Time // before which its weight only falls to zero, since each change goes to its whole view
 	healthyAt          peer.Time
@@ -78,7 +79,7 @@ func (r *Role) Current() peer.Role { return r.current }
 
 // CopiesCount reports whether this node may tell anybody that it has a copy. Repair, drains and all the operator's tools
 // go by the holder's own answer, so they agree. A node whose copies do not count is to them as one that is switched off.
-func (r *Role) CopiesCount() bool { return !r.Unreadable }
+func (r *Role) CopiesCount() bool { return !r.Unreadable && !r.Narrow() }
 
 // CopiesStay reports whether another copy may be deleted on the strength of this node's, once that has been read.
 func (r *Role) CopiesStay() bool { return r.CopiesCount() && !r.Draining }
@@ -117,7 +118,7 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	r.judgeSparing(now)
 	r.judgeClosing(now)
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest() && !r.Spared()
-	rests := r.Resting || r.Unreadable
+	rests := r.Resting || !r.CopiesCount()
 	wanted := (!rests || r.lastResort()) && (r.Stable || d.needed || d.fillsIn) && !r.HandedOver()
 	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && wanted && r.hasTurn(now), Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {

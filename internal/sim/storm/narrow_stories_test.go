@@ -1,0 +1,51 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+)
+
+func isNarrow(m *whole.Machine) bool { return m.Running() && m.Process.Storage.Role.Narrow() }
+
+// No other lab dies, so only the routine soundings can find it.
+func TestALabCountsItsCopiesOnlyWhileItsLinkPassesLargePackets(t *testing.T) {
+	s := storyOf(t, 1, 0, shape{Size: 9, Campuses: 3, AlwaysOn: 1})
+	blobs := s.stocked(60)
+	lab := blobs[0].Holders()[0]
+	copies := map[*whole.Blob][]*whole.Machine{}
+	for _, b := range blobs {
+		copies[b] = b.Holders()
+	}
+	lab.MTU = 1000
+	s.Run(7 * time.Minute)
+	if narrow := s.Select(isNarrow); len(narrow) != 1 || narrow[0] != lab || lab.Process.Storage.Role.CopiesCount() {
+		t.Errorf("%v drops large packets, and those that say so are %v", lab, narrow)
+	}
+	s.mustPut(s.Select(func(m *whole.Machine) bool { return m != lab }), 20)
+	lab.MTU = 0
+	s.Run(2 * time.Minute)
+	if !lab.Process.Storage.Role.TakesCopies() {
+		t.Error("its link is mended, and it still rests")
+	}
+	for _, b := range blobs {
+		for _, m := range copies[b] {
+			if !m.Stores(b) {
+				t.Errorf("%v has deleted %v", m, b)
+			}
+		}
+	}
+}
+
+func TestChanceLossMakesNoLinkSeemNarrow(t *testing.T) {
+	s := storyOf(t, 1, 0, shape{Size: 9, Campuses: 3, AlwaysOn: 1})
+	s.stocked(60)
+	s.Loss = 0.15
+	for range 30 * 6 {
+		s.Run(10 * time.Second)
+		if narrow := s.Select(isNarrow); len(narrow) > 0 {
+			t.Fatalf("%v seem narrow", narrow)
+		}
+	}
+}
