@@ -2,6 +2,7 @@ package storm
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -105,19 +106,51 @@ func TestThe404sAreBackOnceAKeeperThatStoppedThemIsRevoked(t *testing.T) {
 	s.expectDenials(t)
 }
 
-// The others have just restarted, and have met too few keepers to tell ghosts from members that are cut off.
-func TestAForgeryThatNobodyCouldJudgeEndsWithItsForger(t *testing.T) {
-	known.Issue(t, `absent keys get no 404`)
-	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
-	s.reboot(s.Machines[:5])
-	for range 20 {
-		s.Run(200 * time.Millisecond)
-		for _, victim := range s.Machines[:5] {
+// tellOfGhosts has a rogue tell some keepers of ghosts, so many times.
+func (s *storm) tellOfGhosts(rogue *whole.Machine, victims []*whole.Machine, epoch uint32, times int, gap time.Duration) {
+	for range times {
+		s.Run(gap)
+		for _, victim := range victims {
 			for _, own := range victim.Process.Storage.Role.Ranges() {
-				s.Machines[5].Process.ForgeReport(victim, own.Span, s.Ghosts(1000))
+				rogue.Process.ForgeReport(victim, own.Span, s.Ghosts(epoch))
 			}
 		}
 	}
+}
+
+// The others have just started, and have met too few keepers to tell ghosts from members that are cut off.
+// So many reboots need a vouch, forger or none. Restarts do not.
+func TestAForgeryThatNobodyCouldJudgeEndsWithItsForger(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		keepers, times int
+		epoch          uint32
+		reboots        bool
+	}{{6, 20, 1000, true}, {6, 20, 1000, false}, {6, 300, 1_000_000, true}, {6, 300, 1_000_000, false}, {30, 50, 1_000_000, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := story(t, shape{Size: c.keepers, Campuses: 3, AlwaysOn: 1})
+			honest, rogue := s.Machines[:c.keepers-1], s.Machines[c.keepers-1]
+			if c.reboots {
+				s.reboot(honest)
+			} else {
+				each(honest, (*whole.Machine).Kill, (*whole.Machine).Start)
+			}
+			s.tellOfGhosts(rogue, honest, c.epoch, c.times, 200*time.Millisecond)
+			if s.Expel(rogue); c.reboots {
+				honest[0].Process.Vouch()
+			}
+			s.Run(2 * time.Minute)
+			s.expectDenials(t)
+		})
+	}
+}
+
+// A newcomer has no history to keep to. The rogue is the first to speak to it, and of an epoch that is too high to be outbid.
+func TestAForgeryThatANewcomerTookEndsWithItsForger(t *testing.T) {
+	known.Issue(t, `absent keys get no 404`)
+	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
+	s.addMachines(3)
+	s.tellOfGhosts(s.Machines[5], s.Machines[6:], 1_000_000, 300, 10*time.Millisecond)
 	s.Expel(s.Machines[5])
 	s.Run(2 * time.Minute)
 	s.expectDenials(t)

@@ -26,7 +26,8 @@ import (
 //
 // Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
 // A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
-// or to which no witness opposes a sound one. One that has met too few of them cannot judge, and takes any at all.
+// or to which no witness opposes a sound one. One that has met too few of them cannot judge, and takes any at all,
+// unless it has only just come back (early.go).
 
 const (
 	// Views differ for a while, so any of a list's first few keepers may lead it.
@@ -120,6 +121,7 @@ type rumour struct {
 	needy     bool // this node's own history is not sound
 	contested bool // a witness has a sound one, without the configurations
 	presumes  bool // see judges
+	early     bool // see early.go
 	witnesses []witness
 	needed    int
 
@@ -151,7 +153,7 @@ func (x *exchanger) rumourIn(now peer.Time, theirs *report) *rumour {
 			if (fromHead || theirs.isReply) && x.isAtBirth(now, mine.Value.History) && !hasGap {
 				continue
 			}
-			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member, presumes); r != nil {
+			if r := x.weigh(now, mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member, presumes); r != nil {
 				return r
 			}
 		}
@@ -166,7 +168,7 @@ func (x *exchanger) isAtBirth(now peer.Time, h quorum.History) bool {
 	return x.growth.lately(now, headTime) && size > 0 && size < smallestConfig
 }
 
-func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, presumes bool) *rumour {
+func (x *exchanger) weigh(now peer.Time, had quorum.History, told run, teller quorum.Member, presumes bool) *rumour {
 	merged := had.Merge(told.Value.History)
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
@@ -207,6 +209,9 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member, pr
 	}
 	if placement.Includes(list, teller.ID) && !r.needy {
 		r.needed--
+	}
+	if r.early = x.isTooEarlyFor(now, r); r.early {
+		return r
 	}
 	if len(r.configs) == 0 || len(r.witnesses) < r.needed || r.needy && 3*len(r.present) <= 2*len(list) {
 		if r.configs = nil; !r.gap {
@@ -291,7 +296,7 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			}
 			confirmed := r.confirmedBy(h)
 			r.contested = r.contested || !confirmed && r.isSound(h, x.judges(r, h.Current()))
-			if (confirmed || r.needy && !r.contested) && (!r.gap || h.WrittenOff || h.Rivals(r.had)) {
+			if (confirmed || r.needy && !r.contested && !r.early) && (!r.gap || h.WrittenOff || h.Rivals(r.had)) {
 				r.needed--
 			}
 			ask(now, unasked[1:])

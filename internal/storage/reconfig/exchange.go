@@ -220,6 +220,8 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 			done(now, false)
 		case r == nil:
 			done(now, x.adopt(now, theirs, theirs.runs...))
+		case r.early && len(r.witnesses) < r.needed: // which is not held against the teller
+			done(now, false)
 		case !waited && x.joinInquiry(r, func(now peer.Time) { proceed(now, true) }):
 			waited = true
 		case !x.Budget.Grant(now, from.ID, budget.Rumours, 1):
