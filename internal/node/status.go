@@ -19,6 +19,8 @@ const (
 	joinPatience = 10 * time.Second
 	// lostAfter is fifteen rounds of gossip without a word.
 	lostAfter = 30 * time.Second
+	// shunnedAfter is two rounds, in which a node that the others refuse has yet to miss them.
+	shunnedAfter = 4 * time.Second
 	// clockSlack is well over the few seconds beyond which each first contact costs an extra round trip.
 	clockSlack = 10 * time.Second
 )
@@ -113,7 +115,7 @@ func (n *Node) shunned(now peer.Time) (trouble, bool) {
 		return trouble{"revoked", "the authority has revoked this node: ask the network's operator for a new credential"}, true
 	}
 	link := n.core.Link.Stats()
-	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", link.Refusal)}, n.isLost(now) && link.Refusals > 0
+	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", link.Refusal)}, link.Refusals > 0 && (n.isLost(now) || now-n.heard > shunnedAfter)
 }
 
 // troubles runs inside loop.enter.
@@ -121,7 +123,8 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	add := func(code, format string, args ...any) {
 		found = append(found, trouble{code, fmt.Sprintf(format, args...)})
 	}
-	if why, ok := n.shunned(now); ok {
+	why, isShunned := n.shunned(now) // it is then no judge of the network, which seems to it to be gone
+	if isShunned {
 		found = append(found, why)
 	} else if n.isLost(now) && now-n.started > joinPatience {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
@@ -136,10 +139,10 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if stats.Repair.AtRisk > 0 {
 		add("at-risk", "%d of this node's blobs have too few live copies: repair is at work, and needs machines with room", stats.Repair.AtRisk)
 	}
-	if stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 && len(n.core.Storage.Missing()) > 0 && now-n.started > joinPatience {
+	if !isShunned && stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 && len(n.core.Storage.Missing()) > 0 && now-n.started > joinPatience {
 		add("doubt", "so many machines are missing that absent keys get 503, and puts may too: bring them back, or %s", env.WriteOffAdvice)
 	}
-	if stats.Reconfig.AwaitingVouch > 0 {
+	if !isShunned && stats.Reconfig.AwaitingVouch > 0 {
 		add("vouch", "so many keepers have rebooted at once that absent keys get 503, and puts may too: %s", env.VouchAdvice)
 	}
 	if err := n.run.failure(); err != nil && n.core.Overlay.Self().Keeper {
