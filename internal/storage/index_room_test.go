@@ -49,3 +49,17 @@ func TestKeepersShareRecordsAgainOnceAMemberThatFilledTheirIndexesIsRevoked(t *t
 		t.Error("it takes no record from another keeper")
 	}
 }
+
+// Repair goes on moving copies, and a get must still find them.
+func TestAFullIndexStillLearnsWhereItsBlobsAre(t *testing.T) {
+	h, key := newBench().hosts[0], blob.KeyOf(nil)
+	h.Index.Learn(h.now, 78, budget.Writes, keyindex.Record{Key: key})
+	h.flood(77, budget.Hearsay)
+	moved := keyindex.Record{Key: key, Location: keyindex.NewLocation(2, []ring.ID{1, 2, 3})}
+	if _, ok := h.Index.Learn(h.now, 79, budget.Hearsay, keyindex.Record{Key: blob.KeyOf([]byte("new"))}, moved); ok {
+		t.Error("it claims to have taken a key for which it has no room")
+	}
+	if record, _ := h.Index.Get(key); record != moved {
+		t.Errorf("it still has %v", record.Location)
+	}
+}

@@ -114,24 +114,22 @@ func (x *Index) Sum(arc ring.Arc) keyset.Sum { return x.records.Sum(arc, keyset.
 // Count is how many records there are on an arc.
 func (x *Index) Count(arc ring.Arc) uint32 { return x.records.Count(arc) }
 
-// Learn takes at most keyset.MaxKeys records on a member's word, and returns those that were news. It takes none
-// if there is no room, or if that member's keys have used up its quota: budget.Writes or budget.Hearsay.
+// Learn takes at most keyset.MaxKeys records on a member's word, and returns those that were news. It takes none if that
+// member's keys have used up its quota, budget.Writes or budget.Hearsay, and no new key if there is no room. A new location needs none.
 func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records ...Record) (news Records, ok bool) {
-	if quota == budget.Writes && !x.brought.allows(from, x.size()) {
-		if x.size() < maxRecords && from != x.env.Self.ID {
-			x.env.Budget.Remark(now, from, "it puts too many blobs")
-		}
+	if !x.env.Budget.Grant(now, from, quota, 0) {
 		return nil, false
 	}
-	if quota == budget.Hearsay && x.size() >= maxHearsay || !x.env.Budget.Grant(now, from, quota, 0) {
-		return nil, false
-	}
+	hasRoom := x.hasRoom(now, from, quota)
 	ok, before := true, x.size()
 	for _, r := range records {
 		had, found := x.Get(r.Key)
 		if found {
 			r.Proof = had.Proof
 		} else if r.Key.IsNote() && r.Proof == "" { // a holder's word on where it is, which is not enough
+			continue
+		} else if !hasRoom {
+			ok = false
 			continue
 		} else if ok = x.Genuine(now, from, r); !ok {
 			break

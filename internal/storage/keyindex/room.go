@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
 )
@@ -21,6 +23,18 @@ const (
 
 // size counts a note as many records, for its proof takes room and time.
 func (x *Index) size() int { return x.Len() + 16*len(x.proofs) }
+
+// hasRoom reports whether a member may bring new keys.
+func (x *Index) hasRoom(now peer.Time, from ring.ID, quota budget.Quota) bool {
+	if quota == budget.Hearsay {
+		return x.size() < maxHearsay
+	}
+	allowed := x.brought.allows(from, x.size())
+	if !allowed && x.size() < maxRecords && from != x.env.Self.ID {
+		x.env.Budget.Remark(now, from, "it puts too many blobs")
+	}
+	return allowed
+}
 
 // brought is the size of the records that each publisher has brought.
 type brought map[ring.ID]int
