@@ -18,6 +18,25 @@ func (s smallStore) Space() (used, limit int64) { return int64(len(s.store)), 10
 
 func TestOnePublisherCannotFillTheStores(t *testing.T) {
 	known.Issue(t, "another publisher's put is refused")
+	fillTheStores(t, func(*bench, []blob.Key) {})
+}
+
+// Its blobs were acknowledged, so a revocation alone may delete none.
+func TestPutsWorkAgainOnceThePublisherThatFilledTheStoresIsRevokedAndItsBlobsTakenDown(t *testing.T) {
+	fillTheStores(t, func(b *bench, keys []blob.Key) {
+		for _, h := range b.hosts[1:] {
+			h.Revoke(b.now, b.hosts[0].self.ID, h.env.Wall(b.now))
+			for _, key := range keys {
+				h.Inventory.Ban(key)
+			}
+		}
+		b.switchOff(1)
+		b.run(time.Minute)
+	})
+}
+
+// fillTheStores has the first host put until it is refused, and another put after the operator's remedy.
+func fillTheStores(t *testing.T, remedy func(*bench, []blob.Key)) {
 	b := newBench()
 	for _, h := range b.hosts {
 		h.env.Bodies = smallStore{h}
@@ -28,14 +47,16 @@ func TestOnePublisherCannotFillTheStores(t *testing.T) {
 		b.run(10 * time.Second)
 		return refusal
 	}
-	taken := byte(0)
+	taken, keys := byte(0), []blob.Key(nil)
 	for taken < 250 && put(b.hosts[0], taken) == nil {
-		taken++
+		taken, keys = taken+1, append(keys, blob.KeyOf([]byte{taken}))
 	}
 	if taken < 10 {
 		t.Fatalf("only %d puts were taken", taken)
 	}
-	if err := put(b.hosts[1], 255); err != nil {
+	other := b.hosts[1]
+	remedy(b, keys)
+	if err := put(other, 255); err != nil {
 		t.Error("another publisher's put is refused: ", err)
 	}
 }

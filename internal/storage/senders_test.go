@@ -182,15 +182,19 @@ func (s stalling) Cancel() {
 	s.later(func(now peer.Time) { s.done(now, env.Fetched{Err: context.Canceled}) })
 }
 
-func TestFortyPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) { takeAllPlaces(t, 40, 48) }
+func TestFortyPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) { takeAllPlaces(t, 40, 48, false) }
 
 // Each has one place, so none has more than its share.
 func TestSeventyPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) {
 	known.Issue(t, "finds no place")
-	takeAllPlaces(t, 70, 1)
+	takeAllPlaces(t, 70, 1, false)
 }
 
-func takeAllPlaces(t *testing.T, publishers, putsEach byte) {
+func TestTheirPlacesAreFreeOnceSeventyPublishersAreRevoked(t *testing.T) {
+	takeAllPlaces(t, 70, 1, true)
+}
+
+func takeAllPlaces(t *testing.T, publishers, putsEach byte, revoked bool) {
 	b := newBench()
 	b.run(10 * time.Second)
 	keeper, honest := b.hosts[0], b.hosts[1]
@@ -207,6 +211,12 @@ func takeAllPlaces(t *testing.T, publishers, putsEach byte) {
 		b.run(time.Second / time.Duration(publishers))
 	}
 	keeper.env.Bodies = keeper
+	if revoked {
+		for i := range publishers {
+			keeper.Revoke(b.now, 100+ring.ID(i), keeper.env.Wall(b.now))
+		}
+		b.run(time.Second)
+	}
 	honest.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Store, request())
 	if b.run(time.Second); !keeper.store[request().Key] {
 		t.Error("another publisher's put finds no place")
@@ -222,4 +232,26 @@ type straightTo struct {
 func (s straightTo) Send(now peer.Time, _ peer.Contact, message []byte) int {
 	s.to.env.Calls.Receive(now, s.from, slices.Clone(message))
 	return len(message)
+}
+
+// It has asked for more than it has places for, so the rest wait in line.
+func TestNoRepairOfARevokedKeeperGoesOnOrBegins(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	keeper, rogue := b.hosts[0], b.hosts[4]
+	keeper.env.Bodies = stalling{host: keeper}
+	for batch := range byte(10) {
+		var requests intake.Requests
+		for n := range byte(8) {
+			requests = append(requests, intake.Request{Key: blob.KeyOf([]byte{batch, n}), Size: 1, Reason: placement.Critical, Ticket: []byte{1}})
+		}
+		rogue.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Copy, requests)
+	}
+	if b.run(time.Second); keeper.intake.Idle() {
+		t.Fatal("nothing is on its way")
+	}
+	keeper.Revoke(b.now, rogue.self.ID, keeper.env.Wall(b.now))
+	if b.run(time.Second); !keeper.intake.Idle() {
+		t.Error("it still waits for bodies")
+	}
 }

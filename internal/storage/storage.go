@@ -323,6 +323,7 @@ func (n *Node) CallRoll(now peer.Time, p partition.ID, done func(peer.Time, reco
 func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 	n.partners.Revoke(now, id)
 	n.reconfig.Revoke(id)
+	n.intake.Revoke(now, id)
 	if n.env.Wall(now).Sub(issued) < placement.OutAfter {
 		n.repair.RecordAnew()
 	}

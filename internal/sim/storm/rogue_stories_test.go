@@ -155,3 +155,24 @@ func TestAForgeryThatANewcomerTookEndsWithItsForger(t *testing.T) {
 	s.Run(2 * time.Minute)
 	s.expectDenials(t)
 }
+
+func TestWhateverAKeeperHasDoneEndsWithItsRevocation(t *testing.T) {
+	t.Parallel()
+	for conduct := whole.Honest + 1; conduct < whole.Conducts; conduct++ {
+		t.Run(conduct.String(), func(t *testing.T) {
+			s := story(t, shape{Size: 12, Campuses: 4, AlwaysOn: 1})
+			blobs, honest, rogue := s.stocked(40), s.Machines[:11], s.Machines[11]
+			rogue.Conduct = conduct
+			s.Run(time.Minute)
+			s.Expel(rogue)
+			s.Run(time.Minute)
+			for i, b := range append(blobs, s.mustPut(honest, 20)...) {
+				s.demand(GetsWork, s.answerOf(honest[i%len(honest)].Get, b))
+			}
+			if short := s.shortOfFour(); short > 0 {
+				t.Errorf("%d blobs lack a fourth copy", short)
+			}
+			s.expectDenials(t)
+		})
+	}
+}

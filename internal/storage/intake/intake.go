@@ -400,6 +400,10 @@ func (n *Intake) confirm(now peer.Time, from peer.Identity, r Request, a *arriva
 
 // pull uses the ticket or the body that the sender has sent, if any. Otherwise, or if that fails, it asks every holder.
 func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) {
+	if n.Index.Orders.Revoked[from.ID] { // while its request waited
+		n.finish(now, r.Key, a, NoRight)
+		return
+	}
 	f := n.Fetcher.New(r.Key, r.Purpose())
 	a.fetch = f
 	f.Dry = func(now peer.Time) {
