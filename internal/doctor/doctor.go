@@ -61,7 +61,7 @@ const (
 // concerns maps a node's troubles to the checks that they overrule.
 var concerns = map[string]string{
 	"refused": "credential", "cloned": "credential", "rights": "credential", "unrenewed": "credential", "clock": "clock", "disk": "disk", "full": "disk",
-	"unreachable": "reachability", "alone": "ring", "unfounded": "ring", "doubt": "quorum", "vouch": "reboots",
+	"unreachable": "reachability", "mtu": "reachability", "alone": "ring", "unfounded": "ring", "doubt": "quorum", "vouch": "reboots",
 }
 
 // Examine runs every check.

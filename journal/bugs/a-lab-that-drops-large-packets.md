@@ -1,4 +1,4 @@
-# A lab that drops large packets counts as live (open)
+# A lab that drops large packets counted as live
 
 **Found by** an independent test of repair, on real processes.
 
@@ -6,6 +6,12 @@
 
 **Cause.** A partner is live by its heartbeat alone, which has about 100 bytes. No failed transfer changes that.
 
-**A fix** could have a keeper call a few others with a full datagram now and then, and stop counting its own copies while only small ones are answered. It needs a new message and some upkeep, and has not been tried.
+**Fix.** A holder greets a keeper with a full datagram every five minutes, and every minute while it has lately lost a partner. If that is not answered, and a small greeting is at its first try, it goes on to the next keeper.
+After four such in a row, the last on its own campus, it acts like a node whose disk cannot be read: it rests, its copies do not count, and it has the problem `mtu`. One full datagram that is answered ends that.
 
-**Test.** `TestTheCopiesOfALabThatDropsLargePacketsAreReplaced`, marked.
+The holder judges itself, because for each partner to judge it would cost sixty times the upkeep. The verdict only takes copies out of the count, so it can make nobody delete one.
+A narrow path between two campuses is left alone: it is a split, and both sides would otherwise resign.
+
+**Cost.** About 1.4 KB in five minutes for each holder, sent or received twice over, and no new message. The copies count for up to five minutes more, or about a minute after another holder's death. With only two keepers in view neither can tell whose link it is.
+
+**Tests** (simulated). `TestTheCopiesOfALabThatDropsLargePacketsAreReplaced` and `TestALabCountsItsCopiesOnlyWhileItsLinkPassesLargePackets` fail without the fix. `TestChanceLossMakesNoLinkSeemNarrow` loses 15% of all packets for half an hour.

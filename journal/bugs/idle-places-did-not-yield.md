@@ -14,3 +14,11 @@ A publisher that has under four places, and finds none, takes one from the publi
 **Tests.** `TestHundredsOfReadersCannotKeepASourcesBodiesOpenByDripping` and `TestFortyPublishersCannotTakeAllOfAKeepersPlaces`. Both failed without the fix.
 
 **Cost.** While a holder's spool is short, a repair over a slow link can lose its upload, and must ask again. At a keeper with 64 puts or more under way, one can be stopped, and goes to another keeper. No message or format changes.
+
+## The places outlasted a revocation
+
+Found by reading. Bodies travel outside a member's sessions, so a revocation did not stop those that it was sending. At the slowest pace that a keeper bears, a chunk in two seconds, one body holds its place for over a day.
+A revocation now stops the member's puts and repairs, and those that wait in line do not begin. Its downloads were ended already (`TestARevokedMembersTicketsEnd`).
+`TestTheirPlacesAreFreeOnceSeventyPublishersAreRevoked` and `TestNoRepairOfARevokedKeeperGoesOnOrBegins` fail without the fix. The cost is that a copy which a revoked keeper was truly sending must come from another holder.
+
+Before the revocation, only a quota for each invitation could help. Seventy members with one place each are just what an honest crowd is, and nothing else says that they are one person.

@@ -30,3 +30,26 @@ Three other ways were weighed and not built:
 - *Dropping records that no holder confirms.* A blob whose holders are all cut off or lost looks the same, and must get 503.
 - *A publisher's signature in every record.* That would make the total exact. It triples a record's size, and unsigned records from before it would still have to be taken from any one keeper, which is the same hole.
   It could work for a network that is founded with it, and is the way left to try.
+
+## A full index took no new locations
+
+Found by reading. Once an index was full it refused all that other keepers said, also where a known blob had moved to, which takes no room. Its records then went stale for good.
+Only new keys need room now (`TestAFullIndexStillLearnsWhereItsBlobsAre`, which fails without the fix).
+
+## Why a revocation cannot end it
+
+**A third attempt, which failed.** Each revocation opened half of the free room to keepers' word. That passes the expected failure, and mends five keepers that were all given the same made-up notes.
+Where each was given others, they filled the new room with each other's at once, and still refused 5.8 million times. Every later revocation, of anybody, then halved what was left for puts: from a million records to 229 after twelve (simulated).
+So it would turn 503s for absent keys into a network that takes no puts, and was not kept.
+
+**No rule on room can do better.**
+
+1. A made-up record that an honest keeper has taken is, bit for bit, that of an acknowledged blob whose holders and other recorders are all dead. That key may never get a 404, so neither record may be dropped.
+2. A keeper that takes a partition over, and may then deny keys, must therefore have the records of all the former keepers.
+3. A rogue can give each of 24 keepers other records, as many as each will take. Their union is then up to 24 times what one takes, so 120 million keys, or 3.8 GB.
+4. To take a twenty-fourth as many would leave room for 250,000 records, where a full lab machine has 1.5 million honest ones.
+
+So the union must be bounded where records are made, by a publisher's signature in each and a quota for each publisher, or the index must be on disk.
+
+**Nor does another encoding bring a full index under 300 MB.** The rogue chooses each record's key and four holders, which are 64 random bytes, so six million take 384 MB. Without any holders they take 192 MB, and as much again while the log is rewritten.
+A lower bound would fit: 2.6 million records took 291 MB (measured). But a keeper of the last release may have more than that honestly, and would take no put after its upgrade.

@@ -18,3 +18,4 @@ The last copy of such a blob, at one keeper, is just what the rogue shows. To re
 which is the one that most needs repair. A network that is founded with signatures, and keeps them in the blobs' files, could be strict. That changes the store's format, and is the way left to try.
 
 **Test.** `TestAKeeperCannotHaveABlobStoredThatNoPublisherPut` is expected to fail. Nobody can read such a blob without its key, and no course can name it without a publisher.
+A revocation and a takedown end the harm (`TestABlobThatNobodyPutGoesWithARevocationAndATakedown`, on real processes). A revocation alone may delete nothing, since the blob may be a true one that the rogue only passed on.

@@ -21,12 +21,25 @@ Nor does it stand in for the hand-off of a list's only keepers off one campus, [
 
 **Tests.** In `internal/sim/storm`: `TestARogueLeadersDoubtEndsWithIt`, `TestNoListThatARogueLeaderMakesOutlastsIt`, `TestARogueLeadersListOfDeadKeepersLeavesNoGap`, `TestAForgedHistoryEndsWithItsForger` and `TestAForgedGapDoesNotLastAfterALargeWriteOff`, which fail without the fix.
 
+## A node that had just started
+
+Five of six keepers started together, and the sixth told them of a list of ghosts. They had met too few keepers to judge it, took it, and gave no 404 again.
+Among thirty, six keepers took it for partitions that their first, partial views gave them, and a true vouch was then refused for 23 machines.
+
+**Fix.** For thirty seconds after it has come back with a history, a node takes a list whose members it has neither met nor had in any list only if witnesses confirm it. With too few witnesses it ignores the report, which is always safe.
+A first version asked that only where the node had a history of that very partition, and failed among thirty.
+
+**Cost.** A keeper that returns after most of its fellows were replaced waits until it has met two of them, or for thirty seconds. No message has changed.
+
+**Test.** `TestAForgeryThatNobodyCouldJudgeEndsWithItsForger`, whose five cases all fail without the fix. Its first form was wrong: it rebooted five keepers of six and gave no vouch, so it got no 404 with no forger either.
+It now gives the vouch, and also plays restarts, a minute of forging, an epoch that cannot be outbid, and thirty keepers.
+
 ## What stays open
 
 **Until it is revoked, one keeper can turn 404s into 503s** (`TestOneKeeperCannotStopThe404s`). The test's rogue forges a history in each ballot. A read could leave that ballot out, as a put does.
 But the rogue need only say instead that it has a record of the key. The only honest recorder in reach says the same, after the others' disks were emptied or restored, and the contract excuses no 404 against its word.
 Only records that their publishers had signed would tell the two apart, and none that exists is. To leave one ballot out would stop no rogue that means harm, and could overrule a lone honest one.
-It ends with the revocation (`TestThe404sAreBackOnceAKeeperThatStoppedThemIsRevoked`).
+It ends with the revocation (`TestThe404sAreBackOnceAKeeperThatStoppedThemIsRevoked`), as does each of the simulator's eight kinds of misconduct (`TestWhateverAKeeperHasDoneEndsWithItsRevocation`).
 
-**A node that cannot judge believes a forgery, and is then its second witness** (`TestAForgeryThatNobodyCouldJudgeEndsWithItsForger`). That is a node which has just started, or whose keepers are mostly gone. A rogue that is the only keeper off a campus cannot be outbid either, so its lists may have some ghosts among real members.
+**A node that cannot judge believes a forgery, and is then its second witness** (`TestAForgeryThatANewcomerTookEndsWithItsForger`). That is a node which has no history yet, or whose keepers are mostly gone. A rogue that is the only keeper off a campus cannot be outbid either, so its lists may have some ghosts among real members.
 It may need a stranger's history, and made-up members look just like real ones beyond a cut. To drop a list when its teller is revoked would deny the keys of a true one. It would take signed lists, with a chain of proofs behind each floor.
