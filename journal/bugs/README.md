@@ -56,7 +56,7 @@
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A journal that was cut short passed for sound if its mark was damaged too](a-journal-without-its-mark.md)
 - [A lab named an edition that it knew to be withdrawn](a-lab-named-a-withdrawn-edition.md)
-- [A lab that drops large packets counts as live (open)](a-lab-that-drops-large-packets.md)
+- [A lab that drops large packets counted as live](a-lab-that-drops-large-packets.md)
 - [A lab without its disk said that it was empty](a-lab-without-its-disk-said-it-was-empty.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
@@ -125,6 +125,7 @@
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
 - [A returning node served a taken-down blob (partly open)](a-returning-node-served-a-taken-down-blob.md)
 - [A revoked keeper and a restored campus took puts that the others denied (fixed; open after a write-off)](a-revoked-keeper-and-a-restored-campus.md)
+- [A revoked lab advised a write-off](a-revoked-lab-advised-a-write-off.md)
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
@@ -325,6 +326,7 @@
 - [Notes were relayed to keepers that had them](notes-were-relayed-to-keepers-that-had-them.md)
 - [`ok-to-stop` outran a revocation](ok-to-stop-outran-a-revocation.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
+- [One publisher can fill the stores (open)](one-publisher-fills-the-stores.md)
 - [One run as root kept a lab from starting under its own account](one-run-as-root-stopped-a-lab.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
 - [B2 to B5, S7 and T4: how they first showed](open-under-load.md)

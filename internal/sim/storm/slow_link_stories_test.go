@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
