@@ -24,17 +24,20 @@ func TestALabCountsItsCopiesOnlyWhileItsLinkPassesLargePackets(t *testing.T) {
 		t.Errorf("%v drops large packets, and those that say so are %v", lab, narrow)
 	}
 	s.mustPut(s.Select(func(m *whole.Machine) bool { return m != lab }), 20)
-	lab.MTU = 0
-	s.Run(2 * time.Minute)
-	if !lab.Process.Storage.Role.TakesCopies() {
-		t.Error("its link is mended, and it still rests")
-	}
 	for _, b := range blobs {
 		for _, m := range copies[b] {
 			if !m.Stores(b) {
 				t.Errorf("%v has deleted %v", m, b)
 			}
 		}
+	}
+	lab.MTU = 0
+	s.Run(2 * time.Minute)
+	if !lab.Process.Storage.Role.TakesCopies() {
+		t.Error("its link is mended, and it still rests")
+	}
+	if short := s.shortOfFour(); short > 0 { // the spare copies that were made meanwhile may go
+		t.Errorf("%d blobs lack a fourth copy", short)
 	}
 }
 
