@@ -2,27 +2,30 @@ package budget
 
 import "driftwood/internal/peer"
 
-// A Floor is what one line of work on configurations may spend though the ceiling on upkeep has no room. Its zero value is ready.
+// A Floor is what one line of work on configurations may spend though the ceiling on upkeep has no room. What it has spent with room
+// counts too, so a floor adds nothing to a minute that its own work has filled. The zero value is ready.
 type Floor struct{ used peer.Allowance }
 
-// A Width is a floor's bytes a second, and its bytes at once.
-type Width struct{ rate, burst float64 }
+// A Depth is how many bytes a Floor may be drawn ahead.
+type Depth int
 
-var (
-	// Narrow hears from every follower, and begins a change.
-	Narrow = Width{400, 15_000}
-	// Deep obeys a write-off at once, though the deaths that it names have used up the Narrow floor.
-	Deep = Width{400, 60_000}
-	// Wide is a change in every ten seconds or so.
-	Wide = Width{1500, 30_000}
+const (
+	floorRate = 1500 // bytes a second: a change in every ten seconds or so
+	// Deep hears from every follower, and pays for a change.
+	Deep Depth = 30_000
+	// Deepest obeys a write-off at once, though the deaths that it names have cost a change. No more is remembered.
+	Deepest Depth = 90_000
 )
 
-// Draw reports whether any of the floor is left, and then takes the bytes from it.
-func (f *Floor) Draw(now peer.Time, w Width, bytes int) bool {
-	f.used.Rate, f.used.Burst = w.rate, w.burst
-	lasts := f.used.Allows(now)
-	if lasts {
+// Lasts reports whether any is left of a depth.
+func (f *Floor) Lasts(now peer.Time, d Depth) bool {
+	f.used.Rate, f.used.Burst = floorRate, float64(d)
+	return f.used.Allows(now)
+}
+
+// Spend takes what some work will cost.
+func (f *Floor) Spend(now peer.Time, bytes int) {
+	if f.Lasts(now, Deepest) {
 		f.used.Spend(now, bytes)
 	}
-	return lasts
 }

@@ -1,6 +1,8 @@
 package reconfig
 
 import (
+	"slices"
+
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
@@ -24,54 +26,74 @@ type shortfall struct {
 type demand struct {
 	priority upkeep.Priority
 	bytes    int
-	spare    int     // that it also leaves, unless it is vital
-	callee   ring.ID // who must have room too, if any
+	spare    int       // that it also leaves, unless it is vital
+	callee   ring.ID   // who must have room too, if any
+	movedAt  peer.Time // when its list last changed
+	harmless bool      // no puts, 404s or votes are known to wait for it
 }
 
 func (x *exchanger) hasRoom(now peer.Time, d demand, p upkeep.Priority) bool {
-	if p == upkeep.Vital {
-		p, d.spare = upkeep.Holders, 0
+	switch {
+	case p > upkeep.Vital:
+		return x.Ceiling.Fits(now, p, d.bytes+d.spare) && x.Ceiling.Welcomes(now, d.callee, p)
+	case x.isStarting(now):
+		return x.Ceiling.Fits(now, upkeep.Holders, d.bytes) && x.Ceiling.Welcomes(now, d.callee, upkeep.Holders)
 	}
-	return x.Ceiling.Fits(now, p, d.bytes+d.spare) && x.Ceiling.Welcomes(now, d.callee, p)
+	return x.Ceiling.MayOverdraw(now, d.bytes) && x.Ceiling.Welcomes(now, d.callee, upkeep.Holders)
 }
 
-// grant reports whether work that will then begin has room, at its own priority or at the one that its wait has earned.
+// isStarting reports whether the node's gossip is that of its start, which is about to end, and so needs no reserve.
+func (x *exchanger) isStarting(now peer.Time) bool { return now-x.StartedAt < 3*budget.Settle }
+
+// grant reports whether work may begin, which it then must.
 func (x *exchanger) grant(now peer.Time, s *shortfall, d demand) bool {
-	if x.hasRoom(now, d, d.priority) {
-		return true
+	granted := x.hasRoom(now, d, d.priority) || x.hasEarned(now, s, d)
+	if granted {
+		s.floor.Spend(now, d.bytes)
 	}
+	return granted
+}
+
+// hasEarned is asked by work that has found no room, and reports whether it has waited long enough to take others', or its floor.
+func (x *exchanger) hasEarned(now peer.Time, s *shortfall, d demand) bool {
 	if s.lastAt == 0 || now-s.lastAt > budget.Settle {
 		s.since = now
 	}
 	s.lastAt = now
 	switch waited := now - s.since; {
 	case d.priority <= upkeep.Puts && x.orderedAt != 0 && now-x.orderedAt < budget.Refresh:
-		return s.floor.Draw(now, budget.Deep, d.bytes)
+		return s.floor.Lasts(now, budget.Deepest)
 	case d.priority == upkeep.Vital && x.loopSeenAt != 0 && now-x.loopSeenAt < 2*budget.Settle: // the loop takes all the room, and others' reboots would add up to a gap
-		return s.floor.Draw(now, budget.Wide, d.bytes)
+		return s.floor.Lasts(now, budget.Deep)
 	case d.priority == upkeep.Routine:
 		return waited >= 4*budget.Settle && x.hasRoom(now, d, upkeep.Puts)
 	case d.priority == upkeep.Absence && waited < 2*budget.Settle:
 		return waited >= budget.Settle && x.hasRoom(now, d, upkeep.Puts)
-	case waited >= budget.Call && x.hasRoom(now, d, upkeep.Vital):
-		return true
-	case waited >= 3*budget.Settle:
-		return s.floor.Draw(now, budget.Wide, d.bytes)
 	default:
-		return waited >= budget.Settle && s.floor.Draw(now, budget.Narrow, d.bytes)
+		isDue := !d.harmless && min(waited, now-d.movedAt) >= 2*budget.Settle || waited >= budget.Refresh // the 40 rounds begin anew with each move
+		return waited >= budget.Call && x.hasRoom(now, d, upkeep.Vital) || isDue && s.floor.Lasts(now, budget.Deep)
 	}
 }
 
+func (l *leader) claimRoom(now peer.Time, d demand) bool {
+	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
+	d.movedAt, d.harmless = l.movedAt, d.priority != upkeep.Vital && l.refusing+l.doubting == 0 && !unheard
+	return l.grant(now, &l.shortfall, d)
+}
+
 func (l *leader) mayCall(now peer.Time, f *follower) bool {
-	return now < l.busyUntil && !f.silent || l.grant(now, &l.shortfall, demand{priority: l.priorityFor(f), bytes: exchangeBytes, callee: f.ID})
+	return now < l.busyUntil && !f.silent || l.claimRoom(now, demand{priority: l.priorityFor(f), bytes: exchangeBytes, callee: f.ID})
 }
 
 // mayChange prices two or three exchanges with each follower. The node's other lists change with this one, and cost it as much again.
 func (l *leader) mayChange(now peer.Time) bool {
 	own := len(l.followers) * exchangeBytes * 5 / 2
-	return l.grant(now, &l.shortfall, demand{priority: l.priority, bytes: own, spare: len(l.leaders) * own})
+	if now-l.member.learntAt < budget.Call { // while puts flow, most exchanges bring on a pull
+		own *= 2
+	}
+	return l.claimRoom(now, demand{priority: l.priority, bytes: own, spare: len(l.leaders) * own})
 }
 
 func (m *member) mayReport(now peer.Time, p upkeep.Priority) bool {
-	return m.grant(now, &m.shortfall, demand{priority: p, bytes: exchangeBytes + budget.LookupBytes})
+	return m.grant(now, &m.shortfall, demand{priority: p, bytes: exchangeBytes + budget.LookupBytes, movedAt: m.movedAt})
 }
