@@ -412,9 +412,6 @@ func (l *leader) contact(now peer.Time, f *follower) {
 		l.call(now, f)
 		return
 	}
-	if l.Directory.NeedsLookup(now, f.ID) {
-		l.Calls.Wasted(now, budget.LookupBytes)
-	}
 	missedAt := l.Directory.MissedAt(now, f.ID)
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if !found {

@@ -153,9 +153,6 @@ func (m *member) report(now peer.Time) {
 	m.locating = true
 	take := func(now peer.Time, found directory.Located) {
 		m.locating = false
-		if !found.FirstHand && !found.Recalled {
-			m.Calls.Wasted(now, budget.LookupBytes)
-		}
 		if len(found.Keepers) == 0 {
 			m.lookAt = now + budget.Call
 			return

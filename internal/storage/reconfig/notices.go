@@ -57,15 +57,13 @@ func (m *member) advertise(now peer.Time) {
 	if !due || m.Rand.IntN(len(members)) >= posters {
 		return
 	}
-	m.Directory.Locate(now, sample, func(now peer.Time, found directory.Located) {
-		if !found.FirstHand {
-			m.Calls.Wasted(now, budget.LookupBytes)
-		}
+	take := func(now peer.Time, found directory.Located) {
 		listed := slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool { return !placement.Includes(found.Keepers, m.ID) })
 		if len(listed) < quorum.MinMembers {
 			m.Directory.Post(now, spans)
 		}
-	})
+	}
+	m.Ceiling.Bill(func() { m.Directory.Locate(now, sample, take) })
 }
 
 // leftBehind joins two such spans if this node has the history of all between them, which will do for any leader there.
