@@ -59,7 +59,7 @@ var shortfalls = map[string][]shortfall{
 	"upkeep":          {upkeepOver(assembled)},
 	"crowd":           {upkeepOver(assembled)},
 	"quiet":           {upkeepOver(assembled)},
-	"days":            {upkeepOver(assembled.and(bounds{"the first evening": 5800, "the second evening": 5800}))},
+	"days":            {upkeepOver(assembled)},
 	"full-index":      {upkeepOver(assembled)},
 	"boot":            {upkeepOver(bounds{"cold start": 6900})},
 	"rush":            {upkeepOver(bounds{"cold start": 7400})},
