@@ -8,6 +8,7 @@
 - [A blank line in a list took a whole course down](a-blank-line-took-a-course-down.md)
 - [The page publishes what a linked ignore file lists (open)](a-browser-hides-a-linked-ignore-file.md)
 - [Some gets of a burst on a slow link were refused](a-burst-on-a-slow-link-is-refused.md)
+- [A whole campus began its roster with its one keeper](a-campus-began-with-its-one-keeper.md)
 - [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
 - [One campus's firewall made guests of the others' labs](a-campus-whose-probes-cannot-get-out.md)
 - [Thirty downloads of one zip deadlocked the node](a-class-downloading-a-zip-broke-it.md)

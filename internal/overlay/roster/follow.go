@@ -260,7 +260,9 @@ func (r *Roster) endRequest(now peer.Time, busy bool) {
 	u := &r.upstream
 	u.tries, u.failures = 0, 0
 	if !busy {
-		u.refusals = 0
+		if u.asking == gossip.Compare || !u.comparison.underWay { // a poll is answered even by one that will refuse to compare
+			u.refusals = 0
+		}
 		return
 	}
 	rounds := 1

@@ -184,3 +184,47 @@ func BenchmarkHomes(b *testing.B) {
 		})
 	}
 }
+
+// recorder keeps the latest message.
+type recorder struct{ latest []byte }
+
+func (r *recorder) Send(_ peer.Time, _ peer.Contact, message []byte) int {
+	r.latest = slices.Clone(message)
+	return len(message)
+}
+
+// Everybody knows a campus's first keeper, so all of that campus's newcomers would begin with it.
+func TestTheWayToAnotherCampusLeadsToALaptopFirst(t *testing.T) {
+	const theirs, keeper, laptop = 7, 10, 11
+	r, sent := withLabs(t, 1, rand.New(rand.NewPCG(1, 2))), new(recorder)
+	r.port.Sender, r.known = sent, func() []peer.Info {
+		return []peer.Info{
+			{Contact: peer.Contact{ID: keeper, Addr: someAddr}, Campus: theirs, Role: peer.Role{Keeper: true}},
+			{Contact: peer.Contact{ID: laptop, Addr: someAddr}, Campus: theirs},
+		}
+	}
+	hail := message(gossip.Hail, nil)
+	hail.From.Campus = theirs
+	r.Receive(0, hail)
+	var reply gossip.Message
+	if !r.port.Open(0, peer.Identity{}, sent.latest, &reply) {
+		t.Fatal("it has not answered")
+	}
+	if words := readWords(&reply, hailSize); len(words) != 2 || words[0].ID != laptop || words[1].ID != keeper {
+		t.Errorf("it names %v", words)
+	}
+}
+
+func TestALaptopWhoseComparisonsAreRefusedRestsEverLonger(t *testing.T) {
+	r := withLabs(t, 1, rand.New(rand.NewPCG(1, 2)))
+	r.port.Self.Role, r.upstream.comparison.underWay = peer.Role{}, true
+	for range 4 {
+		r.upstream.asking = gossip.Roster
+		r.endRequest(0, false)
+		r.upstream.asking = gossip.Compare
+		r.endRequest(0, true)
+	}
+	if rest := r.upstream.restUntil; rest < 4*r.port.Round {
+		t.Errorf("after four refusals it rests for %v", rest)
+	}
+}

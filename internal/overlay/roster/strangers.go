@@ -48,13 +48,15 @@ func (r *Roster) Offer(now peer.Time, member peer.Info) {
 // mayBeIsland reports whether the tree is so small that its members might never meet those of another.
 func (r *Roster) mayBeIsland() bool { return r.list.len() < enoughLabs }
 
-// showTheWay answers a hail from another campus with some members of that one.
+// showTheWay answers a hail from another campus with a laptop and a keeper of that one. The laptop comes first, since everybody knows
+// the same few keepers. In a boom those are too few to be named at all.
 func (r *Roster) showTheWay(now peer.Time, m *gossip.Message) {
 	var words []word
-	for _, member := range r.known() {
-		named := word{member.Contact, standIn}
-		if member.Campus == m.From.Campus && member.ID != m.From.ID && len(words) < hailSize && !slices.Contains(words, named) {
-			words = append(words, named)
+	known := r.known()
+	for _, keeper := range []bool{false, true} {
+		i := slices.IndexFunc(known, func(p peer.Info) bool { return p.Campus == m.From.Campus && p.ID != m.From.ID && p.Keeper == keeper })
+		if i >= 0 && !(keeper && r.port.Boom.Lasts(now)) {
+			words = append(words, word{known[i].Contact, standIn})
 		}
 	}
 	if len(words) > 0 && r.takeTurn(now, hailSize) {
