@@ -67,7 +67,7 @@ func (f *Fetch) watch(since peer.Time) {
 			slow: isLate, behind: isLate && !n.fills(n.intake-before, now-since), wasBehind: f.behind && !gains,
 			crawling: rate < crawlRate, intake: intake, intakeBefore: f.intake, measuredAt: now,
 		}
-		n.reach = max(n.reach, f.intake)
+		n.reach = max(n.reach, min(f.intake, f.intakeBefore)) // pieces that have waited for a lost one count in one step
 		f.watch(now)
 		if f.behind || f.crawling {
 			f.Advance(now)
