@@ -9,13 +9,16 @@ import (
 // pace is how a visit's transfer is doing.
 type pace struct {
 	servedAt     peer.Time
-	crawls       int   // steps in a row
-	beforeCrawls int64 // the bytes that it had then
+	waitedAt     peer.Time // when a step last ended in which the node's other gets had bytes
+	crawls       int       // steps in a row
+	beforeCrawls int64     // the bytes that it had then
 }
 
 const (
 	// A transfer crawls if it brings under leastStep bytes in a stepTime, unless it waits for its node's other gets.
 	leastStep, stepTime = 256 << 10, 300 * time.Millisecond
+	// Bytes count in whole blocks, of which the slowest link brings one in blockTime.
+	blockTime = 4 * time.Second
 	// A reader cannot tell a full uplink from a home that drips on purpose. After maxCrawls it leaves one that may only read,
 	// and any other if under leastCrawl bytes have come.
 	maxCrawls, leastCrawl = 10, 32 << 10
@@ -25,7 +28,10 @@ const (
 func (v *Visit) watch(now peer.Time) {
 	had, others := v.fetch.Received(), v.fetch.OthersReceived()
 	v.Alarms.SetUnless(now+stepTime, func() bool { return v.stage == ended }, func(now peer.Time) {
-		waits := !v.wired() && v.fetch.OthersReceived() > others
+		if v.fetch.OthersReceived() > others {
+			v.pace.waitedAt = now
+		}
+		waits := !v.wired() && (v.pace.waitedAt == now || len(v.visits) > 1 && now-v.pace.waitedAt < blockTime)
 		crawling := v.fetch.Received()-had < leastStep && now-v.pace.servedAt >= stepTime && !waits
 		v.watch(now)
 		v.noteStep(crawling)

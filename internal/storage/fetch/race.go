@@ -9,7 +9,10 @@ import (
 )
 
 // raceTime lets a transfer from another campus get up to speed. The race is judged every raceStep, so that a win costs few bytes.
-const raceTime, raceStep = 2 * stepTime, 5 * time.Millisecond
+const raceTime, raceStep = 2 * stepTime, 2 * time.Millisecond
+
+// maxRacers allows for one holder that is slow itself.
+const maxRacers = 2
 
 // A winner brings raceGain times the rate, and raceLead besides, since bytes count in whole pieces.
 const raceGain, raceLead = 1.5, 2 * blob.PieceSize
@@ -30,7 +33,6 @@ func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
 		switch {
 		case won, f.transfer != t, f.Over():
 		case now-began < raceTime:
-			f.reinforce(now)
 			f.n.Alarms.Set(now+raceStep, judge)
 			return
 		default:
@@ -40,6 +42,7 @@ func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
 		done(now, won)
 	}
 	f.racing = true
+	f.reinforce(began)
 	judge(began)
 }
 

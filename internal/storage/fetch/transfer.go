@@ -218,7 +218,7 @@ func (f *Fetch) reinforce(now peer.Time) {
 			smaller = smaller || c.Size < f.Size && asGood(c)
 		case c.afar && f.keepsToCampus(), f.Borrows(c.ID):
 		case c.afar && c.queued && !f.crawling && f.transfer.Received() > 0:
-		case c.spare && len(f.sources) > 0 && !needsMore:
+		case c.spare && len(f.sources) > 0 && !needsMore, f.racing && len(f.sources) == maxRacers:
 		case asGood(c), f.behind, f.crawling, f.late && f.rank(now, c) == engaged:
 			f.sources, f.joinedAt = append(f.sources, c), now
 			f.transfer.Add(c.Source)
