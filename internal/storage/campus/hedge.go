@@ -37,11 +37,13 @@ func (v *Visit) hedge(now peer.Time) {
 }
 
 // isStuck also takes a transfer that brings nothing for none, unless the node's other gets or a former source have done no better.
+// A relay that has begun may pause for as long behind a narrow uplink, so only a race counts against it.
 func (v *Visit) isStuck(now peer.Time) bool {
 	if !v.fetch.Transferring() {
 		return now-v.fetch.Since >= 2*stepTime
 	}
-	return v.fetch.StuckFor(now) >= 2*stepTime && v.hedges == 1 && len(v.bad) == 0
+	pauses := v.fetch.Relayed() && v.fetch.Received() > 0
+	return v.fetch.StuckFor(now) >= 2*stepTime && !pauses && v.hedges == 1 && len(v.bad) == 0
 }
 
 // mayLeave gives a home time to act, and a relay time to change its own source.

@@ -11,6 +11,9 @@ import (
 // raceTime lets a transfer from another campus get up to speed. The race is judged every raceStep, so that a win costs few bytes.
 const raceTime, raceStep = 2 * stepTime, 2 * time.Millisecond
 
+// Behind a narrow uplink a relay pauses for whole steps, and would lose to its own recovery. So it counts for 10 Mbit/s at least.
+const leastRelayed = 10e6 / 8
+
 // maxRacers allows for one holder that is slow itself.
 const maxRacers = 2
 
@@ -27,6 +30,9 @@ func (f *Fetch) MayRace(now peer.Time) bool {
 // The holders go on until DropHolders.
 func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
 	t, had, rate := f.transfer, f.Received(), max(f.intake, f.intakeBefore)
+	if f.Relayed() {
+		rate = max(rate, leastRelayed)
+	}
 	var judge func(peer.Time)
 	judge = func(now peer.Time) {
 		won := float64(f.Received()-had-raceLead) > raceGain*float64(rate)*(now-began).Seconds()
