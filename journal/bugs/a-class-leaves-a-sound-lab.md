@@ -5,7 +5,7 @@
 **Cause.** A get that was behind took a holder's prompt offer as proof that neither the uplink nor its own link was full. But the transport keeps those queues short. Guests and private nodes are no homes, so once they had left the labs, each crossed alone.
 
 **Fix.** No sign tells a slow home from those two, so one reader tries it out. The holders send beside its source for up to 400 ms, and win if the body then comes half as fast again (`fetch/race.go`).
-The home allows one such race for a key in two seconds, and passes a win on to the readers that are behind (`campus/hedge.go`). A home stops fetching for others only after such a loss.
+The home allows one such race for a key in ten seconds, and passes a win on to the readers that are behind (`campus/hedge.go`). A home stops fetching for others only after such a loss.
 This replaces the count of changes, the rule about two relays, and the guess at a node's own link from its finished gets.
 
 | Twelve guests, measured | Before | After |
@@ -16,6 +16,7 @@ This replaces the count of changes, the rule about two relays, and the guess at 
 Twelve members beside a lab of 10 Mbit/s are served within 1.4 s, with up to 1.7 crossings.
 
 **Tried, and not kept.** To end a lost race by beginning the transfer anew cost that reader 250 ms, so the transport now retires a source. A winner had to double the rate at first, which a holder far away failed to do against a home of 25 Mbit/s.
+Behind 8 Mbit/s, the first version still scattered one class in five: a race starved the relay, whose pause passed for a hang, or whose recovery passed for a win. A relay that has begun is now left only after a race, in which it counts for 10 Mbit/s at least.
 Not built: a race by every reader, whose price grows with the class, and one against the next home, which crosses whole even if it loses.
 
 **Cost.** A lost race sends up to 400 ms of the blob across again. A slow home costs a lone reader about 1.1 s in all (measured). A want, a have and an answer gain a flag or verdict that v0.3.0 passes over. Its homes allow no race, so their readers leave only if nothing comes.

@@ -17,8 +17,8 @@ import (
 const (
 	// maxHedges is the parts of a file that are read at once. More gets that are all behind are likely to be in each other's way.
 	maxHedges = 8
-	// raceLife is how long the outcome of a race stands for a hall's other readers.
-	raceLife = 2 * time.Second
+	// A won race stands for a hall's other readers for winLife. A lost one does for longer, since it has held them all up.
+	winLife, lossLife = 2 * time.Second, 10 * time.Second
 )
 
 // hedge is for a get that is behind, or has long had nothing. A holder's prompt offer is then better already.
@@ -63,12 +63,12 @@ func (c *Campus) advise(now peer.Time, h *hall, reader *seat) verdict {
 	switch {
 	case now < h.racedUntil && h.outrun:
 		return leave
-	case now < h.racedUntil:
-		return stay
 	case !slices.ContainsFunc(h.reading, func(s *seat) bool { return s != reader && s.ID != c.Self.ID }):
 		return raceAlone
+	case now < h.racedUntil:
+		return stay
 	}
-	h.racedUntil, h.outrun = now+raceLife, false
+	h.racedUntil, h.outrun = now+lossLife, false
 	return raceForAll
 }
 

@@ -215,7 +215,7 @@ func (c *Campus) serveHave(now peer.Time, from peer.Identity, m have, _ rpc.Resp
 	for _, body := range m.bodies {
 		h := c.halls.of(body.key)
 		if m.outrun {
-			h.outrun, h.racedUntil = true, now+raceLife
+			h.outrun, h.racedUntil = true, now+winLife
 		}
 		if place := h.place(from.ID); m.reading && place >= 0 {
 			h.reading[place].heard = now

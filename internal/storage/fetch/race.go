@@ -11,31 +11,32 @@ import (
 // raceTime lets a transfer from another campus get up to speed. The race is judged every raceStep, so that a win costs few bytes.
 const raceTime, raceStep = 2 * stepTime, 2 * time.Millisecond
 
-// Behind a narrow uplink a relay pauses for whole steps, and would lose to its own recovery. So it counts for 10 Mbit/s at least.
+// Behind a narrow uplink a relay pauses for whole steps, and would lose to its own recovery. So it counts for 10 Mbit/s, and for a step, at least.
 const leastRelayed = 10e6 / 8
 
 // maxRacers allows for one holder that is slow itself.
 const maxRacers = 2
 
 // A winner brings raceGain times the rate, and raceLead besides, since bytes count in whole pieces.
-const raceGain, raceLead = 1.5, 2 * blob.PieceSize
+const raceGain, raceLead = 1.5, blob.PieceSize * 5 / 4
 
 // MayRace reports whether the transfer stays behind, has lost no race, and has enough to go for one to be won.
 func (f *Fetch) MayRace(now peer.Time) bool {
-	return f.staysBehind(now) && !f.lostRace && f.Size-f.Received() > 2*raceLead
+	return f.staysBehind(now) && !f.lostRace && f.Size-f.Received() > 3*raceLead
 }
 
 // Race has the holders whose offers are held back send beside the borrowed sources, and tells whether that has raised the rate.
 // It cannot if the limit is this node's own link or its campus's, and later gets then take that rate for all that there is.
 // The holders go on until DropHolders.
 func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
-	t, had, rate := f.transfer, f.Received(), max(f.intake, f.intakeBefore)
+	t, had, rate := f.transfer, f.Received(), max(f.intake, f.intakeBefore, crawlRate)
+	leastTime := stepTime / 3 // before which no holder's bytes can have made a difference
 	if f.Relayed() {
-		rate = max(rate, leastRelayed)
+		rate, leastTime = max(rate, leastRelayed), stepTime
 	}
 	var judge func(peer.Time)
 	judge = func(now peer.Time) {
-		won := float64(f.Received()-had-raceLead) > raceGain*float64(rate)*(now-began).Seconds()
+		won := float64(f.Received()-had-raceLead) > raceGain*float64(rate)*max(now-began, leastTime).Seconds()
 		switch {
 		case won, f.transfer != t, f.Over():
 		case now-began < raceTime:
