@@ -11,7 +11,8 @@ This replaces the count of changes, the rule about two relays, and the guess at 
 | Twelve guests, measured | Before | After |
 |---|---|---|
 | An uplink of 20 Mbit/s, six lectures | Up to 7.8 crossings, 18 gets refused | Up to 1.2, none refused |
-| Own links of 10 Mbit/s, four lectures | Up to 3.8 crossings | Up to 1.4 |
+| Own links of 10 Mbit/s, four lectures | Up to 3.8 crossings | Up to 1.9, and mostly 1.4 |
+| An uplink of 8 Mbit/s, ten lectures of 2 MiB | Not run | Up to 1.4, none refused |
 
 Twelve members beside a lab of 10 Mbit/s are served within 1.4 s, with up to 1.7 crossings.
 
@@ -19,6 +20,6 @@ Twelve members beside a lab of 10 Mbit/s are served within 1.4 s, with up to 1.7
 Behind 8 Mbit/s, the first version still scattered one class in five: a race starved the relay, whose pause passed for a hang, or whose recovery passed for a win. A relay that has begun is now left only after a race, in which it counts for 10 Mbit/s at least.
 Not built: a race by every reader, whose price grows with the class, and one against the next home, which crosses whole even if it loses.
 
-**Cost.** A lost race sends up to 400 ms of the blob across again. A slow home costs a lone reader about 1.1 s in all (measured). A want, a have and an answer gain a flag or verdict that v0.3.0 passes over. Its homes allow no race, so their readers leave only if nothing comes.
+**Cost.** A lost race sends up to 400 ms of the blob across again. Behind an uplink of 8 Mbit/s it holds the class up for as much as 0.9 s. A slow home costs a lone reader about 1.1 s in all (measured). A want, a have and an answer gain a flag or verdict that v0.3.0 passes over. Its homes allow no race, so their readers leave only if nothing comes.
 
 **Tests.** `TestAClassOfGuestsBehindAFullUplinkStaysWithItsSoundLab`, `TestAClassOnSlowLinksStaysWithItsSoundLab` and `TestALargeClassOnSlowLinksSharesOneFetch`. `TestAFewGuestsLeaveASlowHomeTogether` guards the other side.

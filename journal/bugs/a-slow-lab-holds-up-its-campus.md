@@ -81,13 +81,19 @@ The new rule goes by the promise, and remembers no machine as slow, so it cannot
 
 1. A get is *behind* if it is on course to take over 1.2 s while its node's link has room (`fetch/pace.go`). This replaces the two fixed rates in `fetch`.
 2. One that is behind, or has no transfer after 0.6 s, asks the holders too, and holds their offers back (`campus/hedge.go`).
-3. If it stays so, and half of those offers have met no queue, it leaves its lenders or its home, three times at most.
+3. If it stays so, and half of those offers have met no queue, it leaves its lenders or its home. That [scattered classes](a-class-leaves-a-sound-lab.md), so the holders must now win a race first.
 4. A home whose readers have all left a slow fetch drops it, and fetches for nobody for ten seconds.
 
 Of about 1,660 gets at nodes whose own links were sound, 120 were late or refused before (measured once), and one or two after, in each of three runs as the fix grew.
 
 The slowed nodes' own gets remain. Their links alone make some 125 of 465 late (modelled), and 162 were. Two causes of that excess are mended: a lab that had got used to its rate kept fetching for readers who had left, and a small get from afar starved behind a large one from the campus (6.1 s, now 1.1; simulated).
-The rest is not traced. Puts, repair and lending share those links too.
+A later trace of their transfers showed three more. A slowed lab goes on lending and taking puts and repairs, which left its own gets about half of its link. A small get waits behind a larger one that is nearly due, as is meant. And blocks that had waited for a lost one made a link seem twice as fast, so that its gets tried other sources in vain. Only the last is mended.
+
+| Late gets, of about 2,130 (measured once) | At sound nodes | At slowed nodes | Of those, by their links alone (modelled) |
+|---|---|---|---|
+| Slowed to 10 Mbit/s, with races | 3 | 166 | 123 |
+| Slowed to 25 Mbit/s, before races | 0 | 16 | 11 |
+| The same, with races | 0 | 19 | 12 |
 
 **Tried, and not kept.** A reader whose second home was slow too went straight to the holders. On starved processors a whole class did so, and a blob crossed up to 6.9 times. Now only the one that a home picks crosses.
 To blame the relays along with the home left guests with no home, and 10.7 crossings (simulated). To leave after one slow step, or on an old measure, had readers leave a relay just as it changed its own source.

@@ -15,4 +15,5 @@ Stopping also closed the shelf while the housekeeper could still give it work. I
 
 **Left.** After a longer one a body is still cut short if no other holder is in reach, if the memory for bodies is spent, or if it was asked of `/v1/local/`, which may not use the network. The client sees that by its length.
 Only holding every body in memory before its 200 would prevent it, since the bytes are then nowhere else. But one body of 64 MiB is all the memory for bodies, so one idle reader would shut out every other, which was [H3](h3-clients-fill-memory.md). It is a known issue: `TestABodyWithNoOtherSourceIsWholeOrRefusedThoughItsDiskHangs`.
+A part of memory for such bodies was considered, and not built. It would pass that test's 9 MiB and leave the bug: five idle readers of 64 MiB need more than a node's 300 MB, so a sound node would have to refuse the fifth, or cut one short.
 The system keeps a process until the calls that it has made to a hung disk return.
