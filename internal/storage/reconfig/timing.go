@@ -183,9 +183,7 @@ func (l *leader) waitsForList(now peer.Time) bool {
 	if justBack && l.anyHistory(l.span, lacksMany) { // its view is filling
 		return true
 	}
-	small := func(h quorum.History) bool {
-		return !h.Newest().Open || len(h.Newest().Members) < quorum.BearsTwoCrashes
-	}
+	small := func(h quorum.History) bool { return !h.Newest().Open || len(h.Newest().Members) < smallestConfig }
 	pressing := l.pressed || l.refusing > 0
 	return now < l.stillAt(l.Waits) && !pressing && !l.anyHistory(l.span, small)
 }
