@@ -14,6 +14,8 @@ A get that waits its turn may now also change its source after its first seven s
 
 **Wrong guesses.** To slow the probes of a lone get too let a source drip for ever, and upset the gets beside a split's copies. To excuse a source only while earlier asks were being answered missed those whose asks were dropped.
 
+**A bug in the first fix,** found by an independent test on real processes. When the burst's source died, patience stayed slow for seconds though nothing arrived, and gets at 10 Mbit/s missed their two seconds. It now returns to normal after 250 ms without a datagram (`TestABurstSoonGivesUpASourceThatHasDied`).
+
 **Measured.** On real processes all 40 are served within 24 s, with buffers of 50, 200 and 1,000 ms. The link needs 22.
 
 **Cost.** On a link with a long queue, a dead source is found later while other bodies arrive. No message changes.

@@ -13,8 +13,10 @@ import (
 const (
 	// A burst is more than fewGets at once.
 	fewGets = 4
-	// A crowding up to bearable changes nothing. That is all on a link of some Mbit/s.
+	// A crowding up to bearable changes nothing. That is all on a usual link.
 	bearable = 50 * time.Millisecond
+	// A link that has brought nothing for idleLink is not full.
+	idleLink = 250 * time.Millisecond
 	// slowestLink is in datagrams a second.
 	slowestLink = 50
 	// A get of a burst is starved only once the others have had starvedBy chunks, or all would end together, and late.
@@ -37,7 +39,10 @@ func (r *Reader) noteCrowding(now peer.Time, elapsed time.Duration) {
 		}
 	}
 	r.inBurst, r.crowding = gets > fewGets, max(r.crowding-elapsed/4, 0)
-	if r.inBurst && (r.near.Queues(now) || r.far.Queues(now)) {
+	switch {
+	case now-r.heardAt > idleLink:
+		r.crowding = 0
+	case r.inBurst && r.arrivals > 0 && (r.near.Queues(now) || r.far.Queues(now)):
 		gap := time.Duration(float64(time.Second) / max(r.near.Carried(now)+r.far.Carried(now), slowestLink))
 		r.crowding = max(r.crowding, 2*probeSize*time.Duration(awaited)*gap)
 	}

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,6 +54,31 @@ func TestABurstOfGetsOnASlowLinkIsServedInTurn(t *testing.T) {
 			for _, buffer := range []time.Duration{50 * ms, 200 * ms, time.Second} {
 				burst{gets, buffer, true}.check(t, seed)
 				burst{gets, buffer, false}.check(t, seed)
+			}
+		}
+	}
+}
+
+func TestABurstSoonGivesUpASourceThatHasDied(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []float64{2e6, 10e6, 20e6} {
+		for diesAfter := 200 * ms; diesAfter < 500*ms; diesAfter += 30 * ms {
+			n := newNetwork(1)
+			reader, source := n.add(rate, 0), n.add(lab, ms)
+			reader.down.depth = 200 * ms
+			var gets []*transfer
+			for range 32 {
+				get := reader.get(64 << 10)
+				ticket := source.server.Grant(n.now, blob.Key{}, get.size, reader.contact())
+				reader.reader.AddSource(n.now, get.Fetch, Source{ID: source.contact().ID, Addr: source.addr, Ticket: ticket, Near: true, Patience: 200 * ms})
+				get.add()
+				gets = append(gets, get)
+			}
+			n.runFor(diesAfter)
+			source.gone = true
+			n.runUntil(func() bool { return slices.ContainsFunc(gets, (*transfer).Stalled) })
+			if took := n.now - diesAfter; took > 700*ms {
+				t.Errorf("at %.0f Mbit/s, the first get is given up after %v", rate/1e6, took)
 			}
 		}
 	}

@@ -55,6 +55,7 @@ type Reader struct {
 	fetches    []*Fetch         // by when they are due
 	streams    map[uint32]*stream
 	lastStream uint32 // odd ones come from other campuses, which shows even after they have ended
+	heardAt    peer.Time
 	tickedAt   peer.Time
 	lag        time.Duration // how far behind the socket is being read
 	inBurst    bool

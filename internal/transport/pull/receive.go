@@ -67,7 +67,7 @@ func (r *Reader) receive(now peer.Time, waited time.Duration, datagram []byte, o
 	if !opened {
 		return sample{}, false
 	}
-	s.aliveAt, r.lag = now, waited
+	s.aliveAt, r.heardAt, r.lag = now, now, waited
 	r.arrivals++
 	switch h.kind {
 	case kindData:
