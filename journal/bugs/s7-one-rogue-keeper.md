@@ -28,6 +28,7 @@ Among thirty, six keepers took it for partitions that their first, partial views
 
 **Fix.** For thirty seconds after it has come back with a history, a node takes a list whose members it has neither met nor had in any list only if witnesses confirm it. With too few witnesses it ignores the report, which is always safe.
 A first version asked that only where the node had a history of that very partition, and failed among thirty.
+A second trusted time to bring the witnesses. But after a restart in a calm some keepers do not call, and on one seed in twelve the forgery was taken in the thirty-first second. So a node that is still told of such a list after fifteen seconds calls those that it has not met.
 
 **Cost.** A keeper that returns after most of its fellows were replaced waits until it has met two of them, or for thirty seconds. No message has changed.
 
@@ -43,3 +44,7 @@ It ends with the revocation (`TestThe404sAreBackOnceAKeeperThatStoppedThemIsRevo
 
 **A node that cannot judge believes a forgery, and is then its second witness** (`TestAForgeryThatANewcomerTookEndsWithItsForger`). That is a node which has no history yet, or whose keepers are mostly gone. A rogue that is the only keeper off a campus cannot be outbid either, so its lists may have some ghosts among real members.
 It may need a stranger's history, and made-up members look just like real ones beyond a cut. To drop a list when its teller is revoked would deny the keys of a true one. It would take signed lists, with a chain of proofs behind each floor.
+
+The rule for a node that has just started was tried for newcomers too. It passed that test, and kept the forgery from newcomers among 6 and 20 keepers. Among 30 it did not, since a newcomer's view filling looks like growth, in which its witnesses are as new as itself.
+It was not kept: `TestServiceReturnsSoonAfterEverybodyRestarts` failed on three seeds of three, where it had on one, and `TestAForgedHistoryDoesNoHarm` once. Neither was traced, so it is worth another try.
+Where the others refuse a newcomer's forgery, they go on exchanging reports with it, at up to 23 KB/s (simulated, among nine).

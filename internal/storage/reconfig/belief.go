@@ -211,6 +211,7 @@ func (x *exchanger) weigh(now peer.Time, had quorum.History, told run, teller qu
 		r.needed--
 	}
 	if r.early = x.isTooEarlyFor(now, r); r.early {
+		x.meetAnother(now, r)
 		return r
 	}
 	if len(r.configs) == 0 || len(r.witnesses) < r.needed || r.needy && 3*len(r.present) <= 2*len(list) {

@@ -45,6 +45,7 @@ type exchanger struct {
 	fellows    map[ring.ID]bool          // see fellows.go
 	outbox     map[peer.Contact]*letter  // see pair.go
 	inquiries  []*rumour                 // under way
+	meeting    bool                      // see meetAnother
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// renewed is told when a report on any partition shows that its sender has become another member.
