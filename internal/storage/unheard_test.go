@@ -147,3 +147,18 @@ func TestAnOldWriteOffGivesUpNoMachineThatHasRunSinceThoughTheKeepersAreReplaced
 		t.Error("a blob is lost whose holders are only off")
 	}
 }
+
+// A publisher asks again and again, and calls to the dead earn it no extra work.
+func TestABlobWhoseHoldersAreWrittenOffIsLostHoweverOftenItIsAskedFor(t *testing.T) {
+	key := blob.KeyOf(nil)
+	b, reader, holders := grownBench(key)
+	b.hosts = slices.DeleteFunc(slices.Clone(b.hosts), func(h *host) bool { return slices.Contains(holders, h) })
+	b.writeOff(holders...)
+	b.run(time.Minute)
+	for i := range 100 {
+		got := answerTo(b, func(now peer.Time, done func(peer.Time, blobs.Got)) { reader.Blobs.Get(now, key, done) })
+		if got.Err != env.ErrLost {
+			t.Fatalf("get %d: %v", i+1, got.Err)
+		}
+	}
+}

@@ -122,7 +122,7 @@ func (g *get) tryLikelyHolders(now peer.Time) bool {
 
 // endSecondTry ends a get that has heard from no holder, just like its home.
 func (g *get) endSecondTry(now peer.Time) {
-	unanswered := g.fetch.FirstOffer == 0 && !g.fetch.Denied()
+	unanswered := g.fetch.FirstOffer == 0 && !g.fetch.Denied() && !g.fetch.Disowned()
 	if unanswered && g.phase() == asking && !g.fetch.Expecting() && !g.Peers.Congested(now) {
 		g.fetch.Finish(now, errNoHolder)
 	}
@@ -221,7 +221,7 @@ func (g *get) readOrGiveUp(now peer.Time) {
 	case g.holdersAreSilent() && !g.fetch.Disowned() && (!g.fetch.Missing() || g.visit.Missed()):
 		g.fetch.Finish(now, errNoHolder)
 	case g.searching != undecided && g.lookups > 0: // they may yet bring keepers
-	case g.reads < maxReads && !g.Peers.Congested(now) && g.Peers.Afford(now, readCalls):
+	case g.reads < maxReads && !g.Peers.Congested(now) && (g.reads == 0 && g.fetch.Disowned() || g.Peers.Afford(now, readCalls)): // only a read can show a loss
 		g.reached, g.searching, g.proof = QuorumRead, pausing, nil
 		g.Alarms.SetUnless(now+time.Duration(min(g.reads, 1))*budget.Answer, g.fetch.Over, g.read)
 	case g.searching == undecided:
