@@ -173,6 +173,9 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 		if silent && !rule.public && c.near == 0 { // which goes to an id and an address that any member can have named
 			e.Peers.noteSilence(now, c.to.ID)
 		}
+		if !c.heard && now-c.began >= patience*slowWait && e.isSlow(now, c) {
+			e.slow.giveUp(now, c.to.ID)
+		}
 		e.end(now, c, Reply{Stalled: c.heard && c.unanswered == 0})
 		return
 	}

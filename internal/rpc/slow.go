@@ -21,8 +21,9 @@ const (
 )
 
 type lateness struct {
-	replies int
-	at      peer.Time
+	replies   int
+	at        peer.Time
+	vainUntil peer.Time // a call has waited longer, and still in vain
 }
 
 // slowPeers are those whose last reply to upkeep was late.
@@ -31,7 +32,7 @@ type slowPeers map[ring.ID]lateness
 // isSlow reports whether a call is one that waits longer. A heartbeat is not, for a holder that no client waits for must not count as live.
 func (e *Endpoint) isSlow(now peer.Time, c *outgoing) bool {
 	late := e.slow[c.to.ID]
-	return rules[c.kind].lenient && late.replies >= lateReplies && now-late.at < slowFor && !e.Peers.Congested(now)
+	return rules[c.kind].lenient && late.replies >= lateReplies && now-late.at < slowFor && now >= late.vainUntil && !e.Peers.Congested(now)
 }
 
 func (s slowPeers) note(now peer.Time, id ring.ID, isLate bool) {
@@ -41,6 +42,11 @@ func (s slowPeers) note(now peer.Time, id ring.ID, isLate bool) {
 	if !isLate {
 		delete(s, id)
 	} else if len(s) < maxTroubled {
-		s[id] = lateness{s[id].replies + 1, now}
+		s[id] = lateness{s[id].replies + 1, now, s[id].vainUntil}
 	}
+}
+
+// giveUp is for a peer that is slower still. It is better taken for silent at once than waited for in every round.
+func (s slowPeers) giveUp(now peer.Time, id ring.ID) {
+	s[id] = lateness{s[id].replies, s[id].at, now + slowFor}
 }

@@ -114,6 +114,7 @@
 - [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
+- [A repeated get never said "lost"](a-repeated-get-never-said-lost.md)
 - [A disk that was mounted over another was mishandled](a-replaced-disk-was-called-unmounted.md)
 - [A snapshot that the kernel reported passed for a pause (open for plain accounts)](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)

@@ -8,7 +8,7 @@ A drain also needs a word from each leader or its deputy, and here both were slo
 **Fix.** Their replies do come, after the calls have ended. After three such in a row, the calls that change lists, and those that ask a leader what a lab held, wait 3.6 s for that peer. A drain that misses a leader tries any of its five deputies.
 
 **Tried, and not kept.** Heartbeats waited longer too at first. The slow labs then counted as live holders, which no reader waits for, and a drain kept a third of its copies.
-To wait 6 s made a single lab at round trips of 4 s half work, which was worse than its silence.
+To wait 6 s made a single lab at round trips of 4 s half work, which was worse than its silence. Even to wait 3.6 s for it in vain held up a drain, so after one such call a peer is not waited for in the next two minutes.
 
 **Cost.** A leader can wait 3.6 s for a slow keeper that has just died.
 
