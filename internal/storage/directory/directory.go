@@ -110,7 +110,9 @@ func (d *Directory) Candidates(now peer.Time, p partition.ID, done func(peer.Tim
 		known := len(all)
 		for _, k := range list {
 			if !placement.Includes(all, k.ID) {
-				all, roomy = append(all, k), roomy+min(int(k.Weight), 1)
+				if all = append(all, k); k.Weight > 1 { // at the least weight, what is left may all be kept for third copies
+					roomy++
+				}
 			}
 		}
 		lists++
