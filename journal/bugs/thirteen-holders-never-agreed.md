@@ -12,5 +12,6 @@
 
 **Test.** `TestOverTwelveHoldersAgreeOnWhatTheyShare`.
 
-**A lead, not traced.** With the fix and 300 blobs, the case that found the bug still failed, in its one run. Messages were down to 1,494 B/s at most, but the busiest journal changed by 1,023, 1,292 and 448 B/s in three successive minutes (measured).
-The case allows the third busiest 200 B/s in the last minute. The holders may only have been settling.
+**The journals still grew.** With that fix and 300 blobs, messages were down to 1,500 B/s, but journals changed by up to 1,600 B/s for as long as the case looks (measured).
+Holders that were awake in turns meet each other only afterwards, a pair at a time, and each meeting logged the blob's whole list again. Now a list of over four logs only the holder that it gains, in 43 bytes where it took 210.
+The meetings go on until every list is whole, which the case does not wait for. The test is `TestAHolderAddsLittleToTheLogHoweverManyThereAre`.

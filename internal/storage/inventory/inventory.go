@@ -24,6 +24,8 @@ const (
 	maxChecking = 16
 	// givenUp follows the Entry of a copy that the node let go on purpose. Older programs pass over it.
 	givenUp = 1
+	// added follows one that only adds a holder to those that the log has. Lists of over shortList grow like that.
+	added, shortList = 2, 4
 )
 
 // others are a copy's other holders, as far as this node knows.
@@ -183,7 +185,11 @@ func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) {
 	}
 	v.set(key, list)
 	v.changed.Put(key, nil)
-	v.log.Append(Entry(key, list))
+	if holds && len(list) > shortList {
+		v.log.Append(append(Entry(key, []ring.ID{id}), added))
+	} else {
+		v.log.Append(Entry(key, list))
+	}
 }
 
 // set keeps the digests in step with a copy's other holders.
@@ -367,6 +373,10 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 		}
 		if next == givenUp {
 			told.heeded = loggedAsGivenUp
+		}
+		if next == added { // a page of a later state may have come first
+			had := slices.DeleteFunc(v.Others(key), func(id ring.ID) bool { return slices.Contains(told.others, id) })
+			told.others = append(had[:min(len(had), MaxOthers-len(told.others))], told.others...)
 		}
 		v.copies.Put(key, told)
 		more = next == wal.Holders

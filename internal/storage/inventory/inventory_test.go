@@ -125,3 +125,21 @@ func TestAPageRestoresEveryCopysHolders(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderAddsLittleToTheLogHoweverManyThereAre(t *testing.T) {
+	d, key := new(disk), blob.Key{1}
+	v := d.start(key)
+	for id := range ring.ID(24) {
+		v.Note(key, id+1, true)
+	}
+	v.Note(key, 7, false)
+	v.Note(key, 7, true)
+	last := d.records[len(d.records)-1]
+	if len(last) > 2*len(key) {
+		t.Errorf("one more holder takes %d bytes", len(last))
+	}
+	d.Append(last) // as after a rewrite
+	if got := d.start(key).Others(key); !slices.Equal(got, v.Others(key)) {
+		t.Errorf("a restart finds %v, and not %v", got, v.Others(key))
+	}
+}
