@@ -4,16 +4,17 @@
 
 **How it shows.** Hosts are sized so that the usual load takes 70% of them, and then get nine times that load. Two keepers die. After a minute, 64 to 818 blobs still have two copies (16 seeds).
 
-**No scheduling can pass this test.** On its first seed the hosts have 0.0423 cores, which is 2.54 core-seconds in that minute.
+**It is close to impossible, but that is no proof.** We had claimed that no scheduling could pass, since seed 1 needed 2.62 core-seconds of 2.54. That counted 680 copies. A recount on three seeds found 324 to 440 blobs at two copies.
 
-| Work that no node can leave out | Core-seconds |
+| Work that no node can leave out, on seed 1 | Core-seconds of 2.52 |
 |---|---|
 | 23 idle processes, at 0.5 ms a second | 0.69 |
 | About 109 calls a second, at 0.18 ms even if each is refused | 1.18 |
-| 680 copies, at 1.1 ms for the two ends and the sync | 0.75 |
-| In all, before a single datagram | 2.62 |
+| 440 copies, at 1.1 ms for the two ends and the sync | 0.48 |
+| In all, before a single datagram | 2.35 |
 
-Repair has about 13% of the hosts, of the 26% that the first two rows leave, and a copy costs it about 1.4 ms. To pass, a refusal or a copy must become cheaper.
+That leaves 7% of the hosts, and the ring, the keepers' gossip and the orders take 11%. So to pass, those must nearly stop, and repair must begin at once. It has about 18% from the twentieth second on, and makes a third of its copies in the minute.
+A copy of 1,000 bytes could travel in its request, which would save 0.6 ms of the 1.1. That was not built, since it would help only such tiny blobs.
 
 **What could still be gained.** The first copy comes 20 to 25 s after the deaths, since a lagging node lets a partner miss one heartbeat. That has not been shortened, because live machines would be taken for dead.
 
