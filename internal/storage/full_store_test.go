@@ -153,3 +153,21 @@ func loseTwoLargerDisks(t *testing.T, labs, larger, room int) {
 		t.Errorf("%d of %d blobs have under three copies", blobs.OneCopy+blobs.TwoCopies, len(keys))
 	}
 }
+
+// The record of a blob that was taken down stays, but no store will ever have to take that blob.
+func TestTakedownsLeaveTheirRoomToNewBlobs(t *testing.T) {
+	for labs, least := range map[int]int{4: 90, 5: 85} {
+		t.Run(fmt.Sprint(labs, " labs"), func(t *testing.T) {
+			b := benchOf(labs, 3)
+			each(b.hosts, func(h *host) { h.env.Bodies = smallStore{h} })
+			b.run(time.Minute)
+			for _, key := range b.put(60) {
+				each(b.hosts, func(h *host) { h.Inventory.Ban(key) })
+			}
+			b.run(time.Minute)
+			if taken := len(b.offer(120)); taken < least {
+				t.Errorf("only %d puts were taken", taken)
+			}
+		})
+	}
+}

@@ -45,9 +45,10 @@ type Intake struct {
 	RepairedCopies, RepairedBytes int64
 	// Abandoned has the copies whose put was never recorded. Repair takes them out.
 	Abandoned map[blob.Key]bool
-	// These are to be kept up to date: the share of the store's placement.Exposure, and its copies that have no record here.
-	Exposed    float64
-	Unrecorded int
+	// These are to be kept up to date: the share of the store's placement.Exposure, its copies that have no record here,
+	// and the records of blobs that were taken down.
+	Exposed               float64
+	Unrecorded, TakenDown int
 
 	arriving map[blob.Key][]*arrival
 	putBy    map[blob.Key]ring.ID  // of the copies whose put has yet to end
@@ -275,7 +276,7 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
 func (n *Intake) Reserve() int64 {
 	used, limit := n.Bodies.Space()
 	held := n.Inventory.Len()
-	lacking := used / int64(max(held, 1)) * int64(max(n.Index.Len()-(held-n.Unrecorded), 0))
+	lacking := used / int64(max(held, 1)) * int64(max(n.Index.Len()-n.TakenDown-(held-n.Unrecorded), 0))
 	keepers := max(len(n.Overlay.Keepers().List), 1+n.Partners.NotClosed()) // those that have crashed still count
 	return placement.Reserve(limit, int64(n.Exposed*float64(used)), lacking, keepers)
 }

@@ -345,6 +345,9 @@ func (v *Inventory) Ban(key blob.Key) {
 	}
 }
 
+// Bans yields the blobs that were taken down, in no order.
+func (v *Inventory) Bans() iter.Seq[blob.Key] { return maps.Keys(v.banned) }
+
 // Banned reports whether a blob was taken down.
 func (v *Inventory) Banned(key blob.Key) bool { return v.banned[key] }
 

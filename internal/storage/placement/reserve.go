@@ -37,11 +37,14 @@ func (e *Exposure) Add(copies []Copy, room int64) {
 func (e *Exposure) Share() float64 { return float64(e.worst) / float64(max(e.held, 1)) }
 
 // Reserve is the room that a store keeps: what it has exposed, unless all the blobs that it lacks would take less.
-// Among three keepers there is none, since no crash leaves a machine that could take a third copy.
+// Among three keepers there is none, since no crash leaves a machine that could take a third copy. Among four, two crashes leave none.
 func Reserve(limit, exposed, lacking int64, keepers int) int64 {
-	if keepers <= SafeCopies {
+	slack := limit / 20 // for other losses than two, and since the sizes of the blobs that it lacks are a guess
+	switch {
+	case keepers <= SafeCopies:
 		return 0
+	case keepers == Copies:
+		return slack
 	}
-	slack := limit / 20 // for greater losses than two, and since the sizes of the blobs that it lacks are a guess
 	return max(slack, min(exposed, lacking+slack))
 }

@@ -224,7 +224,7 @@ func (r *Repairer) Beat(now peer.Time) {
 		}
 	}
 	used, limit := r.Bodies.Space()
-	if limit > 0 && used-r.sweptWith > limit/sweepsToFill {
+	if limit > 0 && max(used-r.sweptWith, r.sweptWith-used) > limit/sweepsToFill {
 		r.sweepAt = now
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
@@ -271,7 +271,12 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 	}
 	if len(keys) < sweepStep || s.next == (blob.Key{}) {
 		r.sweep, r.stats.AtRisk, r.stats.Short = nil, s.atRisk, s.short
-		r.Intake.Exposed, r.Intake.Unrecorded = s.exposure.Share(), s.unrecorded
+		r.Intake.Exposed, r.Intake.Unrecorded, r.Intake.TakenDown = s.exposure.Share(), s.unrecorded, 0
+		for key := range r.Inventory.Bans() {
+			if _, recorded := r.Index.Get(key); recorded {
+				r.Intake.TakenDown++
+			}
+		}
 	} else {
 		r.Alarms.Set(now+rest, r.advanceSweep)
 	}
