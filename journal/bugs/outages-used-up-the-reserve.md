@@ -8,9 +8,11 @@ And five labs that were 62% full refused every put after two had been paused for
 **Cause.** An outage has third copies made in the survivors' reserves. Afterwards any holder deleted the surplus, also the labs that had returned, and puts then filled those again.
 Among five labs nobody deleted it, since that began at 80% full and puts stopped at 71%.
 
-**Fix.** Surplus copies now [go however empty the store is](b4-five-copies.md). A store that has eaten into its reserve vouches for no deletion by one that has not, if it can delete its own copy instead.
-Copies that come back after another outage no longer make a store stop deleting. With only the first of these the case held, but four stores still crept up to 93 to 96%, where puts stop at 83 (measured).
+**Fix.** Surplus copies now [go however empty the store is](b4-five-copies.md). A store that is crowded, or has eaten into its reserve, vouches for no deletion by an emptier one, if it can delete its own copy instead.
+A store that had stopped deleting, since its copies came back, begins again when a partner comes or goes. With only the first fix the case held, but four stores still crept up to 93 to 96%, where puts stop at 83 (measured).
 
-**Cost.** A flag in the request, which older programs pass over.
+**A wrong guess.** At first each store said only whether it was into its reserve. But a reserve shrinks while its blobs have five copies, so on one seed in seven a store still reached 96% (simulated).
+
+**Cost.** Six spare bits of the request, which older programs pass over.
 
 **Tests.** `TestOutagesDoNotUseUpTheRoomForThirdCopies` and `TestSurplusCopiesStopNoPutsAmongFiveLabs`.

@@ -197,7 +197,7 @@ func (r *Repairer) Beat(now peer.Time) {
 	}
 	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest
 		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0
-		r.returns.gone = nil // what comes back now has another cause
+		r.returns.gone, r.returns.until = nil, min(r.returns.until, now) // what came back may have had this cause, or have lost its own
 	}
 	r.returns.beat(now)
 	r.Inventory.TakeChanged(2*sweepStep, func(key blob.Key, left []ring.ID) {

@@ -21,7 +21,7 @@ type returns struct {
 }
 
 const (
-	// A stay is also how long surplus copies can take up room after the cut has healed.
+	// A stay ends early if a partner comes or goes.
 	firstStay, longestStay = 5 * budget.Refresh, time.Hour
 	// maxSample is two windows of deletions.
 	maxSample = 1024

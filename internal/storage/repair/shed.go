@@ -54,12 +54,21 @@ func (r *Repairer) wouldShed(key blob.Key, copies []placement.Copy) placement.Re
 	return placement.None
 }
 
-// isPressed reports whether copies have eaten into the store's reserve. Its surplus then goes before that of other holders,
-// or each outage would leave the survivors fuller, and the machines that return with room for puts.
+// isPressed reports whether the store needs the room of any surplus copy: it is crowded, or has eaten into its reserve.
 func (r *Repairer) isPressed() bool {
 	used, limit := r.Bodies.Space()
-	return used-r.freeing > limit-r.Intake.Reserve()*7/8 // a reserve varies a little from sweep to sweep
+	return placement.Fill(used, limit) >= placement.Crowded || used > limit-r.Intake.Reserve()
 }
+
+// level is how full the store will be after the deletions under way, from 1 to topLevel. Of pressed stores the fullest deletes first,
+// or each outage would leave the survivors fuller, and the machines that return with room for puts.
+func (r *Repairer) level() uint8 {
+	used, limit := r.Bodies.Space()
+	return uint8(min(max(placement.Fill(used-r.freeing, limit)*topLevel, 1), topLevel))
+}
+
+// topLevel fits beside a request's two flags.
+const topLevel = 1<<6 - 1
 
 // hasSlack reports whether the store still takes every kind of copy, so that its deletions can wait.
 func (r *Repairer) hasSlack() bool {
@@ -100,17 +109,18 @@ func (b *batch) ask(now peer.Time, d *deletion, others []placement.Copy) {
 
 // A vouchRequest is about copies that the caller would like to do without.
 type vouchRequest struct {
-	keys   keyset.Keys
-	again  bool // the callee has just vouched for them, and need not hash them
-	trims  bool // the call is upkeep
-	defers bool // a callee that is pressed may delete its own copy instead
-	// holders is an optional last field. For each copy that can wait, it has the others that the caller knows of.
+	keys  keyset.Keys
+	again bool  // the callee has just vouched for them, and need not hash them
+	trims bool  // the call is upkeep
+	level uint8 // of the caller's store, or zero if no other holder can delete in its place
+	// holders is an optional last field. Unless the caller drains, it has for each copy the others that the caller knows of.
 	holders [][]ring.ID
 }
 
 func (m vouchRequest) Write(w *wire.Writer) {
 	m.keys.Write(w)
-	w.Flags(m.again, m.trims, m.defers)
+	w.Flags(m.again, m.trims)
+	(*w)[len(*w)-1] |= m.level << 2
 	for _, ids := range m.holders {
 		w.Uvarint(uint64(len(ids)))
 		for _, id := range ids {
@@ -121,7 +131,8 @@ func (m vouchRequest) Write(w *wire.Writer) {
 
 func (m *vouchRequest) Read(r *wire.Reader) {
 	m.keys.Read(r)
-	r.Flags(&m.again, &m.trims, &m.defers)
+	bits := r.U8()
+	m.again, m.trims, m.level = bits&1 != 0, bits&2 != 0, bits>>2
 	for m.holders = nil; len(m.holders) < len(m.keys) && r.More(); {
 		ids := make([]ring.ID, r.Count(inventory.MaxOthers))
 		for i := range ids {
@@ -132,9 +143,12 @@ func (m *vouchRequest) Read(r *wire.Reader) {
 }
 
 func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*deletion) {
-	m := vouchRequest{again: deletions[0].asked > deletions[0].began, trims: r.hasSlack(), defers: !r.Role.Draining && !r.isPressed()}
+	m := vouchRequest{again: deletions[0].asked > deletions[0].began, trims: r.hasSlack()}
+	if !r.Role.Draining {
+		m.level = r.level()
+	}
 	for _, d := range deletions {
-		if m.keys = append(m.keys, d.key); m.trims && !m.again {
+		if m.keys = append(m.keys, d.key); !r.Role.Draining && !m.again {
 			m.holders = append(m.holders, slices.Clone(r.Inventory.Others(d.key)))
 		}
 	}
@@ -217,7 +231,7 @@ func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest,
 		return
 	}
 	var spared keyset.Keys
-	first := m.defers && r.isPressed()
+	first := m.level > 0 && r.isPressed() && r.level() > m.level+1
 	for i, key := range m.keys {
 		if first && r.wouldShed(key, r.assess(key).copies) != placement.None {
 			continue
