@@ -256,6 +256,7 @@
 - [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
 - [`get -o` narrowed a shared file's mode](get-narrowed-a-files-mode.md)
+- [Gets are late on a busy core, in a split and as every lab restarts (open)](gets-on-a-busy-core.md)
 - [H1: orders that never reached all nodes](h1-orders-never-agree.md)
 - [H10: no descriptors, and folders that were deleted](h10-descriptors-and-deleted-folders.md)
 - [H2: a newcomer, and a revocation, behind thousands of takedowns](h2-orders-behind-takedowns.md)
@@ -413,6 +414,7 @@
 - [A takedown went ahead in doubt](takedown-in-doubt.md)
 - [The takedown of an empty file stopped every course that had one](takedown-of-an-empty-file.md)
 - [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
+- [Takedowns halved the stores](takedowns-halved-the-stores.md)
 - [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
 - [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
 - [The advice on restores let the only copies go](the-advice-on-restores-lost-blobs.md)

@@ -71,9 +71,9 @@ Trimming goes in passes, at random times and from a random key, twenty seconds a
 
 **Wrong guesses** (simulated). To ask only four of the other holders saved bytes, but the rest then did not know of each other, and made one copy in twelve again. And passes that all began at the lowest key foiled each other.
 
-**Cost.** Up to 2 KB/s of upkeep for as long as there is a surplus, if the account has room. A second split costs as much repair as the first.
+**Cost.** About 700 B/s of upkeep for as long as there is a surplus, if the account has room, and as much again for new records. A store that needs the room goes three times as fast. When all did, storm 80019423 did not come to rest. A second split costs as much repair as the first.
 
 **Still open.** Trimming comes last in the account. After the storm of that check, other upkeep left it no room for 80 s, and 584 blobs still had a surplus at the count, 140 s after the storm (measured).
-Twelve simulated labs were rid of 2,600 of 3,000 surplus copies five minutes after a heal. And on five seeds of sixteen the overload of `TestAPutInAnOverloadLeavesFourCopiesAtMost` outlasts its flood, so that test stays marked.
+At the faster pace, twelve simulated labs were rid of 2,600 of 3,000 surplus copies five minutes after a heal. And on five seeds of sixteen the overload of `TestAPutInAnOverloadLeavesFourCopiesAtMost` outlasts its flood, so that test stays marked.
 
 **Test.** `TestTheSurplusOfACutGoesThoughAllItsHoldersRestart`.

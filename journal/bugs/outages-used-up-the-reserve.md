@@ -12,6 +12,7 @@ Among five labs nobody deleted it, since that began at 80% full and puts stopped
 A store that had stopped deleting, since its copies came back, begins again when a partner comes or goes. With only the first fix the case held, but four stores still crept up to 93 to 96%, where puts stop at 83 (measured).
 
 **A wrong guess.** At first each store said only whether it was into its reserve. But a reserve shrinks while its blobs have five copies, so on one seed in seven a store still reached 96% (simulated).
+And when a store told how full it would be after its deletions, two full ones each left them all to the other.
 
 **Cost.** Six spare bits of the request, which older programs pass over.
 

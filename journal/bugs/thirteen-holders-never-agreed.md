@@ -14,4 +14,4 @@
 
 **The journals still grew.** With that fix and 300 blobs, messages were down to 1,500 B/s, but journals changed by up to 1,600 B/s for as long as the case looks (measured).
 Holders that were awake in turns meet each other only afterwards, a pair at a time, and each meeting logged the blob's whole list again. Now a list of over four logs only the holder that it gains, in 43 bytes where it took 210.
-The meetings go on until every list is whole, which the case does not wait for. The test is `TestAHolderAddsLittleToTheLogHoweverManyThereAre`.
+The meetings go on for longer than the case looks. It then held, in one run with 600 blobs, though the minute before its last was still over its limit. The test is `TestAHolderAddsLittleToTheLogHoweverManyThereAre`.

@@ -76,30 +76,31 @@ func TestALaptopThatRestsLeavesItsBlobsToTheOtherHolders(t *testing.T) {
 
 // Holders whose lists of each other differ compare them for ever.
 func TestOverTwelveHoldersAgreeOnWhatTheyShare(t *testing.T) {
-	university(t, 18, 6, func(t *testing.T, s *storm) {
-		blobs := s.stocked(30)
-		for campus := range s.Campuses { // each in turn is alone with one holder
-			holder := blobs[0].Holders()[0]
-			isIn := func(m *whole.Machine) bool { return m == holder || m.Campus == campus }
-			heal := s.Sever(func(from, to *whole.Machine) bool { return isIn(from) != isIn(to) })
-			s.Run(time.Minute)
-			heal()
-			s.Run(time.Minute)
-		}
-		s.Run(3 * time.Minute)
-		holders := blobs[0].Holders()
-		if len(holders) <= 12 {
-			t.Fatalf("the cuts have left only %d copies", len(holders))
-		}
-		lists := func(m, other *whole.Machine) bool {
-			return slices.Contains(m.Process.Storage.Inventory.Others(blobs[0].Key), other.ID)
-		}
-		for _, m := range holders {
-			for _, other := range holders {
-				if lists(m, other) && !lists(other, m) {
-					t.Errorf("%v lists %v, which leaves it out", m, other)
-				}
+	s := storyOf(t, 1, 0, shape{Campuses: 6})
+	s.enrol(18, whole.Spec{}) // laptops, since labs would delete the surplus
+	s.Run(time.Minute)
+	blobs := s.stocked(30)
+	for campus := range s.Campuses { // each in turn is alone with one holder
+		holder := blobs[0].Holders()[0]
+		isIn := func(m *whole.Machine) bool { return m == holder || m.Campus == campus }
+		heal := s.Sever(func(from, to *whole.Machine) bool { return isIn(from) != isIn(to) })
+		s.Run(time.Minute)
+		heal()
+		s.Run(time.Minute)
+	}
+	s.Run(3 * time.Minute)
+	holders := blobs[0].Holders()
+	if len(holders) <= 12 {
+		t.Fatalf("the cuts have left only %d copies", len(holders))
+	}
+	lists := func(m, other *whole.Machine) bool {
+		return slices.Contains(m.Process.Storage.Inventory.Others(blobs[0].Key), other.ID)
+	}
+	for _, m := range holders {
+		for _, other := range holders {
+			if lists(m, other) && !lists(other, m) {
+				t.Errorf("%v lists %v, which leaves it out", m, other)
 			}
 		}
-	})
+	}
 }

@@ -60,11 +60,10 @@ func (r *Repairer) isPressed() bool {
 	return placement.Fill(used, limit) >= placement.Crowded || used > limit-r.Intake.Reserve()
 }
 
-// level is how full the store will be after the deletions under way, from 1 to topLevel. Of pressed stores the fullest deletes first,
+// level is how full the store is, from 1 to topLevel. Of pressed stores the fullest deletes first,
 // or each outage would leave the survivors fuller, and the machines that return with room for puts.
 func (r *Repairer) level() uint8 {
-	used, limit := r.Bodies.Space()
-	return uint8(min(max(placement.Fill(used-r.freeing, limit)*topLevel, 1), topLevel))
+	return uint8(min(max(placement.Fill(r.Bodies.Space())*topLevel, 1), topLevel))
 }
 
 // topLevel fits beside a request's two flags.

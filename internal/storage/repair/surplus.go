@@ -24,6 +24,8 @@ const (
 	trimCallBytes, trimKeyBytes = 2 * 200, 3 * len(blob.Key{})
 	// A pass may take trimPerPass, and is followed by a pause that keeps it to trimRate bytes a second. Partners' passes cost as much again.
 	trimPerPass, trimRate = 20_000, 1000
+	// A store that has room goes so many times slower, for the keys' new records cost as much again, and a large surplus takes hours.
+	leisure = 3
 )
 
 // isSpent reports whether this node's copy, if it is surplus, is unlikely to be wanted again. One beside laptops makes
@@ -70,9 +72,11 @@ func (b *batch) trim(now peer.Time, key blob.Key, others []placement.Copy) {
 	calls := len(b.vouches)
 	b.giveUp(now, key, others, placement.Copies)
 	bytes := (len(b.vouches)-calls)*trimCallBytes + len(others)*trimKeyBytes
+	if b.Calls.Wasted(now, bytes); !b.isPressed() {
+		bytes *= leisure
+	}
 	b.trimmed += bytes
 	b.trimAt += time.Duration(bytes) * time.Second / trimRate
-	b.Calls.Wasted(now, bytes)
 }
 
 // agreesOnSurplus reports whether this node reaches four of the holders that another would leave a blob to. Behind a cut it does not,
