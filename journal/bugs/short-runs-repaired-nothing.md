@@ -1,4 +1,4 @@
-# On one campus, repeated power cuts stopped all repair
+# On one campus, repeated power cuts stopped all repair (open)
 
 **Found by** an independent review, which asked for the case `a-term-of-power-cuts` on one and two campuses.
 
@@ -14,3 +14,13 @@ And fourth copies stopped waiting for dead labs only if those were on three camp
 **Tests.** `TestATermOfPowerCutsLeavesTwoCopiesOnFewCampuses` and `TestFourthCopiesDoNotWaitWhileLabsDieOnFewCampuses`.
 On real processes, 24 labs lost nothing in 15 cuts on one campus, or on two. That copy of the case takes the number of campuses from `CAMPUSES`, and joins through the dark machines if there are no others.
 Under three campuses it demands no puts, since those may wait for a vouch.
+
+## On other seeds
+
+That test still failed on one campus on 6 seeds of 40 (simulated), for two reasons.
+
+- A run's first heartbeats are spread up to its eighth second. So a run of nine could end before it had missed the dead, and the next waited in full. A partner that the view still lacks is now asked by the sixth.
+- A holder that had just been given a third copy took the dead holders in its request for long gone, and waited in full in its next run, while the others waited for it. Their true absence now decides that.
+
+On one campus none of 64 seeds fails now. **On two campuses 3 of 64 fail,** with a blob at one copy. In two of them a holder saw that it had two, and left the copy to the other for the nine seconds until the next cut. In the third the fourth copy was not made in time.
+The cost is that of the first fix, in more cases. `TestAPartnerThatTheViewLacksIsMissedBeforeARunOfEightSecondsEnds` and `TestANewHolderOfABlobAtRiskRepairsEarlyInItsNextRun` fail without these.

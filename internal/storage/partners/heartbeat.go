@@ -174,7 +174,10 @@ func (w watcher) beat(now peer.Time) {
 
 // putsOff spreads the first heartbeats of a run by lot, over the time before repair begins. If all machines have started together,
 // the partner is up by then, gossip has paid for the handshake, and one of the two has spared the other its call.
-func (w watcher) putsOff(now peer.Time, p *partner) bool { return !p.tried && now < p.firstAt }
+// One that the view still lacks is asked early enough for a run that ends before repair begins to have missed it: see startingWait.
+func (w watcher) putsOff(now peer.Time, p *partner) bool {
+	return !p.tried && now < p.firstAt && (p.inView || now-w.openedAt < (w.SettleAt-w.openedAt)*6/10)
+}
 
 // urgency is the priority of a heartbeat that is due. An account can stay in debt for as long as machines keep failing,
 // so a copy that may be gone is not counted on for want of room.

@@ -100,6 +100,9 @@ func (t *Table) Open(now peer.Time) {
 		}
 		t.Restarted(id)
 		p.firstAt = now + wait*4/10 + time.Duration(t.Rand.Int64N(int64(wait*4/10))) // at first the link challenges every hello
+		if p.Stable && !p.Addr.IsValid() {                                           // it was down already when this node was told of it: see Await
+			p.absentFrom = min(p.absentFrom, -leastGap)
+		}
 		if p.absentFrom != 0 {
 			p.absentFrom += now
 			if now-p.absentFrom >= longAbsence { // a restart has better uses for the ceiling, and the view shows most that are back
@@ -375,9 +378,6 @@ func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 	if kind == wal.Partner {
 		info, off := peer.ReadInfo(r), placement.Hours(r.U32())
 		waited, heardAt := time.Duration(r.Uvarint())*time.Second, time.Unix(int64(r.Uvarint()), 0)
-		if info.Stable && !info.Addr.IsValid() { // it was down already when this node was told of it: see Await
-			waited = max(waited, leastGap)
-		}
 		if p := t.meet(info.ID); p != nil {
 			p.Info, p.off, p.absentFrom, p.heardAt, p.told = info, off, -waited, heardAt, readClosure(r)
 		}
