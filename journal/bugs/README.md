@@ -448,6 +448,7 @@
 - [Two keepers without a history confirmed a forged one](two-empty-witnesses.md)
 - [Two fetches into one folder left a mix of editions](two-fetches-left-a-mixed-folder.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
+- [Two homes asked each other without end](two-homes-asked-each-other.md)
 - [Two machines with one credential undid each other's edition](two-machines-undid-each-others-edition.md)
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)

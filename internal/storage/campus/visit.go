@@ -41,6 +41,7 @@ type Visit struct {
 	late, bad   []ring.ID // as in a want
 	retried     ring.ID   // the last machine that was asked although it had been late
 	found       ring.ID   // the home that answered findAny
+	adopted     bool      // it has asked anew because it was taken for the home
 	forgiven    bool      // a home has taken back its offer, and was asked again
 	triedHolder bool
 	swept       bool // see Missed
@@ -203,14 +204,17 @@ func (v *Visit) noteBad(id ring.ID) {
 
 // adopt passes over the homes that a reader has found to be of no use, or this node would only ask them again for it.
 // A node that has become the key's home while it was reading takes a source from its own hall.
+// It asks again only on news, or two nodes that each take the other for the home would ask each other without end.
 func (v *Visit) adopt(now peer.Time, w want) {
 	v.triedHolder = v.triedHolder || w.triedHolder && w.part == asHome && len(w.late) == 0
+	known := len(v.bad)
 	for _, id := range w.bad {
 		if id != v.Self.ID && !slices.Contains(v.bad, id) && len(v.bad) < maxBlamed {
 			v.bad = append(v.bad, id)
 		}
 	}
-	if v.stage == onCampus && w.part.seats() && v.home.ID != v.Self.ID {
+	if v.stage == onCampus && w.part.seats() && v.home.ID != v.Self.ID && (!v.adopted || len(v.bad) > known) {
+		v.adopted = true
 		v.askHome(now, false)
 	}
 }
