@@ -8,7 +8,23 @@
 `TestOverdueWorkTakesNoMinutePastTheLimit` passed. But overdue work could wait for up to a minute in a full account, and had only its floor while other work kept the account full.
 That commit also held the ring's fix, and [two trials and two storms failed with it](the-ring-behind-busy-uplinks.md#taken-back-once). Only the ring's fix has returned. The bound was never tried alone, so it is not shown to have caused them.
 
-**Still open.** `TestOverdueWorkTakesNoMinutePastTheLimit` is marked, since all overdue work goes whatever the debt. So does `Vital` work: first configurations and [heads](heads-spend-without-a-bound.md), changes after reboots and write-offs, and the comparison of copies after a suspected restart. A change that has begun is seen through, and relays do not wait for room.
+**Mended in part.** Every report now [needs room](../../internal/storage/reconfig/room.go), `Vital` ones too, and a change is priced whole before it begins. A leader gathers a campus's reboots for three seconds, where each power cut made 1.7 changes of every list.
+The tests are `TestNoReportsTakeAMinutePastTheLimitBesideACalm` and `TestOtherWorkCannotKeepAChangeAwayForItsFortyRounds`. Simulated, flapping cuts fell from 5,212 B/s to between 4,066 and 4,616, and a power cut every 11 s from 11,036 to 6,314.
+
+| Tried | Outcome |
+|---|---|
+| No overdraft at all | Six storms of about 250 had puts or 404s late. Holders' checks, call-ups and lookups had kept accounts 100 to 490 KB in debt. |
+| The ceiling's own floor of 100 B/s, and then one of 400 | Pulls had used the first up. Under the second, a round of 60 followers took 45 s. |
+| A floor that counts only what goes without room | Work that never ends took 5,390 B/s. |
+| A floor only after 40 s | A patch night fell from 6,422 to 5,589, and storm 80000113 was late. |
+| Lists of five to eleven wait until they are still, as longer ones do | Laptops that left 10 s apart took a quorum along on half of the seeds. Taken back. |
+
+**The cost.** Where campuses lose power every 11 s, lists no longer keep up, so the operator must vouch. With no vouch, 22% of puts were taken, and before all were.
+
+**Still open.** Reports still have a floor of 1,500 B/s that no debt stops: after 20 s while puts, 404s or votes wait, after a minute otherwise, and at once after a write-off or beside a crash loop. The 40 rounds cannot be kept without it, as long as other work does not wait.
+A change that has begun is seen through. The keeper with the lowest id leads two spans, and pays nearly double. Patch nights take 5,000 to 7,900. In `shocks` with 2,400 nodes a split took 6,358, its heal 6,158, and a reboot of every lab 6,873.
+
+The rest of this page is from before that.
 
 Measured once on 27 real processes, the worst minute after flapping cuts fell from 9,377 to 7,675 B/s, in a build with the bound, on members' reports too. Today's program has no such bound.
 
