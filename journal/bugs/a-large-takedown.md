@@ -43,3 +43,6 @@ and `TestEveryKeyOfALargeTakedownIsGoneAlsoAfterARestart` in `internal/node`.
 
 **Cost.** A takedown's subject may be several keys, and pages and queries have new fields (link version 6, data format 4). An unreleased build from before, with the same link version, would obey only the first key until it is upgraded.
 While a node lacks many takedowns its gets take a round trip more, at the reader and at the holder. Queries, and the orders that they bring, count as part of those gets.
+
+**Sharing a new list's cost was tried, and not kept.** A node passed each sheet on twice, and then only with room. For 3,000 keys among 300 simulated nodes the busiest fell from 12,331 to 6,181 B/s.
+But the list took 8.9 s to spread in place of 3.3, where ten are allowed, and a list that came late never spread. The mean node receives and sends 128 KB each, which with a calm is over the limit however it is shared.

@@ -24,6 +24,21 @@ The tests are `TestNoReportsTakeAMinutePastTheLimitBesideACalm` and `TestOtherWo
 **Still open.** Reports still have a floor of 1,500 B/s that no debt stops: after 20 s while puts, 404s or votes wait, after a minute otherwise, and at once after a write-off or beside a crash loop. The 40 rounds cannot be kept without it, as long as other work does not wait.
 A change that has begun is seen through. The keeper with the lowest id leads two spans, and pays nearly double. Patch nights take 5,000 to 7,900. In `shocks` with 2,400 nodes a split took 6,358, its heal 6,158, and a reboot of every lab 6,873.
 
+**Searches for keys** no longer go whatever the debt either. After ten seconds one may take all the room but gossip's, and else has the floor of `Puts`. Its source can no longer name a priority that needs no room.
+`TestOverdueWorkTakesNoMinutePastTheLimit` passes, in the form that it had in a7e9667f. As restored later, it asked for two thirds of a minute before the work was overdue.
+[Relays](notes-were-relayed-to-keepers-that-had-them.md), [gossip and holders' checks](a-cut-passed-for-a-restart.md) and [the roster](a-campus-began-with-its-one-keeper.md) waste less.
+
+The worst minutes on real processes, in B/s by the nodes' own meters, each measured once. The first run shared its cores with other work.
+
+| | At 67a7643f | At 769e6604 | At 3ec9e619, on another seed |
+|---|---|---|---|
+| Cuts, and then flapping ones, among 27 | 15,340 | 7,246 | **5,818** |
+| A mix of faults among 34 | 9,485 | 8,120 | **7,337** |
+| Campuses that reboot, and deaths, among 24 | 5,394 | not run | 4,110 |
+| Eight labs with 10,000 blobs become 32 | 7,177 | not run | 4,029 |
+
+Of the last mix's worst minute, gossip took 2,750, checks of copies at risk 1,400, reports 1,000, and repairs that delivered nothing 390.
+
 The rest of this page is from before that.
 
 Measured once on 27 real processes, the worst minute after flapping cuts fell from 9,377 to 7,675 B/s, in a build with the bound, on members' reports too. Today's program has no such bound.
