@@ -27,6 +27,7 @@ func (o *Overlay) Boom(now peer.Time) (b peer.Boom) {
 	}
 	known := o.around()
 	all := float64(len(known))
+	b.Waiting = slices.ContainsFunc(known, func(p peer.Info) bool { return p.Stable && !p.Keeper })
 	if b.Nodes = o.Population(); now-o.port.Started < sizingTime {
 		b.Nodes = max(b.Nodes, o.crowding())
 	}
@@ -58,8 +59,7 @@ func (o *Overlay) crowding() float64 {
 func (w *wiring) Relay(now peer.Time) (peer.Info, bool) {
 	o := (*Overlay)(w)
 	boom := o.Boom(now)
-	awaitsTurn := func(p peer.Info) bool { return p.Stable && !p.Keeper }
-	if !boom.Large || boom.Nodes < manyFollowers*o.Keepers().Count() || !slices.ContainsFunc(o.around(), awaitsTurn) {
+	if !boom.Large || boom.Nodes < manyFollowers*o.Keepers().Count() || !boom.Waiting {
 		return peer.Info{}, false
 	}
 	_, before := o.table.Neighbours()

@@ -92,8 +92,9 @@ const WindowSize = 24
 
 // Boom is what one node has seen of a fleet that doubles within a minute.
 type Boom struct {
-	Lately bool
-	Large  bool // the fleet is too large for all to become keepers at once
+	Lately  bool
+	Large   bool // the fleet is too large for all to become keepers at once
+	Waiting bool // some stable machine in sight has yet to keep
 	// Nodes and Labs are about how many members it has, and how many of those are stable, whether they keep yet or not.
 	Nodes, Labs float64
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/placement"
 )
 
 // In a boom, newcomers become keepers in waves. Each wave multiplies the keepers by the same factor, so it costs an old keeper as much
@@ -38,7 +39,7 @@ func (r *Role) nextWave(now peer.Time, after time.Duration) peer.Time {
 // labsAwaitTurns reports whether stable keepers are scarce only until their waves have come.
 func (r *Role) labsAwaitTurns(now peer.Time) bool {
 	boom := r.env.Overlay.Boom(now)
-	return boom.Large && boom.Labs > 0 && !r.Stable
+	return boom.Large && boom.Waiting && !r.Stable
 }
 
 // hasTurn reports whether a node that would be a keeper may be one.
@@ -47,6 +48,21 @@ func (r *Role) hasTurn(now peer.Time) bool {
 		r.turn.cameAt = max(1, now)
 	}
 	return !r.draft.firstRun || r.turn.cameAt != 0
+}
+
+// sufficing counts the keepers in view that could take copies in this node's place. While too few campuses have any, only those of its own can.
+func (r *Role) sufficing() (count int) {
+	campuses := map[peer.Campus]int{}
+	for _, k := range r.env.Overlay.Keepers().List {
+		if k.Weight > 0 {
+			campuses[k.Campus]++
+			count++
+		}
+	}
+	if len(campuses) < placement.Campuses {
+		return campuses[r.env.Self.Campus]
+	}
+	return count
 }
 
 // winsPlace draws a lot if one is due: for the places of a wave, or for those that the first list lacks.
@@ -58,7 +74,7 @@ func (r *Role) winsPlace(now peer.Time) bool {
 	t.since, t.waveAt = cmp.Or(t.since, now), cmp.Or(t.waveAt, r.nextWave(now, ringTime))
 	isFirst, isWave := t.drawnAt == 0, now >= t.waveAt
 	awaitsList := keepers == 0 && (now-t.since < listWait || boom.Large && now-t.since < drawGap)
-	places, candidates := float64(peer.WindowSize-r.withRoom()), boom.Labs
+	places, candidates := float64(peer.WindowSize-r.sufficing()), boom.Labs
 	if !r.Stable {
 		candidates = boom.Nodes
 	}
