@@ -6,6 +6,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/upkeep"
 )
 
@@ -45,6 +46,8 @@ func (x *exchanger) hasRoom(now peer.Time, d demand, p upkeep.Priority) bool {
 // isStarting reports whether the node's gossip is that of its start, which is about to end, and so needs no reserve.
 func (x *exchanger) isStarting(now peer.Time) bool { return now-x.StartedAt < 3*budget.Settle }
 
+func (x *exchanger) hasRunBefore() bool { return x.Index != nil && x.Index.Start != keyindex.FirstStart }
+
 // grant reports whether work may begin, which it then must.
 func (x *exchanger) grant(now peer.Time, s *shortfall, d demand) bool {
 	granted := x.hasRoom(now, d, d.priority) || x.hasEarned(now, s, d)
@@ -65,6 +68,8 @@ func (x *exchanger) hasEarned(now peer.Time, s *shortfall, d demand) bool {
 		return s.floor.Lasts(now, budget.Deepest)
 	case d.priority == upkeep.Vital && x.loopSeenAt != 0 && now-x.loopSeenAt < 2*budget.Settle: // the loop takes all the room, and others' reboots would add up to a gap
 		return s.floor.Lasts(now, budget.Deep)
+	case d.priority <= upkeep.Puts && x.isStarting(now) && x.hasRunBefore(): // its former run has spent the room, and all may have restarted
+		return s.floor.Lasts(now, budget.Deepest)
 	case d.priority == upkeep.Routine:
 		return waited >= 4*budget.Settle && x.hasRoom(now, d, upkeep.Puts)
 	case d.priority == upkeep.Absence && waited < 2*budget.Settle:
