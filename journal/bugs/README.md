@@ -304,6 +304,7 @@
 - [Small labs that stay on deleted and refetched the same copies for ever](labs-that-stay-on-deleted-and-refetched.md)
 - [`health`, `lost` and `ok-to-stop` missed the wrong labs](labs-were-missed-by-three-half-rules.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
+- [Laptops waited for labs that all kept](laptops-waited-for-labs-that-all-kept.md)
 - [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
 - [Larger disks overran the reserve for third copies](larger-disks-overrun-the-reserve.md)
 - [Last copies starved beside TCP, and on a link that had just become slow](last-copies-starved-beside-tcp.md)

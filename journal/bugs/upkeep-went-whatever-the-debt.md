@@ -20,8 +20,9 @@ The tests are `TestNoReportsTakeAMinutePastTheLimitBesideACalm` and `TestOtherWo
 | Lists of five to eleven wait until they are still, as longer ones do | Laptops that left 10 s apart took a quorum along on half of the seeds. Taken back. |
 
 **The cost.** Where campuses lose power every 11 s, lists no longer keep up, so the operator must vouch. With no vouch, 22% of puts were taken, and before all were.
+In a rolling reboot of real nodes a lab waited 9 s for its votes on average and 24 at worst, where it had waited 3.5 and 7.
 
-**Still open.** Reports still have a floor of 1,500 B/s that no debt stops: after 20 s while puts, 404s or votes wait, after a minute otherwise, and at once after a write-off or beside a crash loop. The 40 rounds cannot be kept without it, as long as other work does not wait.
+**Still open.** Reports still have a floor of 1,500 B/s that no debt stops: after 20 s while puts, 404s or votes wait, after a minute otherwise, and at once after a write-off or a restart, or beside a crash loop. The 40 rounds cannot be kept without it, as long as other work does not wait.
 A change that has begun is seen through. The keeper with the lowest id leads two spans, and pays nearly double. Patch nights take 5,000 to 7,900. In `shocks` with 2,400 nodes a split took 6,358, its heal 6,158, and a reboot of every lab 6,873.
 
 **Searches for keys** no longer go whatever the debt either. After ten seconds one may take all the room but gossip's, and else has the floor of `Puts`. Its source can no longer name a priority that needs no room.

@@ -46,7 +46,9 @@ func (x *exchanger) hasRoom(now peer.Time, d demand, p upkeep.Priority) bool {
 // isStarting reports whether the node's gossip is that of its start, which is about to end, and so needs no reserve.
 func (x *exchanger) isStarting(now peer.Time) bool { return now-x.StartedAt < 3*budget.Settle }
 
-func (x *exchanger) hasRunBefore() bool { return x.Index != nil && x.Index.Start != keyindex.FirstStart }
+func (x *exchanger) hasRunBefore() bool {
+	return x.Index != nil && x.Index.Start != keyindex.FirstStart
+}
 
 // grant reports whether work may begin, which it then must.
 func (x *exchanger) grant(now peer.Time, s *shortfall, d demand) bool {

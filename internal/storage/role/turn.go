@@ -50,19 +50,22 @@ func (r *Role) hasTurn(now peer.Time) bool {
 	return !r.draft.firstRun || r.turn.cameAt != 0
 }
 
-// sufficing counts the keepers in view that could take copies in this node's place. While too few campuses have any, only those of its own can.
-func (r *Role) sufficing() (count int) {
-	campuses := map[peer.Campus]int{}
+// sufficing counts the keepers in view that could take copies in this node's place. Where the labs are on too few campuses,
+// only those of its own campus can: the others need a quorum without any one of them.
+func (r *Role) sufficing() int {
+	labs, own, labCampuses := 0, 0, map[peer.Campus]bool{}
 	for _, k := range r.env.Overlay.Keepers().List {
-		if k.Weight > 0 {
-			campuses[k.Campus]++
-			count++
+		if k.Stable {
+			labs, labCampuses[k.Campus] = labs+1, true
+		}
+		if k.Weight > 0 && k.Campus == r.env.Self.Campus {
+			own++
 		}
 	}
-	if len(campuses) < placement.Campuses {
-		return campuses[r.env.Self.Campus]
+	if labs >= 2*placement.SafeCopies && len(labCampuses) < placement.Campuses {
+		return own
 	}
-	return count
+	return r.withRoom()
 }
 
 // winsPlace draws a lot if one is due: for the places of a wave, or for those that the first list lacks.
