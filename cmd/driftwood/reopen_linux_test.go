@@ -253,7 +253,7 @@ func TestCopiesThatALateDiskRefusesAreServedAndHandedOver(t *testing.T) {
 	}
 }
 
-func TestANodeServesItsCopiesFromBeneathANewDiskThatBelongsToRoot(t *testing.T) {
+func TestANodeAsksForANewDiskThatBelongsToRootAndCountsAsFailingMeanwhile(t *testing.T) {
 	t.Parallel()
 	m, s, key := members{T: t}, newServiceNode(t), blob.KeyOf([]byte("a copy"))
 	_, kill := s.start(t, "127.0.0.1:0")
@@ -264,7 +264,7 @@ func TestANodeServesItsCopiesFromBeneathANewDiskThatBelongsToRoot(t *testing.T) 
 	addr, _ := s.start(t, "127.0.0.1:0")
 	m.mount(disk, data)
 	localtest.Eventually(t, func() error {
-		if status := s.program.Run(t, "", "status", "--json", "--api", addr).Stdout; !strings.Contains(status, "chown") || strings.Contains(status, "cannot be read") {
+		if status := s.program.Run(t, "", "status", "--json", "--api", addr).Stdout; !strings.Contains(status, "chown") || !strings.Contains(status, "cannot be read") {
 			return errors.New(status)
 		}
 		return nil

@@ -132,7 +132,7 @@ func (h *housekeeper) isGone(j *journal.Journal) bool {
 }
 
 func (h *housekeeper) mindManners() {
-	why, changed, dead := "", false, h.folder.fs.Dead() || h.folder.lost() != nil && !h.shutOut.Load()
+	why, changed, dead := "", false, h.folder.fs.Dead() || h.folder.lost() != nil
 	if dead {
 		why = "its disk cannot be read"
 	} else if h.config.MustRest != nil {
@@ -142,7 +142,7 @@ func (h *housekeeper) mindManners() {
 	h.loop.enter(func(peer.Time) {
 		changed, h.resting = h.resting != why, why
 		h.core.Storage.Role.Resting, h.core.Storage.Role.Unreadable = why != "", dead
-		h.core.Storage.Role.Draining = h.drains || h.shutOut.Load() || h.folder.store.ServesBuried()
+		h.core.Storage.Role.Draining = h.drains || h.folder.store.ServesBuried()
 	})
 	if changed && why != "" {
 		h.log.Info("resting: not storing or serving for others", "why", why)

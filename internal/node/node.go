@@ -104,7 +104,7 @@ type Node struct {
 	endedBy     atomic.Value // a snapshot.Sign
 	watching    atomic.Bool
 	watch       folderWatch
-	shutOut     atomic.Bool // a folder that it cannot open covers its own, so it serves its copies from beneath and hands them over
+	shutOut     atomic.Bool // a folder that it cannot open covers its own
 
 	// The rest is only touched inside loop.enter.
 	core     *core.Node

@@ -17,8 +17,9 @@ It used to take the new disk for an emptied one, said nothing, and let its blobs
 While that file exists it reports `vanished`, and answers for every blob that its copy may be out of reach. The advice is to unmount, start the node and mount again, after which it fetches the copies and deletes the file.
 
 **A new file system belongs to root,** as an independent test of the package found. The service could not open it, rested, and said only that the volume should be checked. A restart then gave the disk to the account and hid the copies: 50 of 50 blobs, where four labs did so in turn (measured).
-Such a node now serves its copies from beneath and hands them over, and its warning asks for the `chown`. The unit does that before it stops the node, which then brings the copies along. The case keeps four copies of all 50, with and without that line, which was not run under systemd.
-While all four labs are covered at once none is a keeper, and two gets in three have 503. `TestANodeServesItsCopiesFromBeneathANewDiskThatBelongsToRoot` shows it.
+Its warning now asks for the `chown`, and the unit does that before it stops the node, which then brings the copies along. With that line played by hand the case keeps four copies of all 50. It was not run under systemd.
+A node that is restarted in some other way, against its warning, finds `covers`, as above. The unchanged case does that, and its blobs are then out of reach until the operator follows the advice. `TestANodeAsksForANewDiskThatBelongsToRootAndCountsAsFailingMeanwhile` shows the warning and the rescue.
+We also had such a node drain, and took that back after another independent test: `health` then said that all was well, and where all labs were covered no keeper was left, so half the gets failed.
 
 **Limits.** Until the operator has done that, takedowns do not reach beneath, and no blob among its neighbours is called lost. A disk that has a journal of its own is taken for the folder's copy. Followed courses are not fetched from beneath after a kill.
 

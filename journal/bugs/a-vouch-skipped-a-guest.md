@@ -7,6 +7,6 @@
 **Fix.** If some such machine is neither a known keeper nor written off, the command first gives a summons, and waits for it. In that case the vouch is then refused.
 Since records prove no restore, a former keeper also brings them to their keepers for a minute after it hears of a summons or a vouch. The command leaves three seconds for that.
 
-**Cost.** A vouch takes 3 s longer where laptops may store, and 12 s if one of them is off. A former keeper makes two rounds of calls for each vouch.
+**Cost.** A vouch takes 3 s longer where laptops may store, and 12 s if one of them is off. With one unused credential, an independent test had puts back after 15 s in place of 2. A former keeper makes two rounds of calls for each vouch.
 
 **Test.** `TestFormerKeepersBringTheirRecordsAtASummonsOrAPlainVouch`. The case on real processes passes.
