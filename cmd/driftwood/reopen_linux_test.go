@@ -15,6 +15,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -175,17 +176,34 @@ func TestAReaderTakesItsCoursesAndEditionsAlongToALateDisk(t *testing.T) {
 	}
 }
 
-func TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown(t *testing.T) {
-	m := members{T: t}
-	m.mount(t.TempDir(), t.TempDir())
+// coveredWhileDown returns a plain account's node that is down, the path of its one copy, and the disk that now covers that.
+func (m members) coveredWhileDown() (s serviceNode, file, disk string) {
+	t := m.T
 	s, key := newServiceNode(t), blob.KeyOf([]byte("a copy"))
 	_, kill := s.start(t, "127.0.0.1:0")
 	kill()
-	file := filepath.Join(s.home, "data", "store", key.String()+".6")
+	file, disk = filepath.Join(s.home, "data", "store", key.String()+".6"), t.TempDir()
 	m.must(os.WriteFile(file, []byte("a copy"), 0o644))
-	disk := t.TempDir()
 	m.must(os.Chown(disk, listeningUser, listeningUser))
 	m.mount(disk, filepath.Join(s.home, "data"))
+	return s, file, disk
+}
+
+func TestANodeWithoutTheRightToMountServesCoveredCopiesUnaided(t *testing.T) {
+	m := members{T: t}
+	m.mount(t.TempDir(), t.TempDir())
+	known.Issue(t, "stays beneath the mount")
+	s, file, _ := m.coveredWhileDown()
+	s.start(t, "127.0.0.1:0")
+	if _, err := os.Stat(file); err != nil {
+		t.Error("the copy stays beneath the mount")
+	}
+}
+
+func TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown(t *testing.T) {
+	m := members{T: t}
+	m.mount(t.TempDir(), t.TempDir())
+	s, file, disk := m.coveredWhileDown()
 	for range 2 { // a restart forgets nothing
 		addr, kill := s.start(t, "127.0.0.1:0")
 		if status := succeed(t, s.program, "", "status", "--json", "--api", addr); !strings.Contains(status, "mount the disk again while it runs") {

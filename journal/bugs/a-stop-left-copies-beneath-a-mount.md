@@ -1,4 +1,4 @@
-# A node that ended just after a late mount left copies beneath it
+# A node that ended just after a late mount left copies beneath it (open without root)
 
 **How it showed.** An independent test of the fix for [late mounts](a-disk-that-was-mounted-late.md) mounted four labs' disks, and restarted the nodes while they copied. Up to 267 of 400 acknowledged blobs got 503, and nothing said where they were.
 

@@ -1,0 +1,11 @@
+# Fresh storms that are not traced (open)
+
+All is simulated. They come from about 700 fresh seeds on several commits, and none gave a wrong answer. A change of protocol deals a seed anew, so only the first is known to replay at a commit of main.
+
+| Storm | What failed |
+|---|---|
+| 80000447, at 0fd25b25 | 503s, after growth, clones and write-offs behind cuts. |
+| 80000236 | Doubt after a write-off and a power cut. The drill destroys a member 4 s after the order. It also fails with unlimited room for upkeep. |
+| 80000230, 80000406 | Traffic did not die down while surplus copies were being trimmed. It was 5,531 B/s in the second. |
+| 100000003 | A rebooted laptop that was a keeper never heard that a list was retired, so `/readyz?voting` stayed at 503. |
+| 70100546 | Late 503s after a call-up. |
