@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -28,17 +29,36 @@ func TestATermOfPowerCutsLeavesTwoCopiesOnFewCampuses(t *testing.T) {
 	t.Parallel()
 	for _, campuses := range []int{1, 2} {
 		t.Run(fmt.Sprint(campuses), func(t *testing.T) {
-			university(t, 24, campuses, func(t *testing.T, s *storm) {
-				blobs := s.stocked(1000)
-				for cut := range 8 {
-					s.replaceOneInTheDark(cut % campuses)
-					for _, b := range blobs {
-						if b.Sound < 2 {
-							t.Fatalf("after cut %d, %v has %d copies", cut+1, b, b.Sound)
-						}
-					}
-					s.Run(9 * time.Second)
-				}
+			university(t, 24, campuses, func(t *testing.T, s *storm) { s.mustKeepTwoCopiesThroughATerm(t) })
+		})
+	}
+}
+
+func (s *storm) mustKeepTwoCopiesThroughATerm(t *testing.T) {
+	blobs := s.stocked(1000)
+	for cut := range 8 {
+		s.replaceOneInTheDark(cut % s.Campuses)
+		for _, b := range blobs {
+			if b.Sound < 2 {
+				t.Fatalf("after cut %d, %v has %d copies", cut+1, b, b.Sound)
+			}
+		}
+		s.Run(9 * time.Second)
+	}
+}
+
+// About one seed in twenty shows it, so they are played in turn until one does.
+func TestATermOfPowerCutsLeavesTwoCopiesOnTwoCampusesOnEverySeed(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `after cut \d, .* has 1 copies`)
+	for seed := uint64(1); seed <= 128 && !t.Failed(); seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Run("the term", func(t *testing.T) { // which is parallel, and so waited for only by its parent
+				s := storyOf(t, seed, 0, shape{Campuses: 2})
+				s.enrol(24, whole.Spec{AlwaysOn: true})
+				s.Run(15 * time.Second)
+				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+				s.mustKeepTwoCopiesThroughATerm(t)
 			})
 		})
 	}
