@@ -1,4 +1,4 @@
-# A get whose holders were cut off cost too many datagrams
+# A get whose holders were cut off cost too many datagrams (open on a few seeds)
 
 Found by the trial `prices`, which allows such a get 40 datagrams. On seed 1 it took 37.8 at eae2c03a, 47.0 at 8ea8ecca, 50.9 at deeedfa4 and 34.1 at c37befe8. All figures are simulated, with 70 nodes. No answer was wrong.
 
@@ -24,6 +24,6 @@ Over seeds 1 to 12 at c37befe8 the mean fell from 40 to 33, and the seeds over 4
 | A reader that had the key's record still asked keepers on a guess, which its home had asked. | It asks the holders whom the record names. |
 | A cut-off campus drafts its laptops as keepers, and each was asked. | Of the laptops, only those among the key's eight best live keepers are. |
 
-Over 60 seeds the mean is now 24, and the worst 35. `TestAGetBehindACutIsCheapOnEverySeed` shows it.
+Over 60 seeds the mean was then 24, and the worst 35. Later changes of other protocols dealt the seeds anew, and one now takes 40.8. So `TestAGetBehindACutIsCheapOnEverySeed` is marked again.
 
 **Their cost.** While all named holders are silent, a copy that no record names is found up to 10 s later. On a laptop that ranks low, it is found only once that laptop has had it recorded.

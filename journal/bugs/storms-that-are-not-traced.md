@@ -9,3 +9,5 @@ All is simulated. They come from about 700 fresh seeds on several commits, and n
 | 80000230, 80000406 | Traffic did not die down while surplus copies were being trimmed. It was 5,531 B/s in the second. |
 | 100000003 | A rebooted laptop that was a keeper never heard that a list was retired, so `/readyz?voting` stayed at 503. |
 | 70100546 | Late 503s after a call-up. |
+
+Three failures of the project's own seeds replay today, and are marked. Storms 100000001 and 100000014 leave a keeper without its votes (`TestEveryKeeperHasItsVotesAfterAStorm`). In `TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull`, a node knows a key that it does not keep.
