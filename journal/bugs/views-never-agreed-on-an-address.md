@@ -10,3 +10,6 @@ Every view thus followed whichever neighbour had spoken last. Their summaries ne
 **Fix.** Hearsay moves a member from IPv6 to IPv4, and never back. The storm now sends 30 hints. A machine that really loses its IPv4 address tells its neighbours itself, or falls silent there and is met anew.
 
 **Test.** `TestViewsSettleOnOneOfTwoAddresses`. Without the fix an idle lab takes 4,597 B/s.
+
+**That was not all.** Any message from the other address, such as a shuffle or a hint, still switched the entry. Among seven nodes that went on for minutes. Each switch made leaders forget a follower's report, so a rebooted node got no votes (storms 100000001 and 100000014).
+A view now keeps the IPv4 address unless a request to it is unanswered.

@@ -163,6 +163,9 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 		if e.accused && !v.port.Loss.Heavy(now) {
 			v.port.Credit.Charge(now, e.source)
 		}
+		if e.Addr.Addr().Is4() && !heard.Addr.Addr().Is4() && e.tries == 0 { // it has both, unless a request to that one is unanswered
+			heard.Addr = e.Addr
+		}
 		differs := e.Info != heard.Info
 		heard.askedAt, heard.doubted, heard.answered = e.askedAt, e.doubted, e.answered || heard.answered
 		if *e = heard; differs {
