@@ -38,9 +38,7 @@ test-real:
 test-simulated:
 	nice -n 19 go test -count=1 -timeout=80m -skip '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
 	nice -n 19 go run ./cmd/driftwood-sim storm --seeds 300
-	nice -n 19 go run ./cmd/driftwood-sim storm --seed 100000000 --seeds 1
-	nice -n 19 go run ./cmd/driftwood-sim storm --seed 100000002 --seeds 12
-	nice -n 19 go run ./cmd/driftwood-sim storm --seed 100000015 --seeds 25
+	nice -n 19 go run ./cmd/driftwood-sim storm --seed 100000000 --seeds 40
 	CGO_ENABLED=1 nice -n 19 go test -race -count=1 -run TestASeedReplaysItsRun $(TESTFLAGS) ./internal/sim/scenario
 
 quick: ## the tests that take seconds

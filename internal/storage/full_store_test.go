@@ -134,6 +134,12 @@ func TestThirdCopiesHaveRoomWhateverTheDisks(t *testing.T) {
 	}
 }
 
+func TestThirdCopiesHaveRoomWhereJustThreeDisksAreLarger(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "blobs have under three copies")
+	loseTwoLargerDisks(t, 6, 3, 150)
+}
+
 // loseTwoLargerDisks fills a fleet in which some labs have more room than a smallStore.
 func loseTwoLargerDisks(t *testing.T, labs, larger, room int) {
 	b := benchOf(labs, 3)

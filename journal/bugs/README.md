@@ -50,7 +50,7 @@
 - [A former keeper that knew the key was not asked](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
-- [A get whose holders were cut off cost too many datagrams](a-get-behind-a-cut-searched-twice.md)
+- [A get whose holders were cut off cost too many datagrams (open on a few seeds)](a-get-behind-a-cut-searched-twice.md)
 - [A get that waited behind its node's other gets was refused](a-get-behind-its-nodes-others-was-refused.md)
 - [A guest went on calling the dead](a-guest-went-on-calling-the-dead.md)
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)

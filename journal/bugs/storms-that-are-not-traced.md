@@ -10,4 +10,4 @@ All is simulated. They come from about 700 fresh seeds on several commits, and n
 | 100000003 | A rebooted laptop that was a keeper never heard that a list was retired, so `/readyz?voting` stayed at 503. |
 | 70100546 | Late 503s after a call-up. |
 
-Three failures of the project's own seeds replay today, and are marked. Storms 100000001 and 100000014 leave a keeper without its votes (`TestEveryKeeperHasItsVotesAfterAStorm`). In `TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull`, a node knows a key that it does not keep.
+One failure on the project's own seeds is marked: in `TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull`, a node knows a key that it does not keep. That happens on one deal of eight.

@@ -276,6 +276,21 @@ func TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries(t *testing
 	h.demandCrossings(once)
 }
 
+// The test before this one must give way once a relayed get can wait for bytes that flow.
+func TestAGetWhoseBytesFlowThroughAFullUplinkIsNotRefused(t *testing.T) {
+	known.Issue(t, "it is refused after")
+	h := hallOf(t, 1, 6, whole.Spec{})
+	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
+	h.Uplinks[hallCampus].In.Rate = lecture / 16
+	waiting := 1
+	h.students[0].Get(h.blob, func(a whole.Answer) {
+		if waiting--; a.Err != nil {
+			t.Errorf("it is refused after %v: %v", a.Wait, a.Err)
+		}
+	})
+	h.awaitAnswers(&waiting)
+}
+
 func TestALabDrawsOnSeveralLaptopsAtOnce(t *testing.T) {
 	h := hallWithCopies(t)
 	h.readWithin(h.labs[0], 120*time.Millisecond)
