@@ -34,6 +34,7 @@
 - [Lecture halls on real processes](halls.md)
 - [Health, lost blobs and ok-to-stop, against the disks](health.md)
 - [Homes and the one account, on 6,000 real nodes](homes-on-6000.md)
+- [Three independent tests of 67a7643f, three of its fixes, and their leads](independent-tests-of-67a7643f.md)
 - [Three independent tests of eae2c03a, and their leads](independent-tests-of-eae2c03a.md)
 - [Three independent tests of 83ccac27, and their leads](independent-tests-of-v0.3.0.md)
 - [The public port and S3, measured](public-and-s3.md)
