@@ -60,7 +60,7 @@ Three things are promised: each holder has three copies in its reach, the copies
 1. Let campus A be cut from B, and let C, which reaches both, have one machine. Three campuses need a copy on A and one on B. The holder on A reaches only A and C, so A needs two. So does B. That is five.
 2. Let a put ask three keepers, and hear from one. If the other two are dead, it must ask two more. If they have synced the blob and their answers are late, it sees just the same, and so does the same. That is five.
 
-With four machines on C, four copies could serve the first case, but only if the cut were known before the first three were placed, or copies were then moved. `TestAPutBehindACutBetweenTwoCampusesLeavesFourCopiesAtMost`, which looked while such a cut lasted, is gone.
+With four machines on C, four copies could serve the first case, but only if the cut were known before the first three were placed, or copies were then moved. `TestAPutBehindACutBetweenTwoCampusesLeavesFourCopiesAtMost`, which has that layout, therefore stays marked.
 
 ## Youth was the wrong thing to keep
 

@@ -329,3 +329,13 @@ func TestAPutInAnOverloadLeavesFourCopiesAtMost(t *testing.T) {
 		return s.surplus(phaseTime/2, getsPerNode*float64(s.Nodes))
 	})
 }
+
+func TestAPutBehindACutBetweenTwoCampusesLeavesFourCopiesAtMost(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `blobs have five copies or more`)
+	search(t, func(f *fleet) error {
+		f.labs(4, 4, 4)
+		f.Sever(betweenTwoCampuses)
+		return f.surplus(time.Minute, 2)
+	})
+}
