@@ -184,7 +184,7 @@
 - [An added lab stopped all puts](an-added-lab-stops-all-puts.md)
 - [An answer just after a write-off was forgotten](an-answer-just-after-a-write-off-was-forgotten.md)
 - [An assistant was refused on the word of an edition in doubt](an-assistant-was-refused-in-doubt.md)
-- [An assistant's edition changed its title (open)](an-assistants-edition-changed-its-title.md)
+- [An assistant's edition changed its title](an-assistants-edition-changed-its-title.md)
 - [An assistant's edition rested on a grant that was refused](an-edition-rested-on-a-refused-grant.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
 - [An ignore file above the published folder was passed over](an-ignore-file-above-was-passed-over.md)

@@ -27,6 +27,10 @@ var errOutnumbered = fmt.Errorf("%w: another machine is changing this course too
 func (g *Registry) reserve(ctx context.Context, r record, before *survey) error {
 	own := r.series()
 	reservation, leads := own.numberKey(r.Number, r.note), before.leads()
+	clearance, clears := own.clearanceOf(reservation), own.second == 0 && before.newest.Grant.To != 0 // see unfinished.go
+	if clears {
+		before.lead.posted = append(before.lead.posted, clearance)
+	}
 	if before.lead.posted = append(before.lead.posted, reservation, r.noteKey()); !leads {
 		before.lead = lead{}
 	}
@@ -38,12 +42,19 @@ func (g *Registry) reserve(ctx context.Context, r record, before *survey) error 
 	if err != nil {
 		return err
 	}
-	return g.checkAlone(ctx, *before, func(was tally, key blob.Key) bool {
-		if key.Label() == blob.LabelFor(was.of.numbers()) {
-			return key.Serial() >= r.Number && key != reservation
+	isRival := func(was tally, key blob.Key) bool {
+		if key.Label() == blob.LabelFor(was.of.numbers()) && (own.second == 0 || was.of == own) {
+			return key.Serial() >= r.Number && key != reservation && key != clearance
 		}
-		return key.Serial() >= before.newest.owners().Number && !slices.Contains(was.editions.Keys, key)
-	})
+		return key.Serial() >= before.newest.owners().Number && !slices.Contains(was.keys(), key)
+	}
+	if err := g.checkAlone(ctx, *before, isRival); err != nil || !clears {
+		return err
+	}
+	if err := g.post(ctx, own.numbers(), r.Number, reservation[:]); err != nil {
+		return err
+	}
+	return g.checkAlone(ctx, *before, isRival)
 }
 
 // commit stores a record whose number has been reserved. If it fails, the record may still turn up.

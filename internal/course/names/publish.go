@@ -138,7 +138,7 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	if err != nil {
 		return Resolved{}, err
 	}
-	r, err := g.nextRecord(next, s)
+	r, err := g.nextRecord(ctx, next, s)
 	if err != nil {
 		return Resolved{}, err
 	}
@@ -166,7 +166,7 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 }
 
 // nextRecord returns a record of a draft that outranks every other of the course. That may be the newest itself.
-func (g *Registry) nextRecord(next draft, s survey) (record, error) {
+func (g *Registry) nextRecord(ctx context.Context, next draft, s survey) (record, error) {
 	now, name := g.Node.NetworkTime(), s.own.name
 	highest := s.highestNumber(now)
 	isNewest := s.lost() == nil && s.newest.exists() && int64(s.newest.Number) == highest
@@ -187,7 +187,11 @@ func (g *Registry) nextRecord(next draft, s survey) (record, error) {
 	}
 	// Dates order nothing here. But clients that sync go by them, to the second.
 	date := slices.MaxFunc([]time.Time{now, s.newest.Time.Add(time.Second)}, time.Time.Compare)
-	return join(s.newest, newRecord(g.Self, Edition{name, number, next.key, date, s.own.second}, next.Terms)), nil
+	finishes, err := g.unfinished(ctx, s)
+	if err != nil {
+		return record{}, err
+	}
+	return g.finish(ctx, join(s.newest, newRecord(g.Self, Edition{name, number, next.key, date, s.own.second}, next.Terms, finishes)), finishes)
 }
 
 func (g *Registry) post(ctx context.Context, label string, serial uint32, text []byte) error {

@@ -17,10 +17,11 @@ import (
 
 const purpose = "course record 2"
 
-// One of these may follow the key in a record's statement.
+// One of the first two may follow the key in a record's statement, and the third may follow the second's fields.
 const (
 	termsFollow = 1 + iota
 	secondFollows
+	finishesFollows
 )
 
 // The labels of a title's notes. Each note's key names its author, so publishers share them.
@@ -118,6 +119,8 @@ type record struct {
 	note []byte
 	// grantor is the owner's record that lets a second publisher's count, and whose Terms it has. See join.
 	grantor *record
+	// finishes is the reservation of an owner's record that counts once this one does, or zero. See unfinished.go.
+	finishes blob.Key
 	// saysMore is set if fields follow those that this version knows. They may lead to a newer edition, so the
 	// record opens unconfirmed, and this version signs no successor that would drop them.
 	saysMore bool
@@ -144,7 +147,7 @@ func (r record) resolved(confirmed bool) Resolved {
 }
 
 // newRecord signs an edition. Of the terms, a second publisher's has only which grant it rests on.
-func newRecord(self member.Credential, e Edition, terms Terms) record {
+func newRecord(self member.Credential, e Edition, terms Terms, finishes blob.Key) record {
 	var statement, note wire.Writer
 	statement.Bytes([]byte(e.Name.Title))
 	statement.U64(uint64(e.Time.UnixNano()))
@@ -155,13 +158,17 @@ func newRecord(self member.Credential, e Edition, terms Terms) record {
 		statement.U8(secondFollows)
 		statement.U64(uint64(e.Name.Publisher))
 		statement.U32(terms.Grant.Since)
+		if finishes.IsNote() {
+			statement.U8(finishesFollows)
+			statement.Raw(finishes[:])
+		}
 	case terms != Terms{}:
 		statement.U8(termsFollow)
 		terms.write(&statement)
 	}
 	note.Bytes(statement)
 	note.Raw(self.Sign(purpose, statement))
-	return record{Edition: e, Terms: terms, note: note}
+	return record{Edition: e, Terms: terms, note: note, finishes: finishes}
 }
 
 // parseRecord reads a note that a publisher of this network signed, and takes any other for none.
@@ -185,6 +192,10 @@ func parseRecord(network member.Network, note []byte) record {
 		case secondFollows:
 			r.Name.Publisher, r.Second = ring.ID(fields.U64()), signer.ID
 			r.Grant = Grant{To: signer.ID, Since: fields.U32()}
+			if r.saysMore = fields.More(); r.saysMore && fields.U8() == finishesFollows {
+				fields.Fill(r.finishes[:])
+				r.saysMore = false
+			}
 		default:
 			r.saysMore = true
 		}

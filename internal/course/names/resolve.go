@@ -156,7 +156,15 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 	if seconds := (series{name, newest.Grant.To}); newest.draft().countsSecond() {
 		listing = listSeconds(seconds)
 		found.newest, unread = seconds.newest(listing, found.newest, read)
+		found.newest, unread = g.finished(online, found.newest, unread)
 		found.weigh(listing, unread)
+		if found.confirmed && found.newest.Edition != served.Edition && found.newest.skipsANumber(listing) {
+			// That may be of a record of the owner's, made since the first listing.
+			listing = g.list(online, editionsLabel(name.Title), name.Publisher)
+			newest, unread = series{name: name}.newest(listing, found.newest.owners(), read)
+			found.newest = join(found.newest, newest)
+			found.weigh(listing, unread)
+		}
 	}
 	g.Follower.Sighted(found.resolved(found.newest))
 	if found.inDoubt && forgotten != nil {

@@ -113,7 +113,7 @@ func TestTheLargestRecordFitsANote(t *testing.T) {
 	terms := Terms{About: About{wide(maxTitle), wide(maxLecturer), wide(maxDescription)}}
 	for n := 0; terms.withdraw(blob.Key{byte(n), byte(n >> 8)}) == nil; n++ {
 	}
-	note := newRecord(self, Edition{Name: Name{Title: strings.Repeat("a", 63)}, Number: 1}, terms).note
+	note := newRecord(self, Edition{Name: Name{Title: strings.Repeat("a", 63)}, Number: 1}, terms, blob.Key{}).note
 	if len(note) > blob.MaxNoteText || parseRecord(self.Network, note).Terms != terms {
 		t.Errorf("it has %d bytes", len(note))
 	}
@@ -122,7 +122,7 @@ func TestTheLargestRecordFitsANote(t *testing.T) {
 func FuzzSignedStatement(f *testing.F) {
 	self := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
 	for _, e := range []Edition{{Name: algebra, Number: 1}, {Name: algebra, Number: 1, Second: 7}} {
-		f.Add(wire.NewReader(newRecord(self, e, Terms{Unlisted: true, withdrawn: "abcdef"}).note).Bytes())
+		f.Add(wire.NewReader(newRecord(self, e, Terms{Unlisted: true, withdrawn: "abcdef"}, blob.Key{}).note).Bytes())
 	}
 	f.Fuzz(func(_ *testing.T, statement []byte) {
 		var note wire.Writer

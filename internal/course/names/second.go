@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"driftwood/client"
+	"driftwood/internal/course"
 	"driftwood/internal/member"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
@@ -105,4 +106,15 @@ func parseProof(network member.Network, proof []byte) record {
 		return parseRecord(network, proof).owners()
 	}
 	return join(parseRecord(network, fields.Bytes()), parseRecord(network, fields.Rest()))
+}
+
+// skipsANumber reports whether one between r's and its grantor's is missing in the listing of r's series.
+func (r record) skipsANumber(listing course.Listing) bool {
+	below := r.Number
+	for _, key := range listing.By(r.Second) { // highest number first
+		if key.Serial() == below-1 {
+			below--
+		}
+	}
+	return below-1 > r.owners().Number
 }

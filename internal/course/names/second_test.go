@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
-	"driftwood/internal/known"
 )
 
 // ok returns the result of a change that must succeed.
@@ -77,7 +76,7 @@ func TestAnOwnerIsRidOfAHostileSecondPublisher(t *testing.T) {
 		alice, bob, student := w.member(true), w.member(true), w.member(false)
 		hers := w.publish(alice, algebra, 1).Name
 		forge := func(number uint32, terms Terms) {
-			r := newRecord(bob.Self, Edition{hers, number, blob.Key{66}, time.Now(), bob.Self.ID}, terms)
+			r := newRecord(bob.Self, Edition{hers, number, blob.Key{66}, time.Now(), bob.Self.ID}, terms, blob.Key{})
 			bob.Store.PostNote(w.Context(), r.series().editions(), number, r.note)
 			bob.Store.PostNote(w.Context(), editionsLabel(hers.Title), number, r.note)
 		}
@@ -161,7 +160,6 @@ func TestNoEditionIsConfirmedOnceTheOtherPublishersHasSupersededIt(t *testing.T)
 }
 
 func TestAnAssistantsEditionKeepsItsTitle(t *testing.T) {
-	known.Issue(t, "was confirmed as .* and now as")
 	inWorld(t, func(w world) {
 		ctx, alice, bob, student := w.Context(), w.member(true), w.member(true), w.member(false)
 		w.publish(alice, algebra, 1)

@@ -104,6 +104,7 @@ func (g *Registry) survey(ctx context.Context, name Name) (survey, error) {
 	add := func(of series, known record) {
 		t := g.tally(online, of, s.isEnough)
 		s.newest, t.unread = of.newest(t.editions, known, func(key blob.Key) (record, error) { return g.readEither(online, t, key) })
+		s.newest, t.unread = g.finished(online, s.newest, t.unread)
 		s.tallies = append(s.tallies, t)
 	}
 	served, err := g.recall(ctx, servedSlot(name))

@@ -68,7 +68,7 @@ func (c *Courses) getCourse(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("ETag", tagOf(edition.Edition))
 	Found{Edition: &edition}.MarkConfirmed(w) // for a 304, which has no body
-	if edition.Second != 0 {                  // a late record of the owner's changes its terms, but not its ID
+	if edition.Second != 0 {                  // where an earlier version signs, a late record of the owner's changes its terms, but not its ID
 		r = r.Clone(r.Context())
 		r.Header.Del("If-None-Match")
 	}
