@@ -136,8 +136,27 @@ func TestThirdCopiesHaveRoomWhateverTheDisks(t *testing.T) {
 
 func TestThirdCopiesHaveRoomWhereJustThreeDisksAreLarger(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, "blobs have under three copies")
 	loseTwoLargerDisks(t, 6, 3, 150)
+}
+
+func TestPutsStopWhereTheSmallerDisksCouldMendNoMore(t *testing.T) {
+	for _, c := range []struct{ labs, larger, room int }{{5, 3, 120}, {5, 4, 150}, {6, 3, 300}, {6, 4, 250}, {7, 4, 300}, {9, 3, 400}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			loseTwoLargerDisks(t, c.labs, c.larger, c.room)
+		})
+	}
+}
+
+func TestFarSmallerDisksStopNoPutsAmongThreeThatHaveRoom(t *testing.T) {
+	t.Parallel()
+	b := benchOf(6, 3)
+	each(b.hosts[3:], func(h *host) { h.env.Bodies = smallStore{h} })
+	each(b.hosts[:3], func(h *host) { h.env.Bodies = sizedStore{h, 500} })
+	b.run(time.Minute)
+	if taken := len(b.offer(400)); taken < 400 {
+		t.Errorf("only %d puts were taken", taken)
+	}
 }
 
 // loseTwoLargerDisks fills a fleet in which some labs have more room than a smallStore.

@@ -443,6 +443,7 @@
 - [The service stopped with its disk, and never came back](the-service-stopped-with-its-disk.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
+- [Three larger disks took more than the rest could mend](three-larger-disks-took-too-much.md)
 - [Three limits of a history are bugs (one is open)](three-limits-of-a-history.md)
 - [Two closing labs stopped all puts](two-closing-labs-stopped-all-puts.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)

@@ -20,8 +20,7 @@ Each blob that two crashes leave at two copies has two surviving holders, so the
 **Wrong guesses on the way** (simulated). To count only the keepers that answer ended the reserve just when two of five had crashed. The leftovers of refused puts passed for blobs that the store no longer lacked, and so shrank the reserve that was to keep them out.
 Other copies may still fill any store to 80%, since a fourth copy saves as much as it takes. Such leftovers may not.
 
-**What no reserve can do.** The contract has a put taken while three machines have room. If three disks are large enough and all others refuse puts, the fleet so takes more than the others could hold after two of the three have crashed.
-Three labs of 150 and three of 100 took 143 blobs, and 13 stayed at two copies (simulated).
+That [did not cover three or four larger disks](three-larger-disks-took-too-much.md).
 
 **Cost.** Reckoned for equal disks, puts are refused at 95% full among twelve keepers or more, or a little sooner, at 87% among eight, and at about 76% among five or six. A small disk that shares all its blobs with two large ones is only half used.
 Where a hand-over fills four or more labs that stay on beyond their reserve, puts are now refused until the morning. The reserve is not sized for the loss of a campus.

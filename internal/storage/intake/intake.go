@@ -277,8 +277,18 @@ func (n *Intake) Reserve() int64 {
 	used, limit := n.Bodies.Space()
 	held := n.Inventory.Len()
 	lacking := used / int64(max(held, 1)) * int64(max(n.Index.Len()-n.TakenDown-(held-n.Unrecorded), 0))
-	keepers := max(len(n.Overlay.Keepers().List), 1+n.Partners.NotClosed()) // those that have crashed still count
-	return placement.Reserve(limit, int64(n.Exposed*float64(used)), lacking, keepers)
+	others, limits := n.Partners.NotClosed()
+	keepers := max(len(n.Overlay.Keepers().List), 1+others) // those that have crashed still count
+	reserve := placement.Reserve(limit, int64(n.Exposed*float64(used)), lacking, keepers)
+	if used == 0 || !placement.Filling(used, limit) {
+		return reserve
+	}
+	// Keepers that are too small to mend a third of this store do not stop its puts, or to add one would leave a network with less room.
+	if room, bounded := placement.Mendable(append(limits, limit), keepers); bounded && placement.Filling(room, limit) {
+		share := float64(used) / float64(used+lacking)
+		return max(reserve, limit-int64(share*float64(room)))
+	}
+	return reserve
 }
 
 // refusal is Stored if there is none.

@@ -57,6 +57,7 @@ type heartbeat struct {
 	off    placement.Hours
 	shared keyset.Digest
 	told   placement.Closure
+	limit  int64 // see partner. It is optional, and follows a closure that may be empty
 }
 
 const heartbeatSize = 26
@@ -65,7 +66,13 @@ func (m heartbeat) Write(w *wire.Writer) {
 	m.role.Write(w)
 	w.Uvarint(uint64(m.off))
 	m.shared.Write(w)
-	writeClosure(w, m.told)
+	if writeClosure(w, m.told); m.limit == 0 {
+		return
+	}
+	if m.told.Until == 0 {
+		w.U64(0)
+	}
+	w.Uvarint(uint64(m.limit))
 }
 
 // A closure is an optional last field.
@@ -86,7 +93,9 @@ func readClosure(r *wire.Reader) (c placement.Closure) {
 func (m *heartbeat) Read(r *wire.Reader) {
 	m.role, m.off = peer.ReadRole(r), placement.Hours(r.Uvarint())
 	m.shared.Read(r)
-	m.told = readClosure(r)
+	if m.told, m.limit = readClosure(r), 0; r.More() {
+		m.limit = int64(min(r.Uvarint(), 1<<50)) // so that no sum overflows
+	}
 }
 
 // Follow takes up a change of the view: whoever has come, is missing from it, or has another role, is asked at once.
@@ -128,7 +137,11 @@ func (p *partner) suspect() {
 }
 
 func (w watcher) heartbeatFor(id ring.ID) heartbeat {
-	return heartbeat{w.Role.Current(), w.Role.Off, w.Inventory.Shared(id), w.Role.Closure}
+	m := heartbeat{role: w.Role.Current(), off: w.Role.Off, shared: w.Inventory.Shared(id), told: w.Role.Closure}
+	if used, limit := w.Bodies.Space(); placement.Filling(used, limit) {
+		m.limit = limit
+	}
+	return m
 }
 
 // rank puts first the partners whose copies count, though they may be gone.
@@ -152,7 +165,12 @@ func (w watcher) beat(now peer.Time) {
 	// Under lag the view is slow to tell of a death, or never does. Machines fail together, so one miss has the others asked sooner.
 	wary := w.Peers.Lagging(now) && (w.lost > 0 || slices.ContainsFunc(w.list, func(p *partner) bool { return p.owedFrom != 0 }))
 	prompt := w.viewIsPrompt(now)
+	wasFilled := w.filled
+	w.filled = w.filled || placement.Filling(w.Bodies.Space())
 	for _, p := range w.list {
+		if w.filled && !wasFilled && p.tried && !p.silent { // it must hear the store's size before that is reached
+			p.beatAt = min(p.beatAt, now)
+		}
 		p.needed = p.needed && w.unasked(p)
 		if now >= p.beatAt && prompt && w.isQuiet(now, p) {
 			p.beatAt = now + budget.Call
@@ -379,7 +397,7 @@ func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, m heartbea
 		w.ChangedAt, p.heardAt = now, time.Time{}
 	}
 	unsaved := p.heardAt.IsZero() || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff || p.told != m.told
-	p.Contact, p.Campus, p.Role, p.off, p.told = from.Contact, from.Campus, role, off, m.told
+	p.Contact, p.Campus, p.Role, p.off, p.told, p.limit = from.Contact, from.Campus, role, off, m.told, m.limit
 	p.heardAt, p.silent, p.writtenOff, p.heldFrom = w.Wall(now), false, false, 0
 	p.askedAt, p.owedFrom, p.young, w.heardAnyAt = now, 0, false, now
 	if resting := role.Stable && !role.Keeper; resting {
@@ -401,8 +419,10 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 	}
 	mine := w.heartbeatFor(from.ID)
 	p := w.find(from.ID)
-	if p != nil && m.shared != mine.shared {
-		p.accord = accord{}
+	if p != nil {
+		if p.limit = m.limit; m.shared != mine.shared {
+			p.accord = accord{}
+		}
 	}
 	switch {
 	case p == nil:

@@ -54,12 +54,14 @@ type Table struct {
 	dyingOn    []peer.Campus // see watchLosses
 	searched   int           // bytes of comparisons and checks that have yet to find anything
 	view       filling
+	filled     bool // the store has been placement.Filling in this run
 }
 
 type partner struct {
 	peer.Info
 	off        placement.Hours
 	told       placement.Closure
+	limit      int64 // of its store, if that is placement.Filling
 	state      placement.State
 	tried      bool      // in this run; until then its state is a guess
 	silent     bool      // the last heartbeat got no reply
@@ -210,7 +212,7 @@ func (t *Table) Add(now peer.Time, key blob.Key, keeper peer.Info) {
 	if p := t.meet(keeper.ID); p != nil && !p.tried {
 		p.Info, p.state, p.tried = keeper, placement.Live, true
 	} else if p != nil && p.state != placement.Live {
-		watcher{t}.heard(now, p, peer.Identity{Contact: keeper.Contact, Campus: keeper.Campus}, heartbeat{role: keeper.Role, off: p.off, told: p.told})
+		watcher{t}.heard(now, p, peer.Identity{Contact: keeper.Contact, Campus: keeper.Campus}, heartbeat{role: keeper.Role, off: p.off, told: p.told, limit: p.limit})
 	}
 	t.Note(key, keeper.ID, true)
 }
@@ -231,13 +233,16 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 }
 
 // NotClosed counts the partners that are there or are waited for, but for labs that are off at their usual hour.
-func (t *Table) NotClosed() (count int) {
+// It lists the sizes of the stores that have told theirs.
+func (t *Table) NotClosed() (count int, limits []int64) {
 	for _, p := range t.list {
 		if p.state != placement.Out && (p.absentFrom == 0 || !p.habit().ExpectsOff(t.Wall(t.now))) {
-			count++
+			if count++; p.limit > 0 {
+				limits = append(limits, p.limit)
+			}
 		}
 	}
-	return count
+	return count, limits
 }
 
 // LatelyLost counts the partners that have fallen silent in the last five minutes, as of the last beat.

@@ -1,6 +1,11 @@
 package placement
 
-import "driftwood/internal/ring"
+import (
+	"math"
+	"slices"
+
+	"driftwood/internal/ring"
+)
 
 // No fourth copy is ever deleted to make room for a third. So each store keeps a reserve for blobs with under three live copies.
 //
@@ -47,4 +52,31 @@ func Reserve(limit, exposed, lacking int64, keepers int) int64 {
 		return slack
 	}
 	return max(slack, min(exposed, lacking+slack))
+}
+
+// A few large disks hold nearly every blob, so their reserves are of no use: the small ones must have room for what they lose.
+
+// Filling reports whether a store is full enough for its size to bound what the keepers can mend.
+func Filling(used, limit int64) bool { return 3*used >= limit }
+
+// Mendable is the room that one copy of every blob may take, if three are to fit after the two largest of five or more keepers have crashed.
+// limits are those of the keepers that are Filling. It reports false if the others leave no bound.
+func Mendable(limits []int64, keepers int) (room int64, bounded bool) {
+	const crashes, spare = 2, 0.5 // the copies of each blob that they have beyond that, since no fourth one is deleted
+	slices.Sort(limits)
+	fifth := keepers - crashes - SafeCopies
+	if fifth < 0 || fifth >= len(limits) {
+		return 0, false
+	}
+	var sum float64
+	for _, limit := range limits[:fifth] {
+		sum += float64(limit)
+	}
+	least := math.Inf(1)
+	// A store takes one copy of a blob at most. So all from the fifth largest down need room for one, from the fourth for two, and so on.
+	for i, limit := range limits[fifth:min(fifth+SafeCopies, len(limits))] {
+		sum += float64(limit)
+		least = min(least, sum/(float64(i+1)+spare))
+	}
+	return max(limits[fifth], int64(least)), true
 }
