@@ -398,7 +398,7 @@
 - [A course's script ran without consent, from the browser's cache](scripts-ran-from-the-browsers-cache.md)
 - [Settings and text were misread in silence](settings-and-text-misread.md)
 - [Sharing with an id of zeros ended the sharing](sharing-with-zeros-unshared.md)
-- [On one campus, repeated power cuts stopped all repair (open)](short-runs-repaired-nothing.md)
+- [On one campus, repeated power cuts stopped all repair](short-runs-repaired-nothing.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [Slow laptops never answer the roll call](slow-laptops-never-answer-the-roll.md)

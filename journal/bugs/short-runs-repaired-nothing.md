@@ -1,4 +1,4 @@
-# On one campus, repeated power cuts stopped all repair (open)
+# On one campus, repeated power cuts stopped all repair
 
 **Found by** an independent review, which asked for the case `a-term-of-power-cuts` on one and two campuses.
 
@@ -22,6 +22,17 @@ That test still failed on one campus on 6 seeds of 40 (simulated), for two reaso
 - A run's first heartbeats are spread up to its eighth second. So a run of nine could end before it had missed the dead, and the next waited in full. A partner that the view still lacks is now asked by the sixth.
 - A holder that had just been given a third copy took the dead holders in its request for long gone, and waited in full in its next run, while the others waited for it. Their true absence now decides that.
 
-On one campus none of 64 seeds fails now. **On two campuses 3 of 64 fail,** with a blob at one copy. In two of them a holder saw that it had two, and left the copy to the other for the nine seconds until the next cut. In the third the fourth copy was not made in time.
-`TestATermOfPowerCutsLeavesTwoCopiesOnTwoCampusesOnEverySeed` is marked for that.
-The cost is that of the first fix, in more cases. `TestAPartnerThatTheViewLacksIsMissedBeforeARunOfEightSecondsEnds` and `TestANewHolderOfABlobAtRiskRepairsEarlyInItsNextRun` fail without these.
+On one campus none of 64 seeds fails now. The cost is that of the first fix, in more cases. `TestAPartnerThatTheViewLacksIsMissedBeforeARunOfEightSecondsEnds` and `TestANewHolderOfABlobAtRiskRepairsEarlyInItsNextRun` fail without these.
+
+## On two campuses
+
+There 12 seeds of 99 still left a blob at one copy (simulated). We had guessed at two causes: a holder that left the copy to another, and a fourth copy that came late. Traces of four seeds showed one.
+
+**Cause.** The holders on the campus that kept its power did not learn who had died in the cut. They heard from each lab that came back, but for the one that did not they relied on the keepers' view, or on a heartbeat every 30 seconds. The view often took over nine seconds, and on one seed over twelve.
+A holder that had just rebooted knew in five, since it asks all its partners. But it left the copy to the other for four seconds more, and by then that one had lost its power.
+
+**Fix.** When the first lab of a campus is seen to have restarted, and some partner has been lost in the last five minutes, the campus's other labs are asked at once, whatever the limit on upkeep (`doubtFellows`).
+
+**Cost.** While a partner is lately lost, restarts cost a heartbeat to each lab of that campus, once in ten seconds at most. A lab that boots more slowly than its fellows is missed sooner, so a blob that is already a copy short can get a needless one.
+
+**Test.** `TestATermOfPowerCutsLeavesTwoCopiesOnTwoCampusesOnEverySeed` passes on its 128 seeds, which now run side by side.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -47,19 +46,16 @@ func (s *storm) mustKeepTwoCopiesThroughATerm(t *testing.T) {
 	}
 }
 
-// About one seed in twenty shows it, so they are played in turn until one does.
+// Whether the view tells of each death before the next cut depends on the seed.
 func TestATermOfPowerCutsLeavesTwoCopiesOnTwoCampusesOnEverySeed(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `after cut \d, .* has 1 copies`)
-	for seed := uint64(1); seed <= 128 && !t.Failed(); seed++ {
+	for seed := uint64(1); seed <= 128; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Run("the term", func(t *testing.T) { // which is parallel, and so waited for only by its parent
-				s := storyOf(t, seed, 0, shape{Campuses: 2})
-				s.enrol(24, whole.Spec{AlwaysOn: true})
-				s.Run(15 * time.Second)
-				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
-				s.mustKeepTwoCopiesThroughATerm(t)
-			})
+			s := storyOf(t, seed, 0, shape{Campuses: 2})
+			s.enrol(24, whole.Spec{AlwaysOn: true})
+			s.Run(15 * time.Second)
+			s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+			s.mustKeepTwoCopiesThroughATerm(t)
 		})
 	}
 }

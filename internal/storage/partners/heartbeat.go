@@ -32,6 +32,7 @@ type pulse struct {
 	young     bool // by its gossip, since it was last heard here
 	calling   bool
 	needed    bool // a third copy waits to learn whether it is there
+	doubted   bool // see doubtFellows. It has not been asked since
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
 	restarted bool // or may have, either of the two, since their digests last agreed or were compared
@@ -117,7 +118,22 @@ func (t *Table) Restarted(id ring.ID) {
 		p.restarted = true
 		p.suspect()
 		if t.settled() {
+			t.doubtFellows(p)
 			p.startedAt, t.ChangedAt = t.now, t.now
+		}
+	}
+}
+
+// doubtFellows has the labs of a campus asked at once, when the first of them is seen to have restarted. Its power may have been cut,
+// and the view is slow to tell who has not come back, since the restarts take its room. That is worth it if blobs are already a copy short.
+func (t *Table) doubtFellows(restarted *partner) {
+	isFellow := func(p *partner) bool { return p.Stable && p.Campus == restarted.Campus }
+	if t.lost == 0 || !restarted.Stable || slices.ContainsFunc(t.list, func(p *partner) bool { return isFellow(p) && t.Starting(p.ID) }) {
+		return
+	}
+	for _, p := range t.list {
+		if isFellow(p) && !p.silent && !p.calling {
+			p.beatAt, p.doubted = 0, true
 		}
 	}
 }
@@ -202,7 +218,7 @@ func (w watcher) putsOff(now peer.Time, p *partner) bool {
 func (p *partner) urgency(now peer.Time) upkeep.Priority {
 	dueAt := cmp.Or(p.beatAt, p.heldFrom, now)
 	switch {
-	case p.needed, !p.silent && now-dueAt > longestHeld:
+	case p.needed, p.doubted, !p.silent && now-dueAt > longestHeld:
 		return upkeep.Vital
 	case p.silent && !p.inView && p.beatAt != 0 && now-p.absentFrom > budget.Settle:
 		return upkeep.Routine
@@ -248,7 +264,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		}
 	})
 	if p.calling {
-		p.askedAt = now
+		p.askedAt, p.doubted = now, false
 	} else {
 		p.beatAt = due
 	}
@@ -342,7 +358,7 @@ func (w watcher) missed(now peer.Time, p *partner) {
 		p.beatAt = now + gap
 	}
 	p.restarted = p.restarted || p.heardAt.IsZero() // only what it has said itself shows its next start
-	p.silent, p.sought, p.disagreed, p.heldFrom, p.owedFrom = true, false, false, 0, 0
+	p.silent, p.sought, p.disagreed, p.doubted, p.heldFrom, p.owedFrom = true, false, false, false, 0, 0
 	for key := range p.news.On(ring.Whole) {
 		p.enter(key)
 	}
@@ -399,7 +415,7 @@ func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, m heartbea
 	unsaved := p.heardAt.IsZero() || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff || p.told != m.told
 	p.Contact, p.Campus, p.Role, p.off, p.told, p.limit = from.Contact, from.Campus, role, off, m.told, m.limit
 	p.heardAt, p.silent, p.writtenOff, p.heldFrom = w.Wall(now), false, false, 0
-	p.askedAt, p.owedFrom, p.young, w.heardAnyAt = now, 0, false, now
+	p.askedAt, p.owedFrom, p.young, p.doubted, w.heardAnyAt = now, 0, false, false, now
 	if resting := role.Stable && !role.Keeper; resting {
 		p.absentFrom = cmp.Or(p.absentFrom, now)
 	} else {
