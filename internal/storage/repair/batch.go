@@ -179,6 +179,9 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	if others := slices.DeleteFunc(slices.Clone(targets), fetching); len(others) > 0 {
 		targets = others
 	}
+	if a.need.Reason >= placement.Urgent && !forNight {
+		b.stores.tightestLast(targets, size)
+	}
 	to := b.stores.choose(now, targets, a.need.Reason)
 	r := requestTo(to)
 	if b.sendsTicket(now, r) {

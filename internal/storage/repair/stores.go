@@ -49,6 +49,21 @@ func (s *store) isRoomy(k peer.Info, size int64) bool {
 	return k.Weight > 0 && (s == nil || !s.known || placement.Takes(placement.Routine, 0, s.used+s.promised+size, s.limit, s.reserve))
 }
 
+// tightestLast reorders the ranked targets that are not roomy, so that a store's last room is left to blobs that have no other choice.
+func (all stores) tightestLast(targets []peer.Info, size int64) {
+	tightness := func(k peer.Info) float64 {
+		s := all[k.ID]
+		switch {
+		case s.isRoomy(k, size):
+			return 0
+		case s == nil || !s.known:
+			return placement.Full
+		}
+		return placement.Fill(s.used+s.promised, s.limit)
+	}
+	slices.SortStableFunc(targets, func(a, b peer.Info) int { return cmp.Compare(tightness(a), tightness(b)) })
+}
+
 // delay is how long one more copy seems likely to wait there.
 func (s *store) delay(now peer.Time) time.Duration {
 	if s == nil || s.load == 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/placement"
 )
@@ -37,6 +38,21 @@ func TestATrialThatIsRefusedMayStillShowRoomForOthers(t *testing.T) {
 		all.promise(keeper, large)
 		if all.learn(0, keeper, intake.Requests{large}, intake.Outcome{Used: reply.used, Limit: 2048 << 10}) != reply.opened {
 			t.Errorf("with %d bytes in use, opened is not %t", reply.used, reply.opened)
+		}
+	}
+}
+
+func TestAStoresLastRoomIsOfferedLast(t *testing.T) {
+	all := stores{}
+	var targets []peer.Info
+	for i, used := range []int64{97, 85, 50, 10} { // each still gossips a weight
+		k := peer.Info{Contact: peer.Contact{ID: ring.ID(i)}, Role: peer.Role{Weight: 1}}
+		targets, all[k.ID] = append(targets, k), &store{known: true, used: used, limit: 100, reserve: 30}
+	}
+	all.tightestLast(targets, 1)
+	for place, want := range []ring.ID{2, 3, 1, 0} {
+		if targets[place].ID != want {
+			t.Errorf("place %d has %v, not %v", place, targets[place].ID, want)
 		}
 	}
 }
