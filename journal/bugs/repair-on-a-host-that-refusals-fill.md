@@ -2,19 +2,24 @@
 
 **Found by** `TestRepairKeepsUpInAnOverload`. Its figures are simulated.
 
-**How it shows.** Hosts are sized so that the usual load takes 70% of them, and then get nine times that load. Two keepers die. After a minute, 64 to 818 blobs still have two copies (16 seeds).
+**How it shows.** Hosts are sized so that the usual load takes 70% of them, and then get nine times that load. Two keepers die. After a minute, 154 to 1,843 blobs still have two copies (16 seeds).
 
-**It is close to impossible, but that is no proof.** We had claimed that no scheduling could pass, since seed 1 needed 2.62 core-seconds of 2.54. That counted 680 copies. A recount on three seeds found 324 to 440 blobs at two copies.
+**No scheduling can pass the test.** It needs all of 16 seeds to mend every blob within a minute. On seed 16 the two machines that die share 1,977 of the 4,000 blobs. The hosts' time and the counts were read from the simulator, whose prices [were measured on real processes](../decisions/overload-simulator.md).
 
-| Work that no node can leave out, on seed 1 | Core-seconds of 2.52 |
+| In the minute after the deaths, on seed 16 | Core-seconds |
 |---|---|
+| All the hosts have | 2.39 |
 | 23 idle processes, at 0.5 ms a second | 0.69 |
-| About 109 calls a second, at 0.18 ms even if each is refused | 1.18 |
-| 440 copies, at 1.1 ms for the two ends and the sync | 0.48 |
-| In all, before a single datagram | 2.35 |
+| Taking clients' calls, even if every one is refused | 0.86 |
+| Left for everything else | 0.84 |
+| 1,977 copies, at 1.1 ms for the two ends and the sync | 2.17 |
+| Their syncs alone | 0.99 |
 
-That leaves 7% of the hosts, and the ring, the keepers' gossip and the orders take 11%. So to pass, those must nearly stop, and repair must begin at once. It has about 18% from the twentieth second on, and makes a third of its copies in the minute.
-A copy of 1,000 bytes could travel in its request, which would save 0.6 ms of the 1.1. That was not built, since it would help only such tiny blobs.
+So repair would need two and a half times what is left, though it began at once and no datagram cost anything. It would not fit if there were no clients at all. To send bodies in their requests would not do either, since the syncs alone do not fit. Only a store that syncs many bodies at once could change that sum.
+
+**The other seeds are not proved.** They have 247 to 494 blobs to mend, at 0.27 to 0.54 core-seconds, and about 0.75 left, of which the ring, the keepers' gossip, the orders and the heartbeats take about 0.35. An earlier claim of a proof for seed 1 had miscounted its copies.
+
+**Shedding clients gains nothing.** With every call refused from the moment of the deaths, 135 to 427 blobs were still at two copies on those fifteen seeds, against 154 to 414. Most calls are refused already, and it is their arrival that fills the hosts. So that was not kept.
 
 **What could still be gained.** The first copy comes 20 to 25 s after the deaths, since a lagging node lets a partner miss one heartbeat. That has not been shortened, because live machines would be taken for dead.
 
