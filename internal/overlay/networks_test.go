@@ -83,8 +83,17 @@ func TestVisitorsBetweenTwoCampusesPutNoLaptopOnTheRing(t *testing.T) {
 	behindBorders(t, 2, true)
 }
 
-func behindBorders(t *testing.T, campuses int, someVisit bool) {
+// Nodes of v0.3.0 answer no check of a prober's outlet. See journal/bugs/a-campus-whose-probes-cannot-get-out.md.
+func TestTwoCampusesOfWhichOneAnswersNoChecksPutNoLaptopOnTheRing(t *testing.T) {
+	known.Issue(t, "laptops behind a border firewall are on the ring")
+	behindBorders(t, 2, false, gossip.DialChecked)
+}
+
+func TestTwoCampusesPutNoLaptopBehindABorderOnTheRing(t *testing.T) { behindBorders(t, 2, false) }
+
+func behindBorders(t *testing.T, campuses int, someVisit bool, neverSent ...gossip.Kind) {
 	w := newWorld(t, 1, 0)
+	w.Mute = func(kind gossip.Kind) bool { return slices.Contains(neverSent, kind) }
 	on := func(campus int, firewall *network.Firewall) *fleet.Node {
 		n := w.NewMember()
 		n.Host.Campus, n.Host.Firewall = campus%campuses, firewall

@@ -304,7 +304,7 @@
 - [Small labs that stay on deleted and refetched the same copies for ever](labs-that-stay-on-deleted-and-refetched.md)
 - [`health`, `lost` and `ok-to-stop` missed the wrong labs](labs-were-missed-by-three-half-rules.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
-- [Laptops waited for labs that all kept](laptops-waited-for-labs-that-all-kept.md)
+- [Laptops waited for labs that all kept (open in part)](laptops-waited-for-labs-that-all-kept.md)
 - [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
 - [Larger disks overran the reserve for third copies](larger-disks-overrun-the-reserve.md)
 - [Last copies starved beside TCP, and on a link that had just become slow](last-copies-starved-beside-tcp.md)
@@ -329,6 +329,7 @@
 - [Behind the guide's nginx, broken downloads passed for whole](nginx-hid-broken-downloads.md)
 - [Notes were relayed to keepers that had them](notes-were-relayed-to-keepers-that-had-them.md)
 - [`ok-to-stop` outran a revocation](ok-to-stop-outran-a-revocation.md)
+- [Old members thronged a leader that waited for room](old-members-thronged-a-waiting-leader.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
 - [One publisher can fill the stores (open)](one-publisher-fills-the-stores.md)
 - [One run as root kept a lab from starting under its own account](one-run-as-root-stopped-a-lab.md)
@@ -444,7 +445,7 @@
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three larger disks took more than the rest could mend](three-larger-disks-took-too-much.md)
-- [Three limits of a history are bugs (one is open)](three-limits-of-a-history.md)
+- [Three limits of a history are bugs (two are open)](three-limits-of-a-history.md)
 - [Two closing labs stopped all puts](two-closing-labs-stopped-all-puts.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
 - [Two days off demoted a lab that has `--always-on`](two-days-off-demoted-a-lab.md)

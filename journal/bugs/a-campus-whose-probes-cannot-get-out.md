@@ -15,3 +15,9 @@
 **Cost.** Two new messages, only where a probe has been missed. A laptop behind a NAT takes a round trip or two longer to learn that it is a guest, and can take over ten seconds where one of only two campuses has such a firewall (simulated). Nodes of v0.3.0 do not make the check, nor answer it. So while one of two campuses has no upgraded member, its firewalled laptops stay on the ring, as they did in v0.3.0 (an independent test measured 24 of 24). To confirm on silence would bring this bug back for those networks.
 
 **Test.** `TestACampusWhoseProbesCannotGetOutMakesNoGuestsOfOthers`, on 30 seeds. It fails without the fix.
+
+## Two campuses, of which one is upgraded (open)
+
+`TestTwoCampusesOfWhichOneAnswersNoChecksPutNoLaptopOnTheRing` is marked. We weighed two mends, and built neither.
+A checker could say "no" aloud, and silence be taken for an old node. But a lost answer, or an old campus beside one with a single open port, then makes guests of labs, which stops puts.
+Laptops alone could do without the check. But beside such a campus all would then be guests, also in a network that is wholly upgraded, and could not be drafted.

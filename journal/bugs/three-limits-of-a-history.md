@@ -1,4 +1,4 @@
-# Three limits of a history are bugs (one is open)
+# Three limits of a history are bugs (two are open)
 
 The manual called these limits of the design. An independent review of its promises found no proof that they must be. Each costs 503s, and none gives a wrong answer.
 
@@ -10,6 +10,7 @@ A ballot can then carry eleven gaps in place of four, at about 300 bytes each, u
 
 **Some bound must stay.** A write-off leaves a gap if it names a quorum of the machines that rebooted together. Of 24 machines there are 346,104 sets of seven, and any two different families of them differ on some write-off.
 So a history that is always exact needs a bit for each set, 43 KB, and every ballot carries the history.
+`TestNineDifferentGapsAfterRebootsEndAsEightDo` shows the ninth kind, and is marked. What is left to try is the same as for the 32nd list, below.
 
 ## A power cut just after a heal
 

@@ -3,6 +3,7 @@ package quorum
 import (
 	"testing"
 
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
@@ -115,6 +116,18 @@ func TestFiveGapsAfterRebootsEndAsFourDo(t *testing.T) {
 		}
 		if len(h.Active) > 7 || len(h.Retired) > 8 || gapAfter(h, WriteOffs{1: 1, 2: 1, 3: 1}, true) != GapAfterWriteOff {
 			t.Fatalf("after %d nights it has grown, or lost a gap: %s", night+1, describe(h))
+		}
+	}
+}
+
+// Each night another three of nine reboot, and never the three that are then written off. So every list could be retired without those.
+func TestNineDifferentGapsAfterRebootsEndAsEightDo(t *testing.T) {
+	known.Issue(t, "after 9 nights a vouch leaves a gap")
+	h := oneCampus(9)
+	for night, rebooted := range []Set{0o007, 0o070, 0o700, 0o016, 0o160, 0o601, 0o034, 0o340, 0o403} {
+		h = afterRebootsOf(h, rebooted).Folded(1_000_000 + 32*uint32(night))
+		if gapAfter(h, WriteOffs{1: 1, 4: 1, 7: 1}, true) != NoGap {
+			t.Fatalf("after %d nights a vouch leaves a gap", night+1)
 		}
 	}
 }

@@ -222,7 +222,7 @@ func (l *leader) awaitsWave(now peer.Time) bool {
 
 // standsBy reports whether the leader leaves its partitions alone, since they have only gained keepers, and are gaining more or have a head.
 func (l *leader) standsBy(now peer.Time) bool {
-	if l.isHead() || now < l.busyUntil {
+	if l.isHead() || now < l.busyUntil || l.anyHistory(l.span, l.wouldSpread) {
 		return false
 	}
 	needsLeader := func(h quorum.History) bool {
@@ -231,6 +231,19 @@ func (l *leader) standsBy(now peer.Time) bool {
 		return h.Unsettled() > 1 || hasLost || l.hasRebooted(h) || l.awaited(h) || !h.Empty() && len(l.list) == peer.WindowSize && l.hasOutrun(c)
 	}
 	return l.awaitsView(now) || l.awaitsWave(now) || l.leavesToHead(now) || l.growth.lately(now, 0) && !l.anyHistory(l.span, needsLeader)
+}
+
+// wouldSpread reports whether a working configuration could not bear the loss of a campus, and one with a boom's newcomers could.
+// That change does not wait for the boom's end, which may be minutes away.
+func (l *leader) wouldSpread(h quorum.History) bool {
+	c, next := h.Current(), quorum.Config{}
+	if !l.boom.Lately || len(c.Members) < smallestConfig || c.Spread() {
+		return false
+	}
+	for _, k := range l.list {
+		next.Members = append(next.Members, quorum.Member{ID: k.ID, Campus: k.Campus})
+	}
+	return next.Spread()
 }
 
 // guessCounts is count for a leader that has stood by, and has only its view to go on.

@@ -61,6 +61,8 @@ func (m *member) advertise(now peer.Time) {
 		listed := slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool { return !placement.Includes(found.Keepers, m.ID) })
 		if len(listed) < quorum.MinMembers {
 			m.Directory.Post(now, spans)
+		} else { // that leader can ask its own list, and only waits for room, which these lookups take from it
+			m.advertiseAt = now + budget.Refresh/time.Duration(len(starts))
 		}
 	}
 	m.Ceiling.Bill(func() { m.Directory.Locate(now, sample, take) })

@@ -110,7 +110,7 @@ func (l *leader) urgency() upkeep.Priority {
 func (l *leader) urgencyOf(c quorum.Config, h quorum.History) upkeep.Priority {
 	present := slices.DeleteFunc(slices.Clone(c.Members), l.seemsGone)
 	gone, bearable := len(c.Members)-len(present), c.RetirableBy(present)
-	outrun := c.ConfigID == h.Current().ConfigID && (l.hasOutrun(c) || l.isSparse(c))
+	outrun := c.ConfigID == h.Current().ConfigID && (l.hasOutrun(c) || l.isSparse(c) || l.wouldSpread(h))
 	switch {
 	case outrun, l.writeOffs.gone.Among(c) != 0, bearable && l.isFrail(c, gone):
 		return upkeep.Puts
@@ -273,7 +273,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return true
 	case l.writeOffs.gone.Among(c) != 0: // no vouch could cover those
 		return true
-	case l.Role.Stable && next.Margin() > c.Margin() && (len(next.Members) <= len(c.Members) || still >= l.Waits.Still): // it may be what lets the list bear a power cut
+	case (l.Role.Stable || l.boom.Lately) && next.Margin() > c.Margin() && (len(next.Members) <= len(c.Members) || still >= l.Waits.Still): // it may be what lets the list bear a power cut
 		return true
 	case c.Epoch <= l.refusedEpoch && (since >= outbidGap || leaderOf(l.list).ID != l.Self.ID): // a deputy does not stand in for so long
 		return true

@@ -50,22 +50,16 @@ func (r *Role) hasTurn(now peer.Time) bool {
 	return !r.draft.firstRun || r.turn.cameAt != 0
 }
 
-// sufficing counts the keepers in view that could take copies in this node's place. Where the labs are on too few campuses,
-// only those of its own campus can: the others need a quorum without any one of them.
-func (r *Role) sufficing() int {
-	labs, own, labCampuses := 0, 0, map[peer.Campus]bool{}
+// labsLackCampuses reports whether a list of labs is on too few campuses. It takes as many laptops as a wave brings
+// for the other campuses to have a quorum, and a few at a time would keep every list from changing.
+func (r *Role) labsLackCampuses() bool {
+	labs, campuses := 0, map[peer.Campus]bool{}
 	for _, k := range r.env.Overlay.Keepers().List {
 		if k.Stable {
-			labs, labCampuses[k.Campus] = labs+1, true
-		}
-		if k.Weight > 0 && k.Campus == r.env.Self.Campus {
-			own++
+			labs, campuses[k.Campus] = labs+1, true
 		}
 	}
-	if labs >= 2*placement.SafeCopies && len(labCampuses) < placement.Campuses {
-		return own
-	}
-	return r.withRoom()
+	return labs >= 2*placement.SafeCopies && len(campuses) < placement.Campuses
 }
 
 // winsPlace draws a lot if one is due: for the places of a wave, or for those that the first list lacks.
@@ -77,7 +71,7 @@ func (r *Role) winsPlace(now peer.Time) bool {
 	t.since, t.waveAt = cmp.Or(t.since, now), cmp.Or(t.waveAt, r.nextWave(now, ringTime))
 	isFirst, isWave := t.drawnAt == 0, now >= t.waveAt
 	awaitsList := keepers == 0 && (now-t.since < listWait || boom.Large && now-t.since < drawGap)
-	places, candidates := float64(peer.WindowSize-r.sufficing()), boom.Labs
+	places, candidates := float64(peer.WindowSize-r.withRoom()), boom.Labs
 	if !r.Stable {
 		candidates = boom.Nodes
 	}
@@ -87,8 +81,8 @@ func (r *Role) winsPlace(now peer.Time) bool {
 		return false
 	case isSmall:
 		return true
-	case isWave:
-		places, t.waveAt = max(places, (waveFactor-1)*keepers), r.nextWave(now, drawGap)
+	case isWave, isFirst && !r.Stable && r.labsLackCampuses():
+		places, t.waveAt = max(places, (waveFactor-1)*keepers), max(t.waveAt, r.nextWave(now, drawGap))
 	case !isFirst && places <= peer.WindowSize/2: // puts and third copies have enough, and its list may only be stale
 		places = 0
 	}
