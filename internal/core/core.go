@@ -64,6 +64,7 @@ type Node struct {
 	alarms    rpc.Alarms // of clients' calls
 	searches  map[blob.Key]*search
 	find      func(peer.Time, blob.Key, func(peer.Time, blobs.Got)) blobs.Pending // blobs.Service.Get
+	detours   detours
 	writeOffs member.WriteOffCount
 }
 
@@ -72,7 +73,7 @@ func New(now peer.Time, config Config) *Node {
 	config.Link.Trusted = config.Overlay.Join
 	n := &Node{config: config, Link: link.New(now, config.Link), peers: new(rpc.Peers)}
 	n.Mux = mux.New(n.Link, config.Send)
-	n.peers.Sessions = n.Link.Met
+	n.peers.Sessions, n.Mux.Detour = n.met, n.detour
 	n.Mux.Ceiling.Resume(now, n.Link.Wall(now), config.Spent)
 	credential := config.Link.Credential
 	self := peer.Identity{
@@ -89,7 +90,7 @@ func New(now peer.Time, config Config) *Node {
 
 func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
 	c.ID, c.Campus, c.MayStore, c.Owns, c.Tag = self.ID, self.Campus, self.MayStore, n.Link.Owns, n.Link.Tag
-	c.Rand, c.Ceiling, c.Peers = n.config.NewRand(), n.Mux.Ceiling, n.peers
+	c.Rand, c.Ceiling, c.Peers, c.IPv6 = n.config.NewRand(), n.Mux.Ceiling, n.peers, n.Link.IPv6
 	c.Sender, c.Lookups, c.SendTap = n.sender(mux.Overlay), n.sender(mux.Lookups), n.config.Send
 	c.Private = c.Private || n.config.Storage != nil && n.config.Storage.Private
 	if n.config.Storage != nil {
@@ -157,6 +158,7 @@ func (n *Node) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
 	case overlay.IsTap(datagram):
 		n.Overlay.ReceiveTap(now, from, datagram)
 	default:
+		n.detours.note(now, from)
 		n.Mux.Receive(now, from, datagram)
 	}
 	if n.Orders != nil && !n.Overlay.Ready() { // it catches up while it joins, or its first client would wait for that

@@ -23,7 +23,8 @@ const maxOutside = 4
 // ownPlaces is where a node can be called.
 type ownPlaces struct {
 	configured []place
-	outside    []place // where two keepers or a trusted member have seen it, the latest last
+	ipv6       netip.AddrPort // one of those, public if it can be
+	outside    []place        // where two keepers or a trusted member have seen it, the latest last
 
 	sighting place // where only one keeper has so far
 	witness  ring.ID
@@ -41,11 +42,17 @@ func (l *Link) placeOf(addr netip.AddrPort) place {
 
 // SetAddresses replaces Config.Addresses.
 func (l *Link) SetAddresses(addrs []netip.AddrPort) {
-	l.own.configured = nil
+	l.own.configured, l.own.ipv6 = nil, netip.AddrPort{}
 	for _, addr := range addrs {
 		l.own.configured = append(l.own.configured, l.placeOf(addr))
+		if ip := addr.Addr().Unmap(); ip.Is6() && ip.IsGlobalUnicast() && (!l.own.ipv6.IsValid() || l.own.ipv6.Addr().IsPrivate()) {
+			l.own.ipv6 = addr
+		}
 	}
 }
+
+// IPv6 is one of Config.Addresses at which other machines can call the node by IPv6. It is not valid if there is none.
+func (l *Link) IPv6() netip.AddrPort { return l.own.ipv6 }
 
 // Owns reports whether any member that calls the node at an address will be answered.
 func (l *Link) Owns(addr netip.AddrPort) bool { return l.own.has(l.placeOf(addr)) }

@@ -57,6 +57,8 @@ type Mux struct {
 	Crossed int64
 	// Stray, if set, is told of IP bytes that were put down to no message, such as bounces and hellos that came to nothing.
 	Stray func(now peer.Time, bytes int)
+	// Detour, if set, gives the address to which a message for a member really goes. It must not call the Mux.
+	Detour func(now peer.Time, to peer.Contact) netip.AddrPort
 
 	link     *link.Link
 	campus   peer.Campus
@@ -121,6 +123,9 @@ type sender struct {
 func (s sender) Send(now peer.Time, to peer.Contact, message []byte) int {
 	if len(message) > s.id.longest() {
 		panic(fmt.Sprintf("mux: the %v layer sent %d bytes at once", s.id, len(message)))
+	}
+	if s.Detour != nil {
+		to.Addr = s.Detour(now, to)
 	}
 	head := byte(s.Ceiling.Shortage(now))<<shortageShift | byte(s.id)
 	s.message = append(append(s.message[:0], head), message...)

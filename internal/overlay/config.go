@@ -33,6 +33,8 @@ type Config struct {
 	Advertise netip.AddrPort
 	// Owns, if set, is link.Link.Owns. The node takes no other address for its own.
 	Owns func(netip.AddrPort) bool
+	// IPv6, if set, is link.Link.IPv6.
+	IPv6 func() netip.AddrPort
 	// Tag, if set, is link.Link.Tag. Without it the node names other members to anybody.
 	Tag func(text []byte) uint32
 	// Young, if set, is told of each message from a member that has just started. A keeper sends one to all of its view.

@@ -92,7 +92,7 @@ func New(now peer.Time, config Config) *Overlay {
 	o.roster = roster.New(now, &o.port, wiring.everybody, config.Private)
 	o.router = lookup.New(lookup.Config{
 		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
-		Ceiling: config.Ceiling,
+		Ceiling: config.Ceiling, IPv6: config.IPv6,
 	})
 	o.reach = reach.New(now, &o.port, wiring)
 	o.clones = clones.New(now, &o.port, wiring)
@@ -302,6 +302,12 @@ func (o *Overlay) Lookup(now peer.Time, target ring.ID, withWindow bool, done fu
 		}
 		done(now, found)
 	})
+}
+
+// AskForIPv6 is a lookup whose owner gives its IPv6 address, if it has one. It calls done as Lookup does.
+func (o *Overlay) AskForIPv6(now peer.Time, id ring.ID, done func(peer.Time, peer.Found)) {
+	o.noteTime(now)
+	o.router.AskForIPv6(now, id, done)
 }
 
 // Search finds where a member is, or else the first live one after its id. It calls done as Lookup does.

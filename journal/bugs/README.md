@@ -305,6 +305,7 @@
 - [`health`, `lost` and `ok-to-stop` missed the wrong labs](labs-were-missed-by-three-half-rules.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
 - [Laptops waited for labs that all kept (open in part)](laptops-waited-for-labs-that-all-kept.md)
+- [Laptops with only IPv6 got 503](laptops-with-only-ipv6-got-503.md)
 - [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
 - [Larger disks overran the reserve for third copies](larger-disks-overrun-the-reserve.md)
 - [Last copies starved beside TCP, and on a link that had just become slow](last-copies-starved-beside-tcp.md)

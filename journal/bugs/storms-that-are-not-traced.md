@@ -10,4 +10,5 @@ All is simulated. They come from about 700 fresh seeds on several commits, and n
 | 100000003 | A rebooted laptop that was a keeper never heard that a list was retired, so `/readyz?voting` stayed at 503. |
 | 70100546 | Late 503s after a call-up. |
 
-One failure on the project's own seeds is marked: in `TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull`, a node knows a key that it does not keep. That happens on one deal of eight.
+In `TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull` a node once knew a key that it did not keep. It was the 26th keeper just after a wave, had yet to hear that its list was retired, and held a copy of that blob.
+So the put went by the list from before the wave, which is allowed. The test is unchanged, and passes on twelve deals of twelve since [a boom's lists change sooner](laptops-waited-for-labs-that-all-kept.md).

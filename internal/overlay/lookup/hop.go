@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 
 	"driftwood/internal/overlay/gossip"
@@ -138,6 +139,9 @@ func (r *Router) mayAnswerAsOwner(h *hop) bool {
 // answer tells the origin whose the target is.
 func (r *Router) answer(now peer.Time, h *hop, owner peer.Info) {
 	found := peer.Found{OK: true, Owner: owner, Hops: int(h.hops)}
+	if h.ipv6 && !h.search && r.IPv6 != nil {
+		found.Owner.Addr = cmp.Or(r.IPv6(), owner.Addr)
+	}
 	if h.window {
 		found.Window = r.Window(h.target)
 	}

@@ -9,6 +9,7 @@ package lookup
 import (
 	"cmp"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -49,6 +50,8 @@ type Config struct {
 	Routes Routes
 	// Window is the keepers from a target on, with which an owner answers if it is asked for them.
 	Window func(target ring.ID) []peer.Info
+	// IPv6, if set, is the node's address of that family, which need not be valid.
+	IPv6   func() netip.AddrPort
 	Sender peer.Sender
 	Peers  *rpc.Peers
 	Rand   *rand.Rand
@@ -131,6 +134,11 @@ func (r *Router) Lookup(now peer.Time, target ring.ID, withWindow bool, done fun
 // seek hears from none of them. The member may have died a few seconds ago.
 func (r *Router) Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found)) {
 	r.start(now, question{target: id, search: true, upkeep: r.Ceiling.Billing()}, false, done)
+}
+
+// AskForIPv6 is Lookup for a member's IPv6 address, which only that member knows.
+func (r *Router) AskForIPv6(now peer.Time, id ring.ID, done func(peer.Time, peer.Found)) {
+	r.start(now, question{target: id, ipv6: true, upkeep: true}, false, done)
 }
 
 func (r *Router) start(now peer.Time, q question, forGuest bool, done func(peer.Time, peer.Found)) {

@@ -18,12 +18,13 @@ type question struct {
 	window bool      // the answer should list the keepers from the target on
 	search bool      // the target is a member's id, and a neighbour of that member may answer for it
 	upkeep bool      // no client waits for it
+	ipv6   bool      // the owner should give that address of its own
 	dead   []ring.ID // presumed owners that have been passed over
 }
 
 func (q question) Write(w *wire.Writer) {
 	w.U64(uint64(q.target))
-	w.Flags(q.window, q.search, q.upkeep)
+	w.Flags(q.window, q.search, q.upkeep, q.ipv6)
 	w.Uvarint(uint64(len(q.dead)))
 	for _, id := range q.dead {
 		w.U64(uint64(id))
@@ -32,7 +33,7 @@ func (q question) Write(w *wire.Writer) {
 
 func (q *question) Read(r *wire.Reader) {
 	q.target = ring.ID(r.U64())
-	r.Flags(&q.window, &q.search, &q.upkeep)
+	r.Flags(&q.window, &q.search, &q.upkeep, &q.ipv6)
 	for range r.Count(maxDead) {
 		q.dead = append(q.dead, ring.ID(r.U64()))
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -22,7 +21,6 @@ func knows(m *whole.Machine, b *whole.Blob) bool {
 }
 
 func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
-	known.Issue(t, "knows a key that it does not keep")
 	s := story(t, shape{Size: 60, Campuses: 5})
 	s.Run(2 * time.Minute)
 	const puts = 20

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -23,5 +24,38 @@ func TestViewsSettleOnOneOfTwoAddresses(t *testing.T) {
 	each(s.Machines, func(m *whole.Machine) { bytes += m.WireBytes })
 	if rate := bytes / labs / 60; rate > most {
 		t.Errorf("an idle lab takes %d B/s", rate)
+	}
+}
+
+// The labs know each other by IPv4, so no list has an address that the laptop can dial.
+func TestALaptopWithOnlyIPv6GetsAndPuts(t *testing.T) {
+	t.Parallel()
+	for _, labs := range []int{9, 60} {
+		for _, guest := range []bool{false, true} {
+			t.Run(fmt.Sprint(labs, " labs, guest ", guest), func(t *testing.T) {
+				s := story(t, shape{Campuses: 3})
+				s.HasIPv6 = true
+				for range labs {
+					s.enrol(1, whole.Spec{AlwaysOn: true})
+					s.Run(time.Second)
+				}
+				s.Run(time.Minute)
+				blobs := s.mustPut(s.Machines, 60)
+				laptop := s.enrol(1, whole.Spec{LacksIPv4: true, Guest: guest})[0]
+				for network := range 3 { // the second has only IPv4
+					laptop.LacksIPv4, laptop.LacksIPv6 = network != 1, network == 1
+					s.Run(40 * time.Second)
+					for _, b := range blobs[20*network:][:20] {
+						if err := s.answerOf(laptop.Get, b); err != nil {
+							t.Errorf("on network %d a get fails: %v", network, err)
+						}
+						if err := s.answerOf(laptop.Put, s.NewBlob(smallBlob)); err != nil {
+							t.Errorf("on network %d a put fails: %v", network, err)
+						}
+						s.Run(5 * time.Second)
+					}
+				}
+			})
+		}
 	}
 }

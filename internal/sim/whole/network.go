@@ -129,7 +129,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		source, addr = asIPv6(source), asIPv4(addr)
 	}
 	to := w.byAddr[addr]
-	if to == nil || to.addr != addr {
+	if to == nil || to.addr != addr || from.lacks(source) || to.lacks(source) {
 		return
 	}
 	wait, passes := time.Duration(0), !w.severed(from, to) && !w.Chance(w.Loss) && fits(size, from, to)
@@ -155,6 +155,10 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	if w.Chance(w.Duplication) {
 		w.After(delay(from, to)+w.Between(0, time.Second), arrive)
 	}
+}
+
+func (m *Machine) lacks(family netip.AddrPort) bool {
+	return m.LacksIPv4 && family.Addr().Is4() || m.LacksIPv6 && family.Addr().Is6()
 }
 
 func fits(size int64, a, b *Machine) bool {

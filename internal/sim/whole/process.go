@@ -121,9 +121,10 @@ func (p *Process) build(now peer.Time) {
 	random := func() *rand.Rand { return rand.New(rand.NewPCG(w.Rand.Uint64(), 0)) }
 	var join []netip.AddrPort
 	for _, other := range m.Join {
-		if m.JoinsByIPv6 {
+		if m.JoinsByIPv6 || m.LacksIPv4 {
 			join = append(join, asIPv6(other.addr))
-		} else {
+		}
+		if !m.JoinsByIPv6 {
 			join = append(join, other.addr)
 		}
 	}
