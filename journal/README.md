@@ -1,7 +1,7 @@
 # The journal
 
 Why Driftwood is as it is. An entry gives the problem, the options with their numbers, the choice, what failed and what we guessed wrong.
-It tells of its own day, and is not kept up to date: [the manual](../README.md#the-manual) describes today's product.
+It tells of its own day, and is not kept up to date: [the manual](../README.md#the-manual) describes today's product. Only a bug's title is: it says whether the bug is still open.
 
 ## Read these ten first
 

@@ -9,7 +9,7 @@
 - [The page publishes what a linked ignore file lists (open)](a-browser-hides-a-linked-ignore-file.md)
 - [Some gets of a burst on a slow link were refused](a-burst-on-a-slow-link-is-refused.md)
 - [A whole campus began its roster with its one keeper](a-campus-began-with-its-one-keeper.md)
-- [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
+- [A campus that is restored to when it was alone takes puts that the others deny](a-campus-restored-to-when-it-was-alone.md)
 - [One campus's firewall made guests of the others' labs](a-campus-whose-probes-cannot-get-out.md)
 - [Thirty downloads of one zip deadlocked the node](a-class-downloading-a-zip-broke-it.md)
 - [A class left a sound lab](a-class-leaves-a-sound-lab.md)
@@ -62,7 +62,7 @@
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
-- [A takedown of thousands of parts took minutes](a-large-takedown.md)
+- [A takedown of thousands of parts took minutes (open for separate orders)](a-large-takedown.md)
 - [A late disk that took no copy hid those beneath it](a-late-disk-without-room.md)
 - [A late mount made a node delete its whole store](a-late-mount-deleted-the-store.md)
 - [A node went back an edition when its disk was mounted late](a-late-mount-went-back-an-edition.md)
@@ -76,7 +76,7 @@
 - [A local read waited for the orders](a-local-read-waited-for-the-orders.md)
 - [A log that nobody read killed a node, and hung the enrolment server](a-log-without-a-reader.md)
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
-- [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
+- [A lookup passes over an owner that pauses](a-lookup-passes-over-a-paused-owner.md)
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
 - [A lab that never held a blob could not be drained](a-new-lab-never-drained.md)
@@ -101,7 +101,7 @@
 - [A keeper that had found its clone said that it could reboot](a-power-cut-just-after-clones.md)
 - [A probe from within a campus's border made a member](a-probe-from-within-the-border.md)
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
-- [A publisher had honest keepers named for revocation, and took them past 300 MB](a-publisher-framed-honest-keepers.md)
+- [A publisher had honest keepers named for revocation, and took them past 300 MB (open for the memory)](a-publisher-framed-honest-keepers.md)
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
 - [A reader could have a holder hash 128 bodies at once](a-reader-had-128-bodies-opened.md)
 - [A rebooted laptop waited twice for its votes](a-rebooted-laptop-waited-twice-for-its-votes.md)
@@ -126,7 +126,7 @@
 - [A restored lab was drained without its store's disk](a-restored-lab-drained-without-its-disk.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
 - [A returning node served a taken-down blob (partly open)](a-returning-node-served-a-taken-down-blob.md)
-- [A revoked keeper and a restored campus took puts that the others denied (fixed; open after a write-off)](a-revoked-keeper-and-a-restored-campus.md)
+- [A revoked keeper and a restored campus took puts that the others denied](a-revoked-keeper-and-a-restored-campus.md)
 - [A revoked lab advised a write-off](a-revoked-lab-advised-a-write-off.md)
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
@@ -141,9 +141,9 @@
 - [A slow leader holds up the others](a-slow-leader-held-up-the-others.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [A slow reader was taken for a slow relay](a-slow-reader-was-taken-for-a-slow-relay.md)
-- [An upgrade of one machine after another leaves a gap (open)](a-slow-upgrade-leaves-a-gap.md)
+- [An upgrade of one machine after another leaves a gap](a-slow-upgrade-leaves-a-gap.md)
 - [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
-- [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
+- [A staggered power-off cost a list its full margin (open for quick waves)](a-staggered-power-off.md)
 - [Through a stale node, `fetch` and rclone deleted a newer edition's files](a-stale-node-deleted-newer-files.md)
 - [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
 - [A node that ended just after a late mount left copies beneath it (open without root)](a-stop-left-copies-beneath-a-mount.md)
@@ -151,7 +151,7 @@
 - [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
 - [A storm counted the room of laptops that are no keepers](a-storm-counted-the-room-of-laptops.md)
 - [A student's machine gave the cache its spare disk](a-students-machine-gave-the-cache-its-disk.md)
-- [A sudden flood of gets leaves under 80% of the best (open)](a-sudden-flood.md)
+- [A sudden flood of gets leaves under 80% of the best](a-sudden-flood.md)
 - [A swamped host paid for old hellos](a-swamped-host-paid-for-old-hellos.md)
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
 - [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
@@ -211,10 +211,10 @@
 - [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)
 - [B2, in part: lists of laptops changed without room to](b2-laptops-change-lists-too-often.md)
 - [B2, in part: changes of keepers that could wait, and searches that found nothing](b2-work-that-can-wait.md)
-- [B3, in part: gets missed their time as most labs closed](b3-gets-as-most-labs-close.md)
+- [B3, in part: gets missed their time as most labs closed (open)](b3-gets-as-most-labs-close.md)
 - [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
 - [B4: a put leaves five copies or more (open)](b4-five-copies.md)
-- [B5: a node without UDP never worked](b5-no-udp.md)
+- [B5: a node without UDP never worked (open for labs that lose it)](b5-no-udp.md)
 - [Bugs, and what found them](bugs.md)
 - [The hosts of `busy-hosts` shrank with the calm](busy-hosts-shrank-with-the-calm.md)
 - [Captions ended at a less-than sign](captions-ended-at-a-less-than-sign.md)
@@ -252,7 +252,7 @@
 - [The founder was asked again too late](founder-asked-too-late.md)
 - [The manual promised puts to four spread keepers that lose a campus](four-spread-keepers-and-a-lost-campus.md)
 - [In a full fleet, fourth copies kept third ones out](fourth-copies-keep-third-ones-out.md)
-- [A node whose disk is full opens no new edition by name (open)](full-disk-and-names.md)
+- [A node whose disk is full opens no new edition by name](full-disk-and-names.md)
 - [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
 - [`get -o` narrowed a shared file's mode](get-narrowed-a-files-mode.md)
@@ -390,12 +390,12 @@
 - [S3: a publisher that stopped the repair of anybody's blob](s3-false-holders.md)
 - [S4: false hints blocked a file's sum](s4-false-hints.md)
 - [S4: a publisher could block any course's name](s4-second-claim.md)
-- [S5: a publisher that filled the key indexes, or kept a holder hashing](s5-full-indexes-and-endless-hashing.md)
+- [S5: a publisher that filled the key indexes, or kept a holder hashing (open for the indexes)](s5-full-indexes-and-endless-hashing.md)
 - [S6: a hidden order, and tickets that outlived an order](s6-hidden-orders-and-old-tickets.md)
 - [S7: a keeper has a blob stored that no publisher put (open)](s7-a-blob-that-nobody-put.md)
 - [S7: many readers together deafened a keeper](s7-many-readers.md)
 - [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
-- [S7: what one rogue keeper forged outlasted its revocation (fixed in part)](s7-one-rogue-keeper.md)
+- [S7: what one rogue keeper forged outlasted its revocation (partly open)](s7-one-rogue-keeper.md)
 - [Save on a page that was left open undid an unlisting](save-on-the-page-undid-an-unlisting.md)
 - [A course's script ran without consent, from the browser's cache](scripts-ran-from-the-browsers-cache.md)
 - [Settings and text were misread in silence](settings-and-text-misread.md)
@@ -414,7 +414,7 @@
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
 - [T4: two stories that held only on their own seeds, and two checks that had lost their edge](t4-stories-bound-to-their-seeds.md)
-- [T4: tests that held only on their own seed](t4-tests-on-other-seeds.md)
+- [T4: tests that held only on their own seed (partly open)](t4-tests-on-other-seeds.md)
 - [A takedown went ahead in doubt](takedown-in-doubt.md)
 - [The takedown of an empty file stopped every course that had one](takedown-of-an-empty-file.md)
 - [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
@@ -423,7 +423,7 @@
 - [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
 - [The advice on restores let the only copies go](the-advice-on-restores-lost-blobs.md)
 - [The API dropped what it did not understand](the-api-dropped-what-it-did-not-understand.md)
-- [Where a witness's proof runs out (open)](the-bounds-of-a-witness.md)
+- [Where a witness's proof runs out](the-bounds-of-a-witness.md)
 - [The cache took the inodes that the store needed](the-cache-took-the-stores-inodes.md)
 - [A founder's death left a doubt on some seeds](the-founder-alone-off-a-campus.md)
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
@@ -468,7 +468,7 @@
 - [Bytes that were out of reach passed for changed, or absent](unread-bytes-passed-for-changed-or-absent.md)
 - [Unread S3 listings lay outside the bound on memory](unread-s3-listings-lay-outside-the-bound.md)
 - [`unshare` of no name withdrew a course](unshare-of-no-name-withdrew-a-course.md)
-- [Upkeep passes its limit as most labs hand over (open)](upkeep-as-most-labs-hand-over.md)
+- [Upkeep passes its limit as most labs hand over](upkeep-as-most-labs-hand-over.md)
 - [Upkeep went whatever the debt (open)](upkeep-went-whatever-the-debt.md)
 - [`status` showed vanished copies only in a drain](vanished-copies-showed-only-in-a-drain.md)
 - [Views never agreed on an address](views-never-agreed-on-an-address.md)
@@ -482,7 +482,7 @@
 - [W10: a stale edition was called confirmed for two seconds](w10-stale-name.md)
 - [W11: one campus's old disks gave false 404s](w11-one-campus-restored.md)
 - [W12: a lone witness that is no keeper was missed](w12-a-lone-witness.md)
-- [W13: one rogue keeper and a cut give a 404 (open)](w13-a-rogue-keeper-and-a-cut.md)
+- [W13: one rogue keeper and a cut give a 404 (a limit)](w13-a-rogue-keeper-and-a-cut.md)
 - [W13: a title was claimed again behind a cut, and a fast clock misordered editions](w13-titles-and-clocks.md)
 - [W2: an old write-off started a history afresh](w2-replayed-write-off.md)
 - [W3: a witness in reach was not heard](w3-a-witness-in-reach.md)

@@ -1,4 +1,4 @@
-# A campus that is restored to when it was alone takes puts that the others deny (open)
+# A campus that is restored to when it was alone takes puts that the others deny
 
 Found by an independent check of puts and gets under faults, on real processes.
 
@@ -30,3 +30,5 @@ It is a third way to [two live sides](two-situations.md). It takes a backup in w
 since such a list [names them as away](margin-given-up-too-soon.md), or an older one still waits for them. One that was made after they had [left for good](a-night-left-one-campus-alone.md#what-stays-open) does. The storms' judge has no excuse for it.
 
 **Test.** `TestACampusRestoredToWhenItWasAloneTakesNoPutsThatOthersDeny` in `internal/sim/storm` is marked as expected to fail.
+
+**Since then.** Closed by [the rule for reboots](../decisions/heirs-need-a-vouch.md), which pays the price that is refused above. The test is now `TestKeepersRestoredToWhenTheyWereAloneTakeNoPuts`, and passes.

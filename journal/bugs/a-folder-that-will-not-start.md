@@ -9,3 +9,5 @@
 **Still open.** A read-only folder does not start. Nothing is lost, and a copy of it on a sound disk starts. No fix was tried, since it would be a new way to run a node, without a lock or a journal.
 
 **Tests.** Two rows of `TestEachTroubleShowsInItsOwnCheckAlone`. `TestANodeStartsFromAFolderThatHasTurnedReadOnly` is expected to fail.
+
+**Since then.** A read-only folder [starts](a-bad-sector-stopped-a-node.md), and the test passes unmarked.

@@ -13,3 +13,5 @@ After the same sleep the median get took 0.10 s, and 5 of 300 took over a second
 It now says how long the node must stay up. `TestALargeTakedownOutlastsTheNodeThatTookIt` is expected to fail.
 
 **Cost.** None known. No message or format changes.
+
+**Since then.** The test passes unmarked.

@@ -1,4 +1,4 @@
-# A takedown of thousands of parts took minutes
+# A takedown of thousands of parts took minutes (open for separate orders)
 
 **How it showed.** Fifteen seconds after 3,000 takedowns the other nodes of nine had 200 to 600 each, and served the rest. Takedowns were promised within seconds.
 It is what was left of [H1](h1-orders-never-agree.md) and [H2](h2-orders-behind-takedowns.md). Found by an independent review of 7103b56.
@@ -46,3 +46,5 @@ While a node lacks many takedowns its gets take a round trip more, at the reader
 
 **Sharing a new list's cost was tried, and not kept.** A node passed each sheet on twice, and then only with room. For 3,000 keys among 300 simulated nodes the busiest fell from 12,331 to 6,181 B/s.
 But the list took 8.9 s to spread in place of 3.3, where ten are allowed, and a list that came late never spread. The mean node receives and sends 128 KB each, which with a calm is over the limit however it is shared.
+
+**Since then.** `TestThousandsOfTakedownsReachEveryNodeInSeconds` passes unmarked. Thousands of separate orders are still slow.

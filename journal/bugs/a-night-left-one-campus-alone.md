@@ -43,3 +43,5 @@ A list that names no closed labs goes onto one campus once its last keeper elsew
 If other campuses then join or return, a backup from in between is one of when it was alone, and [no rule mends that](a-campus-restored-to-when-it-was-alone.md).
 `TestACampusThatAllOthersHadLeftIsRestoredAndTakesNoPutsThatTheyDeny` is expected to fail.
 By reading, so is a backup from the seconds between that keeper's return and the next list, one from after it has resigned with a failing disk or become a guest, and one of a list that 24 keepers of one campus fill.
+
+**Since then.** Closed by [the rule for reboots](../decisions/heirs-need-a-vouch.md). The test passes unmarked.

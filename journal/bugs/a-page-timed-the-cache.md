@@ -11,3 +11,5 @@ Found by an independent check of the clients.
 and it would fetch again what two editions share. Neither was built.
 
 **Tests.** `TestAPageCannotProbeWhatAPrivateNodeHasRead` in `cmd/driftwood`, and the expected failure `TestAPageCannotProbeWhatItsNodeHasRead`.
+
+**Since then.** Scripts [need consent](../decisions/consent-to-scripts.md), and the test passes unmarked.

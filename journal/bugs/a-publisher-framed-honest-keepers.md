@@ -1,4 +1,4 @@
-# A publisher had honest keepers named for revocation, and took them past 300 MB
+# A publisher had honest keepers named for revocation, and took them past 300 MB (open for the memory)
 
 **How it showed.** A publisher gave each of four keepers 950,000 different made-up records, within its quota. The keepers logged each other as misbehaving, and never the publisher.
 They reached 338 MB, and 389 MB after a restart (measured). Found by an independent check of hostile members.

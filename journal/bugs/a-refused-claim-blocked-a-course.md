@@ -18,3 +18,5 @@ A second note that says "my claim was acknowledged" would not do: no existing co
 
 **Tests.** `TestARefusedClaimThatTurnsUpBlocksNoCourse` and `TestOfTwoClaimsWithNoEditionTheFirstToTryAgainHasTheTitle`, and the expected failure `TestARefusedClaimBlocksNoCourseOnceItsAuthorUsesItsFullName`.
 `TestAHoardedClaimSparesACoursesReadersAndEndsWithItsAuthor` demanded 409 of a new reader for a claim with no edition. It now demands the lecturer's course there, and the 409 once the attacker has an edition.
+
+**Since then.** The marked test passes unmarked.

@@ -20,3 +20,5 @@ The expected failure `TestAFreshStartUndoesNoTakedownOfAnOlderProgram` shows wha
 A second check found that any write-off then carried out an older program's refused revocation. A revocation with no note is now given only if keepers lack their history, as before all this, and is otherwise listed.
 So an older program's revocation that a restore has undone is listed too, and not given.
 It also found that another login could stop the write-off, by taking all the room for lists of orders. With no list, the node is now given every noted order again.
+
+**Since then.** The marked test has passed unmarked since e90f8ba9.

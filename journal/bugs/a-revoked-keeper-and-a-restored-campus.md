@@ -1,4 +1,4 @@
-# A revoked keeper and a restored campus took puts that the others denied (fixed; open after a write-off)
+# A revoked keeper and a restored campus took puts that the others denied
 
 Found by an independent check of the standbys, on real processes, and then by reading for lists that have none.
 
@@ -36,3 +36,5 @@ Either side could hold back only by breaking a promise in plain use. The first w
 The second would end 404s for ever whenever a lone dead keeper of a second campus is written off. The false 404 needs a machine that the operator has signed to be gone to come back, beside a restored campus, behind a cut.
 
 `TestAWrittenOffKeeperAndARestoredCampusTakeNoPutsThatOthersDeny` is expected to fail.
+
+**Since then.** Closed by [the rule for reboots](../decisions/heirs-need-a-vouch.md). The test is now `TestAKeeperThatWasGivenUpAndARestoredCampusTakeNoPuts`, and passes.

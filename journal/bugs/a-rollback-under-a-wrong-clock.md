@@ -31,3 +31,5 @@ That is the cost, with one more call. The bits were unused, and the log's record
 A life that is dated before the last 64 is missed as well, since the disk cannot tell it from one of its own. So is one from before an older program found the disk old. [A third attempt failed too](the-bounds-of-a-witness.md#every-clock-was-set-back).
 
 **Test.** `TestARollbackIsWitnessedThoughTheLabsClocksWereSetBack`.
+
+**Since then.** The witnesses were deleted in 37967f77, for [the rule for reboots](../decisions/heirs-need-a-vouch.md).

@@ -1,4 +1,4 @@
-# A staggered power-off cost a list its full margin
+# A staggered power-off cost a list its full margin (open for quick waves)
 
 Found by an independent check of puts and gets under faults, on real processes.
 

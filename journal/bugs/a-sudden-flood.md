@@ -1,4 +1,4 @@
-# A sudden flood of gets leaves under 80% of the best (open)
+# A sudden flood of gets leaves under 80% of the best
 
 **How it showed.** The check of the promises gave 24 real nodes on one core two and a half times the gets that they can serve, out of a calm, for 25 s. They served 496 a second in time, which is 77% of their best of 643.
 By five seconds it was 334, 421, 519, 565 and 636, and 614, 580, 534, 454 and 63 a second were served too late to count. No answer was wrong. That was one run, and the run with another seed held. Found by an independent check of the core.
@@ -21,3 +21,5 @@ That does not explain the heavier flood, which does not get better with time.
 **Still open.** No fix was tried. A lower onset was measured before, and had merely busy machines refuse gets.
 
 **Tests.** `TestAFleetDoesFourFifthsOfItsBestInASuddenFlood` is expected to fail. It floods 70 simulated nodes at two and a half times their best, and its first seed does 77%.
+
+**Since then.** The test has passed unmarked since 151f9133.

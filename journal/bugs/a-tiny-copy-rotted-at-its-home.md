@@ -7,3 +7,5 @@
 **Fix.** The home notes a reader as a lender when it encloses the body, under the same quota as other lenders. If its own copy turns out bad, it chooses a source as for any other blob.
 
 **Test.** `TestAHomeWhoseTinyCopyHasRottedFindsALaptopsCopy`, which was marked as expected to fail.
+
+**Since then.** The marked test has passed unmarked since 9bfbe07d.

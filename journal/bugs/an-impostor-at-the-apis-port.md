@@ -11,3 +11,5 @@
 **Tests.** `TestAnotherLoginAtTheAPIsPortAcknowledgesNoUsersPut`, and the expected failure `TestAnotherLoginAtTheAPIsPortAcknowledgesNoPutOfRoots`.
 
 A second check got past the first form of this with a listener that was bound to `lo`, which the kernel did not find, and with other spellings of the address. The check is now made of the address that was dialled, and trusts no listener that it cannot find.
+
+**Since then.** The marked test has passed unmarked since c0939541.

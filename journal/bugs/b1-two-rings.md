@@ -100,3 +100,5 @@ It now keeps the referrals among its seeds until it can route. Whether a peer ma
   none that was live, so no protocol could have helped. The third was the case of the second address.
   So it is with `driftwood-sim --nodes 2000 --churn 256 --duration 30s --seed 2`: three newcomers never get ready. The three addresses of each are dead, and no running node has its own. All else is one ring.
 - **All restart as guests.** Not reproduced: 48 variants, of 3 to 30 nodes whose firewalls were taken away, each gave one ring in time.
+
+**Since then.** `TestOneRememberedPeerIsEnoughForANodeWithNoRoom` has passed unmarked since bd17770c.

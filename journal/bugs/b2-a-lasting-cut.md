@@ -24,3 +24,5 @@ so it bears fewer further crashes. A report can carry the ids that are sought.
 **One bridge.** Where the third campus has only one keeper in a list, the two leaders still took turns. In the fourth minute of the cut the busiest node took 5,717 to 6,238 B/s among 11 keepers,
 and 9,206 to 11,134 among 21 (simulated, five seeds each). To go by one follower's word would let one hostile keeper hold dead members in a list. The ceiling only slowed that, to 6,232.
 So one word now counts only where the leader has no quorum without that follower, which could as well hold the list by backing no proposal. `TestUpkeepSettlesBehindACutThatOneKeeperBridges` stays under 5,000 on its 16 seeds.
+
+**Since then.** The marked tests have passed unmarked since 0a7c45f9.

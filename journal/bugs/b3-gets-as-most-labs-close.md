@@ -1,4 +1,4 @@
-# B3, in part: gets missed their time as most labs closed
+# B3, in part: gets missed their time as most labs closed (open)
 
 **How it showed.** When nine lab machines in ten closed at once, 2 to 15% of the gets with a copy in reach failed in the next seconds (simulated). Found by an independent review of 7103b56.
 

@@ -35,3 +35,5 @@ A get during which the node itself was paused for over a second may get 503. No 
 
 **The test's own host still fails about one seed in 128.** Of seeds 1 to 128, seed 110 failed (11.0 s) before a change to the orders, and seed 8 (10.7 s) after it. A later change elsewhere dealt them anew, and the test's sixteen pass again. So any change of protocol may fail it.
 The late gets had not waited for orders. They began with no lag, and their node then stood still for seconds. To end a get sooner when its alarms ring late changed nothing, and was not kept.
+
+**Since then.** The marked test has passed unmarked since 608e92b1. On a far smaller host [it is still open](late-503s-on-a-tiny-host.md).

@@ -1,4 +1,4 @@
-# B5: a node without UDP never worked
+# B5: a node without UDP never worked (open for labs that lose it)
 
 **How it showed.** On a network that passes only TCP, a node never got ready, and every get and put was 503. The contract makes it a guest. Found by an independent review of 7103b56.
 

@@ -9,3 +9,5 @@
 **Still open** for any other command line. The request is the same as a player's seek, and a node that has restarted does not know what was begun. To refuse such ranges of every file that has ever changed would break mounts and players.
 
 **Tests.** `TestRcloneAsTheManualRunsItJoinsNoTwoEditions`, and the expected failure `TestRcloneThatResumesJoinsNoTwoEditions`.
+
+**Since then.** The marked test passes unmarked.

@@ -1,4 +1,4 @@
-# S5: a publisher that filled the key indexes, or kept a holder hashing
+# S5: a publisher that filled the key indexes, or kept a holder hashing (open for the indexes)
 
 **How it showed.** In one night, and within its quota, a publisher filled the keepers' indexes with notes. All puts were then refused, even after its revocation.
 And each request to store a blob that a holder had made that holder hash it, without limit. Found by an independent review of 7103b56.

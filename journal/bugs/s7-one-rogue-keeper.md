@@ -1,4 +1,4 @@
-# S7: what one rogue keeper forged outlasted its revocation (fixed in part)
+# S7: what one rogue keeper forged outlasted its revocation (partly open)
 
 Found by an independent review of 7103b56. All results are simulated.
 

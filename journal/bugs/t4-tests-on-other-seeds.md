@@ -1,4 +1,4 @@
-# T4: tests that held only on their own seed
+# T4: tests that held only on their own seed (partly open)
 
 Found by an independent review of 7103b56. All figures are simulated. None of these broke a promise.
 

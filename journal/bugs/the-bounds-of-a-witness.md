@@ -1,4 +1,4 @@
-# Where a witness's proof runs out (open)
+# Where a witness's proof runs out
 
 A witness's table, a disk's list of its lives and the room for calls all have bounds. Beyond each a restore goes unnoticed, and if it took in disks on two campuses, blobs that were put since can get 404.
 All were found by reading or by independent checks. All figures are simulated.
@@ -46,3 +46,5 @@ A witness that has no room for rumours [calls keepers by lot](w12-a-lone-witness
 (`TestAWitnessWithRoomForRumoursFindsTheFewThatWereRestored`, and `TestAWitnessThatCallsByLotFindsTheFewThatWereRestored`, which is expected to fail).
 
 No further fix was built. A witness without the news cannot know whom to call, and to call 2,048 keepers within their 14 s would take some 100 KB/s (reckoned), of every witness, on every morning that the labs start together.
+
+**Since then.** The witnesses and their tests were deleted in 37967f77, since [the rule for reboots](../decisions/heirs-need-a-vouch.md) needs no proof of a restore. The stories `TestOldDisks…` took their place.

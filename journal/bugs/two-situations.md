@@ -13,3 +13,5 @@ disks that they cannot know about. That would only move the wrong answer.
 **Fix.** None is possible, so there is no cost. Both are among the README's known issues.
 
 **Tests.** `known_stories_test.go` in `internal/sim/storm` has one for each, marked as expected to fail: `TestAPutAfterAWriteOffIsNotDeniedBeyondTheCut` and `TestOldDisksOnSeveralCampusesThatNobodyWitnessedDenyNothing`. Storms count each on a line of its own.
+
+**Since then.** The marked tests went in 658b150f, with [the rule for reboots](../decisions/heirs-need-a-vouch.md). What remains is N3 and N4 of [the promises](../../docs/promises.md#what-cannot-be-promised).

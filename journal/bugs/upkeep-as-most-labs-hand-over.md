@@ -1,4 +1,4 @@
-# Upkeep passes its limit as most labs hand over (open)
+# Upkeep passes its limit as most labs hand over
 
 **How it showed** (simulated). The trial `days` failed on seed 1, with 5,248 and 5,764 B/s in its two evenings. The new choice of a dial probe's sender had dealt that seed another fleet, in which 24 of 35 labs close, and not 18.
 
@@ -11,3 +11,5 @@ With three campuses in four closing, 83ccac27 passes the limit on 7 seeds of 14,
 
 **Test.** The two evenings are now marked in `shortfalls_test.go`, and may not pass 5,800. The trial held them to 5,000 before, so the mark must go with the fix.
 An independent check found the mark only partly justified: 83ccac27 misses only in the altered trial, on none of the 24 seeds that were tried of the plain one.
+
+**Since then.** The evenings of `days` are held to 5,000 B/s again, and pass. The altered trial was not run again. What is left of the cause is [in its own entry](upkeep-went-whatever-the-debt.md).

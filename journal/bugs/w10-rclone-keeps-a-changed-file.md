@@ -13,3 +13,5 @@ that client would break `rclone check` and every first copy. Two editions of a n
 **Cost.** Dates by key are arbitrary, between 2000 and 2017. With that flag rclone copies every file of a new edition of a name. No format or protocol changes.
 
 **Tests.** `TestRcloneAsTheManualRunsItSeesAChangeOfTheSameSize` in `internal/gateway/webdav`. `TestRcloneWithNoVendorSeesAChangeOfTheSameSize` is expected to fail.
+
+**Since then.** `TestRcloneSeesAChangeOfTheSameSize` passes for names. Between two keys [it is still open](sync-clients-can-mix-editions.md).

@@ -1,4 +1,4 @@
-# W13: one rogue keeper and a cut give a 404 (open)
+# W13: one rogue keeper and a cut give a 404 (a limit)
 
 **How it showed.** `docs/security.md` said so, and an independent review of 7103b56 listed it as a bug. It now has two reproductions, in `internal/sim/storm/rogue_stories_test.go`.
 Thirteen keepers are cut into six and seven, and the seven take puts. One of the six claims that the old list is retired, and its side says 404.
@@ -26,3 +26,5 @@ A fix needs reads and writes that share two keepers, and so one crash less of to
 **What holds.** The rogue must have the right to store, and every honest keeper that has the key must be out of reach. Any one in reach overrules it.
 
 **Tests.** `TestARogueKeeperBehindACutDeniesNothing` and `TestARogueKeeperThatSeesACutFirstDeniesNothing` are expected to fail. Nothing was changed, so there is no cost.
+
+**Since then.** By the proof above this is N9 of [the promises](../../docs/promises.md#what-cannot-be-promised). Since 658b150f the two tests demand only that the false 404s stay on the rogue's side, and end with the cut.

@@ -23,3 +23,5 @@ The tests are `TestThreeReplacedDisksTakeNoProofFromAWitness` and `TestThirteenR
 
 **Still open.** Any of a keeper's former disks may come back, and a witness's table must have a bound, so some number of them will always do it. It now takes thirteen, of which the restored one is not the first.
 `TestAWitnessKeepsTheStampOfASecondDiskThroughElevenMore` is expected to fail, and [a further attempt failed](the-bounds-of-a-witness.md#a-witness-forgets).
+
+**Since then.** The witnesses were deleted in 37967f77, for [the rule for reboots](../decisions/heirs-need-a-vouch.md).
