@@ -64,11 +64,9 @@ func (j *job) update(path string, entry manifest.Entry) error {
 	}
 	j.announce(path, entry)
 	d = &download{job: j, entry: entry, path: path, partial: partialName(path)}
+	j.ledger.note(written{path, entry.Sum}) // first, so that a later edition knows of all that an interruption leaves
 	if err := d.open(); err != nil {
 		return err
-	}
-	if !d.isUnnamed() { // so that a later edition knows of what an interruption leaves
-		j.ledger.note(written{path, entry.Sum})
 	}
 	return d.run()
 }

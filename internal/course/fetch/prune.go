@@ -30,6 +30,7 @@ func (j *job) prune() error {
 		byPath[w.path] = append(byPath[w.path], w)
 	}
 	for _, path := range innermostFirst(byPath) {
+		j.dropPartial(path)
 		_, isGone := j.goneFiles.Load(path) // so what is there is another edition's
 		switch spelled, inEdition := j.names.find(path); {
 		case j.isLeftOut(spelled), inEdition && spelled != path:
@@ -37,7 +38,6 @@ func (j *job) prune() error {
 				j.ledger.note(written{spelled, w.sum})
 			}
 		case !inEdition, isGone:
-			j.dropPartial(path)
 			if err := j.remove(path, byPath[path]); err != nil {
 				return err
 			}

@@ -300,3 +300,22 @@ func TestThePartOfADroppedFileGoesWithItsFolder(t *testing.T) {
 		t.Errorf("the copy has %v", left)
 	}
 }
+
+// The receipt has a file before its part can be made, so a kill at any moment leaves no part that it lacks.
+func TestThePartOfAFileGoesThoughItsFetchEndedAsItWasOpened(t *testing.T) {
+	for _, next := range []string{"notes=1", "notes=1 film=old"} {
+		r := newReader(t)
+		r.fetch("notes=1 film=old", "")
+		part := filepath.Join(r.dest, ".driftwood-"+blob.KeyOf([]byte("film")).String()[:24]+".part")
+		os.Mkdir(part, 0o777)
+		if _, err := r.try("notes=1 film=new"); err == nil {
+			t.Fatal("the part was opened")
+		}
+		os.Remove(part)
+		r.write(filepath.Base(part), "n")
+		if _, err := r.try(next); err != nil {
+			t.Fatal(err)
+		}
+		r.has(next)
+	}
+}
