@@ -31,6 +31,14 @@ func TestACutOffCampusFindsWhatALabCachedWhileTheHomeWasOff(t *testing.T) {
 	}
 }
 
+func TestACutOffCampusReadsFromALabThatHasARateLimit(t *testing.T) {
+	h := hallOf(t, 1, 1, whole.Spec{})
+	h.read(h.labs[0])
+	h.labs[0].Process.Storage.Campus.Limit = 2e6
+	h.cutOff()
+	h.read(h.students[0])
+}
+
 func TestALargeCampusThatIsCutOffFindsWhatALabFollows(t *testing.T) { readFromAFollower(t, false) }
 
 func TestALargeCampusFindsWhatALabFollowsAfterTheHomeHasRestarted(t *testing.T) {

@@ -77,7 +77,7 @@ func New(parts Parts) *Campus {
 func (c *Campus) serveWant(now peer.Time, from peer.Identity, w want, respond rpc.Respond) {
 	r := request{want: w, from: from, answer: func(now peer.Time, a answer) { respond(now, a) }}
 	switch {
-	case from.Campus != c.Self.Campus || !c.lends():
+	case from.Campus != c.Self.Campus, !c.lends() && (w.part != asLender || !c.isLastResort()):
 		r.answer(now, answer{verdict: declined})
 	case c.Inventory.Banned(w.key):
 		r.answer(now, answer{verdict: cross})
@@ -104,8 +104,13 @@ type request struct {
 // lends reports whether others may be sent to this node.
 func (c *Campus) lends() bool {
 	throttled := c.Limit > 0 && c.Limit < readerRate/2 // it would hold them up
-	return !c.Private && !c.Overlay.Guest() && !c.Role.Resting && !throttled
+	return c.mayShare() && !throttled
 }
+
+func (c *Campus) mayShare() bool { return !c.Private && !c.Overlay.Guest() && !c.Role.Resting }
+
+// isLastResort reports whether a reader that has found no other source may ask this node, however slow it is.
+func (c *Campus) isLastResort() bool { return c.wired() && c.mayShare() }
 
 // mayDeputise keeps a laptop from being asked about any key at all, which would show what it has read.
 func (c *Campus) mayDeputise(key blob.Key) bool {

@@ -31,7 +31,7 @@ func (m *stock) Read(r *wire.Reader) { r.Flags(&m.has, &m.follows); m.notes.Read
 
 func (c *Campus) serveStock(now peer.Time, from peer.Identity, m rpc.Key, respond rpc.Respond) {
 	var s stock
-	if key := blob.Key(m); from.Campus == c.Self.Campus && c.wired() && c.lends() {
+	if key := blob.Key(m); from.Campus == c.Self.Campus && c.isLastResort() {
 		s = stock{has: c.hasWhole(key), follows: c.notices.follows}
 		if key.IsNote() && c.FollowedNotes != nil {
 			s.notes = c.FollowedNotes(key)
