@@ -56,8 +56,10 @@
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A journal that was cut short passed for sound if its mark was damaged too](a-journal-without-its-mark.md)
+- [A killed `fetch` left empty hidden files](a-killed-fetch-left-empty-parts.md)
 - [A lab named an edition that it knew to be withdrawn](a-lab-named-a-withdrawn-edition.md)
 - [A lab that drops large packets counted as live](a-lab-that-drops-large-packets.md)
+- [A lab with a rate limit named none of its courses to a cut-off campus](a-lab-with-a-rate-limit-named-no-course.md)
 - [A lab without its disk said that it was empty](a-lab-without-its-disk-said-it-was-empty.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
@@ -190,7 +192,7 @@
 - [An ignore file above the published folder was passed over](an-ignore-file-above-was-passed-over.md)
 - [An ignore line matched less than in Git, so solutions were published](an-ignore-line-matched-less-than-in-git.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
-- [An offline follower continues a newer edition's file with its own (open)](an-offline-follower-continues-a-newer-edition.md)
+- [An offline follower continues a newer edition's file with its own (partly open)](an-offline-follower-continues-a-newer-edition.md)
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
 - [An old list of members passed for the original](an-old-list-of-members-passed-for-the-original.md)
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
@@ -369,7 +371,7 @@
 - [`publish` sent the copies that `fetch` had kept](publish-sent-the-copies-that-fetch-kept.md)
 - [A put was acknowledged with a holder that had long been dead](put-counts-dead-holders.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
-- [rclone can go back an edition in a gap (open)](rclone-goes-back-in-a-gap.md)
+- [rclone went back an edition in a gap](rclone-goes-back-in-a-gap.md)
 - [rclone joined two editions of a file](rclone-joins-two-editions.md)
 - [`rclone cat` printed nothing behind nginx (partly open)](rclone-printed-nothing-behind-a-proxy.md)
 - [rclone still synced from an edition in doubt](rclone-synced-from-an-edition-in-doubt.md)

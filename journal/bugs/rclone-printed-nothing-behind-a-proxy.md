@@ -8,4 +8,7 @@
 
 **Cost.** Behind a proxy, to copy one file and then its folder within 10 s gives a second copy of that file, beside the edition's folder. A proxy that sends no such header still has the fault.
 
+**Why the second copy stays.** `cat` and a copy of the folder send the same listing from the same address. With the file in it, the copy gets that file twice, with the right bytes. Without it, `cat` prints nothing. A refusal would end every `cat` behind a proxy, and a 503 would have it retry into the empty listing.
+To call the file a folder that holds it would need no memory, but `rclone sync` of one file would then delete its neighbours.
+
 **Test.** `TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection`. `TestASyncBehindAProxyGetsNoFileTwice` is marked.

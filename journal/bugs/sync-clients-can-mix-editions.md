@@ -1,14 +1,19 @@
 # Clients that sync can mix editions (partly open)
 
 **How it showed.** The pages of a `ListObjects` V1 could be of two editions, and so can files that are downloaded by name one after another. With no vendor flag, rclone keeps another key's file of the same size. Known from earlier tests of the connectors.
+On real processes, with an edition published amid 400 files, rclone by S3 exited 0 with 25 of the old one, and `aws s3 sync` with 24. We then found that `aws s3 sync` never replaced a file of the same size at all.
 
-**Cause.** Such requests do not say which edition they continue, and rclone compares only sizes.
+**Cause.** Such requests do not say which edition they continue. rclone by WebDAV compares only sizes, and `aws` replaces a file of one size only if the copy's date is the later.
 
-**Fix.** `NextMarker` now names the edition. A client that sends the last key instead is served as before.
+**Fix.** `NextMarker` names the edition. A client that sends the last key instead is served as before.
+We had argued that a sync's request is the same as that of a reader who wants the newest edition. But rclone and `aws` say who they are, and a run keeps its connections. So a connection of theirs that has been served one edition gets 412, once, for the next. rclone then begins again by itself, and `aws` exits 1.
+In listings by name, `aws` is given dates that go back as editions come.
 
-**What the node cannot know.** A sync that listed edition 1 and asks for a file sends the very request of a reader who listed it earlier and now wants the newest. To serve edition 1 is wrong for the second, and a refusal would last as long as the longest sync.
-rclone never says what it has, so the node cannot tell that a file of one size differs. An `edition-ID` folder for keys would move every path that scripts rely on. The manual says what to do in both cases.
+**Cost.** `rclone mount` can fail one read on each connection after an edition. The dates that `aws` shows and sets are not the editions' own, and it downloads all files again for each edition, as rclone does.
 
-**Cost.** None.
+**Still open: other clients, and proxies.** One long-lived boto3 or DuckDB connection carries copies and single reads alike, with the same requests, and a single read must get the newest edition. A proxy's connections are no one client's, and an address is shared by many runs. A copy also escapes if it uses none of its earlier connections again.
 
-**Tests.** `TestAllPagesOfAListingByMarkerAreOfOneEdition`. `TestACopyByS3KeepsToOneEdition` and `TestRcloneWithItsDefaultsTellsTwoKeysApart` are marked as known.
+**Still open: two keys in one folder.** rclone by WebDAV decides on path and size alone, and `aws` on a date that no key has. So a node can only move the paths, or refuse every such copy by key, though it is right in any fresh folder and the manual has always offered it.
+We built the first: a folder for the key, as a name has for its edition. The marked test then passed. But `--files-from` and `--include /week/**` copied nothing and exited 0, and a copy of one file still kept the other key's bytes. That is worse, so it was dropped.
+
+**Tests.** `TestAllPagesOfAListingByMarkerAreOfOneEdition` and `public/syncs_test.go`. `TestACopyByS3KeepsToOneEdition` and `TestRcloneWithItsDefaultsTellsTwoKeysApart` are marked as known.

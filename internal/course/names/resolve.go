@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"driftwood/client"
@@ -33,6 +34,8 @@ type Resolved struct {
 	// InDoubt says that the name's quorum, or a newer record that it lists, is out of reach. The edition then proves
 	// what it contains, but not what the course lacks. In a gap whose quorum answers it is neither Confirmed nor InDoubt.
 	InDoubt bool
+	// GapMayHideNewer says that the name lies in a gap, and that the edition is not known to have been published since.
+	GapMayHideNewer bool
 	// FullNameOnly says that Publish could not claim the title.
 	FullNameOnly bool
 }
@@ -85,6 +88,7 @@ type sighting struct {
 	inDoubt   bool
 	final     bool // no more answers could add to the listings of editions
 	gap       error
+	hidden    int64 // the highest number that a gap may hide
 }
 
 // weigh takes account of one series' listing, and of any newer record in it that could not be read.
@@ -92,11 +96,17 @@ func (s *sighting) weigh(listing course.Listing, unread error) {
 	s.confirmed = s.confirmed && listing.Complete && unread == nil
 	s.inDoubt = s.inDoubt || !listing.Final() || unread != nil
 	s.final = s.final && listing.Final()
+	switch {
+	case errors.Is(listing.Gap, client.ErrGapAfterWriteOff) && listing.WriteOffs > 0:
+		s.hidden = max(s.hidden, lastBefore(listing.WriteOffs))
+	case listing.Gap != nil:
+		s.hidden = math.MaxUint32
+	}
 }
 
 func (s sighting) resolved(r record) Resolved {
 	answer := r.resolved(s.confirmed)
-	answer.InDoubt = s.inDoubt
+	answer.InDoubt, answer.GapMayHideNewer = s.inDoubt, int64(r.Number) <= s.hidden
 	return answer
 }
 

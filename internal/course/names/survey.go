@@ -200,11 +200,13 @@ func (s survey) highestNumber(now time.Time) int64 {
 	for _, listing := range s.listings() {
 		switch {
 		case listing.Gap != nil && listing.WriteOffs > 0:
-			// What a write-off hides was numbered before it, and so in an earlier range.
-			highest = max(highest, firstRange+rangeSize*int64(listing.WriteOffs-1))
+			highest = max(highest, lastBefore(listing.WriteOffs))
 		case listing.Gap != nil:
 			highest = max(highest, byTime)
 		}
 	}
 	return highest
 }
+
+// lastBefore is the highest number that so many write-offs can hide: it was given before the last, and so in an earlier range.
+func lastBefore(writeOffs int) int64 { return firstRange + rangeSize*int64(writeOffs-1) }

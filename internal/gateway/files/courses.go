@@ -22,7 +22,6 @@ import (
 	"driftwood/internal/course/names"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
-	"driftwood/internal/gateway/api"
 	"driftwood/internal/room"
 )
 
@@ -76,29 +75,6 @@ type Found struct {
 
 // FollowsName reports whether its address may lead elsewhere in another edition.
 func (f Found) FollowsName() bool { return f.Edition != nil && !f.held }
-
-// CheckListable comes before every listing that programs sync from. They read no header of ours, and delete what a listing lacks.
-// An edition in doubt proves what it contains, but not what the course lacks.
-func (c *Courses) CheckListable(ctx context.Context, f Found) error {
-	if !f.FollowsName() || !f.Edition.InDoubt {
-		return nil
-	}
-	if c.registry.Follower.Kept(f.Edition.Name).Record != nil { // Find hardly waits for the network then
-		if again, err := c.registry.Resolve(ctx, f.asked); err == nil && !again.InDoubt && again.Record == f.Edition.Record {
-			return nil
-		}
-	}
-	return fmt.Errorf("%w: an edition newer than %d may be out of reach: try again, or ask for this one by its key, %s", client.ErrRetryLater, f.Edition.Number, f.Edition.Key)
-}
-
-// checkSyncable is CheckListable for what others read in doubt, but rclone syncs from. It lets a HEAD pass,
-// since rclone takes a listed file whose HEAD fails for one to delete.
-func (c *Courses) checkSyncable(r *http.Request, f Found) error {
-	if !api.IsRclone(r) || r.Method != http.MethodGet {
-		return nil
-	}
-	return c.CheckListable(r.Context(), f)
-}
 
 // Child returns an entry of a folder, as if it had been found in the same way.
 func (f Found) Child(entry manifest.Entry) Found {

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,13 @@ func isBlindRange(r *http.Request, file Found) bool {
 func isPlayer(r *http.Request) bool {
 	dest := r.Header.Get("Sec-Fetch-Dest")
 	return dest == "video" || dest == "audio" || r.Header.Get("Icy-MetaData") != ""
+}
+
+// mayResume knows the downloaders that append a range to what they have. curl does so only with a range that has no end.
+func mayResume(r *http.Request) bool {
+	program, _, _ := strings.Cut(r.UserAgent(), "/")
+	_, fromStart := prefixAsked(r)
+	return !fromStart && (program == "Wget" || program == "aria2" || program == "curl" && strings.HasSuffix(r.Header.Get("Range"), "-"))
 }
 
 // serveByAddress is ServeUnjoined for /files/, which sends a client that will seek to an address that cannot change.
@@ -113,6 +121,8 @@ func (c *Courses) ServeUnjoined(w http.ResponseWriter, r *http.Request, file Fou
 		api.WriteError(w, Unproved(err, advice))
 	case len(others) > 0:
 		api.WriteError(w, api.Errorf(client.ErrNeedsCondition, "another edition had other bytes here, so a range could join the two: %s", advice))
+	case !file.Edition.Confirmed && mayResume(r): // a follower has every edition up to its own, but the download may have begun elsewhere
+		api.WriteError(w, Unproved(errors.New("a newer one may be out of reach"), advice))
 	default:
 		c.ServeFile(w, r, file)
 	}

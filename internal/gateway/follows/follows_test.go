@@ -128,6 +128,22 @@ func TestANewEditionCostsOnlyWhatChangedAndOutlastsAPowerCut(t *testing.T) {
 	})
 }
 
+func TestAnOfflineFollowerLetsNoKnownDownloaderResume(t *testing.T) {
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
+		l.publish(l.lecture("one ", "old"))
+		l.follow("algebra")
+		l.after(time.Second, client.FollowWhole, 1)
+		l.reads("algebra/lecture", "old", "true", "Range", "bytes=4-", "User-Agent", "Wget/1.21.3")
+		l.publish(l.lecture("two ", "new"))
+		l.goOffline()
+		for program, part := range map[string]string{"Wget/1.21.3": "bytes=4-", "curl/7.88.1": "bytes=4-", "aria2/1.36.0": "bytes=4-6"} {
+			l.isRefused("algebra/lecture", http.StatusPreconditionRequired, "Range", part, "User-Agent", program)
+			l.reads("algebra/lecture", "one old", "false", "Range", "bytes=0-", "User-Agent", program)
+		}
+		l.reads("algebra/lecture", "old", "false", "Range", "bytes=4-6", "User-Agent", "curl/7.88.1")
+	})
+}
+
 func TestAnOfflineFollowerContinuesNoNewerEdition(t *testing.T) {
 	known.Issue(t, "it continues the new file with the old")
 	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {

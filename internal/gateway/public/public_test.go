@@ -14,8 +14,6 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
-	"driftwood/internal/course/names"
-	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
@@ -23,12 +21,12 @@ import (
 )
 
 // start publishes the course "tides", and returns the node's own port and its public one.
-func start(t *testing.T, config Config) (own, site filestest.Gateway) {
+func start(t *testing.T, config Config, registers ...func(*api.Server, *files.Courses)) (own, site filestest.Gateway) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	own = filestest.Start(t, func(_ *api.Server, courses *files.Courses) { go New(courses, config).Serve(t.Context(), listener) })
+	own = filestest.Start(t, append(registers, func(_ *api.Server, courses *files.Courses) { go New(courses, config).Serve(t.Context(), listener) })...)
 	own.Publish("tides", own.Store.AddSmallFile("a.txt", "first"))
 	site = own
 	site.Client = client.New("http://" + listener.Addr().String())
@@ -172,23 +170,6 @@ func TestRcloneIsGivenNothingOfAnEditionInDoubt(t *testing.T) {
 		if got := site.Do(method, path, "", "User-Agent", "rclone/v1.60.1"); got.StatusCode != want {
 			t.Errorf("%s: %s", call, got.Status)
 		}
-	}
-}
-
-func TestRcloneDoesNotGoBackAnEditionInAGap(t *testing.T) {
-	known.Issue(t, "rclone is given the older file")
-	var elsewhere names.Config
-	g := filestest.Start(t, func(_ *api.Server, courses *files.Courses) { elsewhere = courses.Names().Config })
-	elsewhere.Disk = vfs.SmallFiles{FS: vfs.NewMem(1 << 20), Dir: "editions"}
-	g.Publish("tides", g.Store.AddSmallFile("a.txt", "first"))
-	second, err := names.New(elsewhere).Publish(t.Context(), names.Name{Title: "tides"}, g.Store.AddFolder("", g.Store.AddSmallFile("a.txt", "second")).Key)
-	if err != nil {
-		t.Fatal(err)
-	}
-	g.Store.Outage(second.Record)
-	g.Store.WriteOff()
-	if g.Do("GET", "/files/tides/a.txt", "", "User-Agent", "rclone/v1.60.1").Text == "first" {
-		t.Error("rclone is given the older file")
 	}
 }
 

@@ -30,6 +30,10 @@ const (
 	editionMark = "//edition-"
 )
 
+// `aws s3 sync` replaces a file of the same size only if the listing's date is earlier than the copy's. So for it, editions
+// go back in time from this point, as far as they lie after it.
+var turningPoint = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // A page answers both versions of ListObjects.
 type page struct {
 	XMLName               xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListBucketResult"`
@@ -47,6 +51,7 @@ type page struct {
 
 	last         string // of its keys and prefixes, or the one that it starts after
 	needsEscapes bool
+	isBackdated  bool
 }
 
 type content struct {
@@ -67,7 +72,7 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 		Name: r.PathValue("bucket"), Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), MaxKeys: min(limit, maxKeys),
 		Marker: query.Get("marker"), StartAfter: query.Get("start-after"), ContinuationToken: query.Get("continuation-token"),
 	}
-	p.last = cmp.Or(p.StartAfter, p.Marker)
+	p.last, p.isBackdated = cmp.Or(p.StartAfter, p.Marker), api.IsAWSCommand(r) && bucket.Edition != nil
 	switch at := strings.LastIndex(p.Marker, editionMark); {
 	case p.ContinuationToken != "":
 		bucket, p.last, err = g.resume(r.Context(), bucket, p.ContinuationToken)
@@ -75,7 +80,7 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 		p.last = p.Marker[:at]
 		bucket, err = g.courses.InEdition(r.Context(), bucket, p.Marker[at+len(editionMark):], "")
 	default:
-		err = g.courses.CheckListable(r.Context(), bucket)
+		err = g.courses.CheckListable(r, bucket)
 	}
 	if err == nil {
 		err = g.fill(r.Context(), p, bucket)
@@ -176,6 +181,9 @@ func (p *page) add(key string, found files.Found) {
 		return
 	}
 	date := found.Date().UTC().Truncate(time.Second) // as its Last-Modified has it
+	if p.isBackdated {
+		date = turningPoint.Add(-date.Sub(turningPoint))
+	}
 	item := content{Key: key, LastModified: date.Format("2006-01-02T15:04:05.000Z"), ETag: tagOf(found), StorageClass: "STANDARD"}
 	if !found.IsFolder() {
 		item.Size = found.Size

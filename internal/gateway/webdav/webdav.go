@@ -81,7 +81,7 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 	}
 	found, err := g.find(r)
 	if err == nil {
-		err = g.courses.CheckListable(r.Context(), found)
+		err = g.courses.CheckListable(r, found)
 	}
 	if err == nil {
 		err = g.courses.Library.CheckTakedown(r.Context(), found.Entry)

@@ -1,0 +1,143 @@
+package public
+
+import (
+	"encoding/xml"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/names"
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/files/filestest"
+)
+
+// ways are rclone's arguments for the course "data" at a site.
+var ways = map[string]string{
+	"s3":       ":s3:data --s3-provider Other --s3-endpoint %s/s3 --s3-access-key-id any --s3-secret-access-key any",
+	"owncloud": ":webdav: --webdav-vendor owncloud --webdav-url %s/dav/data/",
+	"webdav":   ":webdav: --webdav-url %s/dav/data/",
+	"http":     ":http: --http-url %s/files/data/",
+}
+
+// rcloneSync returns the texts of the files that are then in dest.
+func rcloneSync(t *testing.T, way string, site filestest.Gateway, dest string, flags ...string) (texts string, _ error) {
+	command := exec.Command("rclone", append(strings.Fields("sync "+fmt.Sprintf(ways[way], site.Client.URL(""))), append(flags, dest)...)...)
+	command.Env = []string{"HOME=" + t.TempDir(), "AWS_EC2_METADATA_DISABLED=true"}
+	output, err := command.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, output)
+	}
+	filepath.WalkDir(dest, func(path string, _ os.DirEntry, _ error) error {
+		text, _ := os.ReadFile(path)
+		texts += string(text)
+		return nil
+	})
+	return texts, err
+}
+
+func TestRcloneDoesNotGoBackAnEditionInAGap(t *testing.T) {
+	for way := range ways {
+		var elsewhere names.Config
+		own, site := start(t, Config{}, func(_ *api.Server, courses *files.Courses) { elsewhere = courses.Names().Config })
+		elsewhere.Disk = vfs.SmallFiles{FS: vfs.NewMem(1 << 20), Dir: "editions"}
+		own.Publish("data", own.Store.AddSmallFile("a.txt", "first"))
+		second, err := names.New(elsewhere).Publish(t.Context(), names.Name{Title: "data"}, own.Store.AddFolder("", own.Store.AddSmallFile("a.txt", "second")).Key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		dest := t.TempDir()
+		os.WriteFile(filepath.Join(dest, "a.txt"), []byte("second"), 0o666)
+		own.Store.Outage(second.Record)
+		own.Store.LeaveGap()
+		if got, err := rcloneSync(t, way, site, dest); got != "second" || err == nil {
+			t.Errorf("by %s, rclone has %q, %v", way, got, err)
+		}
+		if got := site.Do("GET", "/s3/data", "", "User-Agent", "aws-cli/2.15.0"); got.StatusCode != 428 || !strings.Contains(got.Text, "gap") {
+			t.Errorf("the AWS command gets %s: %s", got.Status, got.Text)
+		}
+		if got := site.Do("GET", "/files/data/a.txt", "").Text; got != "first" {
+			t.Errorf("a reader gets %q", got)
+		}
+
+		own.Publish("data", own.Store.AddSmallFile("a.txt", "the third"))
+		if got, err := rcloneSync(t, way, site, dest); got != "the third" || err != nil {
+			t.Errorf("by %s, of an edition that was published in the gap rclone has %q, %v", way, got, err)
+		}
+	}
+}
+
+// The second edition comes out as the first file is read.
+func TestRcloneEndsWellOnlyWithOneEdition(t *testing.T) {
+	for way := range ways {
+		own, site := start(t, Config{})
+		edition := func(text string) (entries []manifest.Entry) {
+			for _, name := range strings.Split("abcdef", "") {
+				entries = append(entries, own.Store.AddSmallFile(name+".txt", name+text))
+			}
+			return entries
+		}
+		own.Publish("data", edition("1")...)
+		var once sync.Once
+		own.Store.Before(func(call coursetest.Call) error {
+			if call.Key == blob.KeyOf([]byte("a1")) {
+				once.Do(func() { own.Publish("data", edition("2")...) })
+			}
+			return nil
+		})
+		dest := t.TempDir()
+		got, err := rcloneSync(t, way, site, dest, "--transfers=1")
+		if err == nil && strings.Contains(got, "1") && strings.Contains(got, "2") {
+			t.Errorf("by %s, rclone has %q", way, got)
+		}
+		if got, err := rcloneSync(t, way, site, dest); got != "a2b2c2d2e2f2" || err != nil {
+			t.Errorf("by %s, the next run has %q, %v", way, got, err)
+		}
+	}
+}
+
+func TestOnlyACopyOnItsOwnConnectionIsRefusedANewEdition(t *testing.T) {
+	for headers, want := range map[string]int{
+		"User-Agent aws-cli/2.15.0": 412, "User-Agent Boto3/1.34.0": 200, "User-Agent aws-cli/2.15.0 X-Forwarded-For 192.0.2.1": 200,
+	} {
+		own, site := start(t, Config{})
+		site.Do("GET", "/s3/tides", "", strings.Fields(headers)...)
+		own.Publish("tides", own.Store.AddSmallFile("a.txt", "second"))
+		for _, want := range []int{want, 200} {
+			if got := site.Do("GET", "/s3/tides/a.txt", "", strings.Fields(headers)...); got.StatusCode != want {
+				t.Errorf("with %s: %s", headers, got.Status)
+			}
+		}
+	}
+}
+
+func TestEachEditionIsListedAsOlderToTheAWSCommandAlone(t *testing.T) {
+	own, site := start(t, Config{})
+	dates := func() (aws, others time.Time) {
+		for program, date := range map[string]*time.Time{"aws-cli/2.15.0": &aws, "Boto3/1.34.0": &others} {
+			var page struct {
+				Contents struct{ LastModified time.Time }
+			}
+			answer := site.Do("GET", "/s3/tides", "", "User-Agent", program, "X-Forwarded-For", "192.0.2.1")
+			if err := xml.Unmarshal([]byte(answer.Text), &page); err != nil {
+				t.Fatal(err)
+			}
+			*date = page.Contents.LastModified
+		}
+		return aws, others
+	}
+	aws1, others1 := dates()
+	own.Publish("tides", own.Store.AddSmallFile("a.txt", "other"))
+	if aws2, others2 := dates(); !aws2.Before(aws1) || !others2.After(others1) {
+		t.Errorf("it is told %v and then %v, and others %v and then %v", aws1, aws2, others1, others2)
+	}
+}
