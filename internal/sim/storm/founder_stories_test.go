@@ -1,10 +1,12 @@
 package storm
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -61,6 +63,26 @@ func TestTwoNetworksOfOneAuthorityDenyNothingOnceTheyHaveMet(t *testing.T) {
 		s.end(s.undo[0])
 		s.Run(whole.RingTime)
 		s.mustAnswerAbsent(env.ErrGapAfterWriteOff)
+	})
+}
+
+// Nobody is written off, and every machine of both networks is in reach with its own disk. So no key can be hidden.
+func TestAbsentKeysGet404OnceTwoFoundingsHaveMet(t *testing.T) {
+	known.Issue(t, "absent keys lie in a gap for good")
+	campuses(t, []int{6}, func(t *testing.T, s *storm) {
+		original, copied := slices.Clone(s.Machines), s.newLabs(4)
+		s.isolate(original, time.Hour)
+		s.installFromAnImage(copied)
+		copied[0].Process.Vouch()
+		s.Run(30 * time.Second)
+		blobs := append(s.mustPut(original, 8), s.mustPut(copied, 8)...)
+		s.end(s.undo[0])
+		s.Run(2 * whole.RingTime)
+		s.mustNotBeDenied(blobs, s.Machines)
+		if err := s.answerOf(s.Pick(member).Get, s.NewBlob(1)); s.Broken == nil && errors.Is(err, env.ErrGapAfterWriteOff) {
+			t.Fatal("absent keys lie in a gap for good")
+		}
+		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }
 

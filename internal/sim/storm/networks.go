@@ -37,8 +37,11 @@ func (s *storm) arriveBehindBorders() {
 	}
 }
 
-// dismissTheUnjudged ends the laptops behind a border that has too few members beyond it to show them that they are guests.
-// Those of a visitor's own campus do not count yet: see journal/bugs/visitors-probe-from-within-a-border.md.
+// FewBeyondABorder is no limit of the promises, but two rows of docs/known-issues.md.
+const FewBeyondABorder whole.Excuse = "laptops behind a border firewall that were not judged, which is a known issue"
+
+// dismissTheUnjudged ends the laptops behind a border that has under two members beyond it, apart from those of a visitor's own campus.
+// With none at all, everybody can dial them. The other cases are open bugs: see journal/bugs/visitors-probe-from-within-a-border.md.
 func (s *storm) dismissTheUnjudged() {
 	for _, m := range s.Select(func(m *whole.Machine) bool { return m.Border != nil && !m.Destroyed }) {
 		within := s.Select(func(other *whole.Machine) bool { return other.Border != nil && *other.Border == *m.Border })
@@ -46,7 +49,9 @@ func (s *storm) dismissTheUnjudged() {
 			return slices.ContainsFunc(within, func(w *whole.Machine) bool { return w.Campus == other.Campus })
 		})
 		if len(beyond) < 2 {
-			m.Destroy()
+			if m.Destroy(); slices.ContainsFunc(s.Members(), func(other *whole.Machine) bool { return other.Campus != *m.Border }) {
+				s.Excused[FewBeyondABorder]++
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package storm
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,6 +33,24 @@ func TestAWithdrawalJustAfterAPowerCutNeedsOnlyAVouch(t *testing.T) {
 		s.vouch()
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
+}
+
+// This is the advice of N12 in docs/promises.md.
+func TestAWithdrawalOnceEveryLabHasItsVotesLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	for _, layout := range layouts {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			campuses(t, layout, func(t *testing.T, s *storm) {
+				s.Machines[0].Process.VouchStanding(true)
+				s.Run(10 * time.Second)
+				s.reboot(s.Machines)
+				each(s.Machines, func(m *whole.Machine) { s.awaitVotes(m, serviceTime) })
+				s.Machines[0].Process.VouchStanding(false)
+				s.Run(serviceTime)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
 }
 
 // No node can tell this from the story above: see journal/bugs/a-withdrawal-uncovered-earlier-reboots.md.

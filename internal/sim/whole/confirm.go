@@ -112,7 +112,7 @@ func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 		if r.Machine == by.m || by.confirmedAt[r.Machine] >= max(began, r.first) {
 			confirmers = append(confirmers, write{r.lastProcess, r.latest})
 			for _, p := range partitionsOf(b) {
-				if lists = r.listsSince(lists, p, began); r.Process != nil { // an old disk brings a list back with no write
+				if lists = r.listsSince(lists, p, began); r.confirmedFromAnOldDisk(by) { // which brings a list back with no write
 					lists = withOpen(lists, p, r.Process.Storage.Index.Vote(p).History)
 				}
 				r.noteLists(b, p)
@@ -131,6 +131,12 @@ func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 		w.tellHistories(partition.Of(b.Key))
 		w.Break(PutHasQuorum, "%v acknowledged %v on the word of %v, who are no quorum of its keepers with their margin", by.m, b, confirmers)
 	}
+}
+
+// confirmedFromAnOldDisk reports whether the process that runs on a machine is the one that answered a putter, and its disk was ever restored or cloned.
+func (m *Machine) confirmedFromAnOldDisk(putter *Process) bool {
+	answered := m.Process == putter || m.Process != nil && m.Process.startedAt <= putter.confirmedAt[m]
+	return answered && slices.ContainsFunc(m.w.runs[m.ID], func(r *run) bool { return r.m == m && r.onOldDisk })
 }
 
 func (w write) String() string { return w.by.m.String() }

@@ -703,6 +703,30 @@ func TestARepeatedPutIsJudgedByTheListsOfItsOwnTime(t *testing.T) {
 	}
 }
 
+// Storm 70000089. The judge has seen no write of any list here, as if each had come back with an old disk.
+func TestAListThatWasNeverWrittenCountsOnlyIfAnOldDiskHadItForThePut(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ old, restarted, condemned bool }{
+		"old disks":                   {old: true},
+		"sound disks":                 {condemned: true},
+		"old disks that started late": {old: true, restarted: true, condemned: true},
+	} {
+		s := newScene(t, 3)
+		began, by := s.Now(), s.labs[0].Process
+		if s.put(); c.restarted {
+			restartAll(s.labs)
+			s.Run(time.Second)
+		}
+		s.blob.lists = nil
+		for _, m := range s.labs {
+			m.histories, m.run.onOldDisk = nil, c.old
+		}
+		if s.judgeQuorum(by, s.blob, began); (s.Broken != nil) != c.condemned {
+			t.Errorf("%s: the verdict is %v", name, s.Broken)
+		}
+	}
+}
+
 func TestAnAnswerCountsThoughItsSenderHasSinceMoved(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 3)

@@ -19,11 +19,15 @@ func (w *World) judgeGap(get *inquiry, err error) {
 		}
 		return
 	}
-	arose := func(p partition.ID) bool { return w.writeOffLeftAGap(p) || w.foundedTwice(p) }
+	arose := w.writeOffLeftAGap
 	if errors.Is(err, env.ErrGapAfterReboots) {
 		arose = func(p partition.ID) bool { return w.rebootsLeftAGap(p, get.orders) }
 	}
-	if !slices.ContainsFunc(partitionsOf(get.blob), arose) {
+	switch {
+	case slices.ContainsFunc(partitionsOf(get.blob), arose):
+	case errors.Is(err, env.ErrGapAfterWriteOff) && slices.ContainsFunc(partitionsOf(get.blob), w.foundedTwice):
+		w.Excused[TwoFoundings]++
+	default:
 		for _, p := range partitionsOf(get.blob) {
 			w.tellFirstGap(p)
 			w.tellHistories(p)
@@ -130,7 +134,7 @@ func (w *World) foundedTwice(p partition.ID) bool {
 		}
 	}
 	vouchedFor := func(m *Machine) bool { return slices.ContainsFunc(w.runs[m.ID], w.vouchedUntruly) }
-	return w.hasFoundersCopy && len(foundings) > 1 && slices.ContainsFunc(w.Machines, vouchedFor)
+	return len(foundings) > 1 && slices.ContainsFunc(w.foundersCopies, vouchedFor)
 }
 
 // rebootsLeftAGap reports whether the machines that rebooted before they had left one list, with any that were written

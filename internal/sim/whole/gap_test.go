@@ -67,3 +67,25 @@ func TestAGapIsCondemnedThatNothingExplains(t *testing.T) {
 		})
 	}
 }
+
+// The copy of the founder is cut off. Its labs open lists only once it is vouched for.
+func TestTheGapOfTwoFoundingsIsExcusedOnlyAfterAVouchForTheCopy(t *testing.T) {
+	s := sceneApart(t, 1)
+	s.isolate(s.labs)
+	copied := []*Machine{s.Add(Spec{AlwaysOn: true})}
+	copied[0].Prepared = true
+	for range 2 {
+		copied = append(copied, s.Add(Spec{AlwaysOn: true}, copied[0]))
+	}
+	restartAll(copied)
+	s.Run(30 * time.Second)
+	copied[0].Process.Vouch()
+	s.Run(30 * time.Second)
+	if s.judgeGap(s.asker.Process.inquire(s.blob), env.ErrGapAfterWriteOff); s.Broken != nil || s.Excused[TwoFoundings] != 1 {
+		t.Fatalf("the verdict is %v, and excused are %v", s.Broken, s.Excused)
+	}
+	copied[0].run.onOldDisk, copied[1].run.onOldDisk = false, true
+	if s.judgeGap(s.asker.Process.inquire(s.blob), env.ErrGapAfterWriteOff); s.Broken == nil {
+		t.Error("a vouch for another old disk excuses it")
+	}
+}

@@ -34,6 +34,8 @@ const (
 	UntrueWriteOff     Excuse = "false 404s across a cut, after a write-off of keepers that ran beyond it"
 	UntrueVouch        Excuse = "false 404s after a vouch for a keeper whose disk was restored or cloned"
 	AllCopiesDestroyed Excuse = "blobs of which three copies or more were destroyed before repair could run"
+	// TwoFoundings is no limit of the promises, but a row of docs/known-issues.md.
+	TwoFoundings Excuse = "answers in the gap that a second founding leaves, which is a known issue"
 )
 
 // Breach is a broken promise.

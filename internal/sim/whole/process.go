@@ -67,7 +67,9 @@ func (m *Machine) Start() {
 	m.Process, m.lastProcess = p, p
 	founding := keyindex.NoFounder
 	if m.Prepared {
-		founding, w.hasFoundersCopy = keyindex.FoundersHeir, w.founded
+		if founding = keyindex.FoundersHeir; w.founded {
+			w.foundersCopies = append(w.foundersCopies, m)
+		}
 		m.disk.old, m.disk.copiedAt = w.founded, w.now // if the original has started, a vouch for this one is untrue
 	} else if !w.founded {
 		founding = keyindex.Founder

@@ -46,30 +46,30 @@ type World struct {
 	Accusations []string
 	WriteOffs   WriteOffCounts
 
-	now             peer.Time
-	waits           reconfig.Waits
-	cause           label    // of what is being done now
-	sender          *Machine // of the datagram that is being read
-	way             [2]*Uplink
-	crossed         map[int]int64 // by campus
-	agenda          agenda
-	byAddr          map[netip.AddrPort]*Machine
-	byID            map[ring.ID]*Machine // the first, of twins
-	byKey           map[blob.Key]*Blob
-	byAlias         map[blob.Key]*Blob
-	addresses       uint32
-	cuts            []*cut // in force
-	healed          []*cut
-	founded         bool
-	hasFoundersCopy bool               // which has started after the original
-	runs            map[ring.ID][]*run // oldest first
-	orders          []*order
-	standing        int           // processes that hold a standing vouch
-	stoodUntil      time.Duration // when some node last held a standing vouch
-	rollbacks       []rollback
-	histories       []historyEntry
-	openings        map[quorum.ConfigID][]opening
-	foulAt          time.Duration // when the weather last was
+	now            peer.Time
+	waits          reconfig.Waits
+	cause          label    // of what is being done now
+	sender         *Machine // of the datagram that is being read
+	way            [2]*Uplink
+	crossed        map[int]int64 // by campus
+	agenda         agenda
+	byAddr         map[netip.AddrPort]*Machine
+	byID           map[ring.ID]*Machine // the first, of twins
+	byKey          map[blob.Key]*Blob
+	byAlias        map[blob.Key]*Blob
+	addresses      uint32
+	cuts           []*cut // in force
+	healed         []*cut
+	founded        bool
+	foundersCopies []*Machine         // which have started after the original
+	runs           map[ring.ID][]*run // oldest first
+	orders         []*order
+	standing       int           // processes that hold a standing vouch
+	stoodUntil     time.Duration // when some node last held a standing vouch
+	rollbacks      []rollback
+	histories      []historyEntry
+	openings       map[quorum.ConfigID][]opening
+	foulAt         time.Duration // when the weather last was
 
 	metered      bool
 	kinds        []label
