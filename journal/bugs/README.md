@@ -134,7 +134,7 @@
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
 - [A search dropped or repeated the course that it named](a-search-mishandled-the-course-that-it-named.md)
-- [A second founder denied the real network's blobs](a-second-founder.md)
+- [A second founder denied the real network's blobs (its permanent gap is open)](a-second-founder.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
 - [Three silent labs of nine stopped all publishing (partly open)](a-silent-quorum-stopped-publishing.md)
 - [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
@@ -474,7 +474,7 @@
 - [Upkeep went whatever the debt (open)](upkeep-went-whatever-the-debt.md)
 - [`status` showed vanished copies only in a drain](vanished-copies-showed-only-in-a-drain.md)
 - [Views never agreed on an address](views-never-agreed-on-an-address.md)
-- [Visitors put firewalled laptops on the ring (open for two campuses)](visitors-probe-from-within-a-border.md)
+- [Visitors put firewalled laptops on the ring (open for two campuses, and for one member beyond a border)](visitors-probe-from-within-a-border.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
 - [W1: a write-off turned a doubt into a false 404](w1-write-off-404.md)

@@ -1,4 +1,4 @@
-# A second founder denied the real network's blobs
+# A second founder denied the real network's blobs (its permanent gap is open)
 
 **How it showed** (measured, on real processes). An independent test of the votes found four ways to a false 404, none of which took an order:
 
@@ -34,4 +34,12 @@ A node that has no history believes any name, as it believes [any list](s7-one-r
 In 62000373 a vouch was refused for a copy of the founder, and the storm's operator did not follow the advice to write it off. In 62000161, after twelve copies behind cuts, 1,005 partitions stayed in doubt 75 s after a write-off.
 That one and 62000425 [have other causes](two-storms-traced.md).
 
-**The contract has no such gap.** An independent test pointed out that it allows a permanent gap only after a write-off, and that the error blamed one. After two foundings that have both taken puts, the choice is that gap or a false 404, so the gap stays, as the ruling on true orders asks. It takes an untrue vouch. The error now names both causes.
+## Still open
+
+An independent test pointed out that the contract allows a permanent gap only after a write-off, and that the error blamed one. The error now names both causes. It takes an untrue word.
+
+We had written that the choice is that gap or a false 404. That holds only while a quorum of either network is out of reach, as in `TestTwoNetworksOfOneAuthorityDenyNothingOnceTheyHaveMet` before its heal.
+Once a quorum of every list of both has handed off its keys, no acknowledged key can be hidden, and a 404 is safe. So there is no proof, and the gap is a bug.
+A fix would keep both histories' lists active through the merge and retire each as usual, where today the higher floor drops one. It has not been tried.
+
+`TestAbsentKeysGet404OnceTwoFoundingsHaveMet` is marked: every machine is in reach with its own disk, and the gap is still there after 80 rounds, on 24 seeds of 24 (simulated). The storms count such answers on a line of their own.

@@ -95,6 +95,9 @@ A later trace of their transfers showed three more. A slowed lab goes on lending
 | Slowed to 25 Mbit/s, before races | 0 | 16 | 11 |
 | The same, with races | 0 | 19 | 12 |
 
+That is 92% in time, and breaks no promise. T1 is for links of 100 Mbit/s, as it was in v0.3.0, and the nodes that had those missed 3 gets of 1,660. Nor could it be promised at 10 Mbit/s:
+2 MB take 1.6 s, so a larger blob or two gets at once are late whatever the program does, which is 123 gets, or 5.8% (modelled). The other 43 are a matter of speed.
+
 **Tried, and not kept.** A reader whose second home was slow too went straight to the holders. On starved processors a whole class did so, and a blob crossed up to 6.9 times. Now only the one that a home picks crosses.
 To blame the relays along with the home left guests with no home, and 10.7 crossings (simulated). To leave after one slow step, or on an old measure, had readers leave a relay just as it changed its own source.
 

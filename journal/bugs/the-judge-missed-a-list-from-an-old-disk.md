@@ -4,6 +4,6 @@
 
 **Cause.** The put had a quorum in its fallback partition, in a list with no margin that the whole campus had from rolled-back disks. The judge knew lists from writes, and from a blob's first record on each machine. A rollback is no write, and the alias was the second record. It also read the confirmers' present lists, but only for the next put.
 
-**Fix.** It counts those for this put too. The product is unchanged.
+**Fix.** It counts those for this put too, if the process that confirmed still runs, and its disk was ever restored or cloned. The product is unchanged.
 
-**Test.** None yet: the seed has been dealt anew, so the story needs a script. Nobody else has checked this change.
+**Test.** `TestAListThatWasNeverWrittenCountsOnlyIfAnOldDiskHadItForThePut` tests the judge's rule. The storm itself has been dealt anew.

@@ -5,6 +5,7 @@
 - [Every target of the campus, at full size](a-campus-at-full-size.md)
 - [An independent check of the changed tests, and of proving each block](a-check-of-the-changed-tests.md)
 - [A check of the changes to upkeep and speed](a-check-of-the-changes-to-upkeep-and-speed.md)
+- [A review of the replaced tests and the judge's excuses](a-review-of-replaced-tests-and-excuses.md)
 - [A student's and a lecturer's day: each promise, run](a-students-and-a-lecturers-day.md)
 - [`afternoon` and `lecture-hall`, for v0.3.0](afternoon-and-hall-for-v0.3.0.md)
 - [An independent check of homes, relays, caches and courses](an-independent-check-of-homes-and-courses.md)
