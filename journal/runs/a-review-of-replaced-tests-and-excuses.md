@@ -27,3 +27,7 @@ Seven of its 1,770 test functions were gone, by name. Two are restored above.
 | `TestAWriteOffOfRestoredKeepersWhoseSuccessorsAreCutOffMisleadsOnlyUntilItHeals` | `…DeniesNothing`, which is stricter. |
 | `TestALaptopThatRebootsJustAfterAWriteOffHasItsVotesInTime` | It replayed a seed that was dealt anew. `TestALaptopThatRebootsWhileLeadersHaveNoRoomHasItsVotesInTime` is its script. |
 | `TestOnlyAGapWaitsForAVouchOnceEveryMachineIsBack` | None is needed. It replayed a seed that was dealt anew, in which [the judge had asked too much](../bugs/a-doubt-kept-a-proposal-from-being-outbid.md#a-storm-that-only-looked-the-same). |
+
+## Storms under the narrower judge
+
+The 340 of `make test` passed. Of 200 fresh ones from 90700000, storm 90700175 left 1,036 partitions in doubt, as it does under the old judge at 67d50a5c. It was not traced.

@@ -64,7 +64,7 @@ func (sum *Summary) Print(w io.Writer) {
 	for _, what := range slices.Sorted(maps.Keys(sum.Counts)) {
 		fmt.Fprintf(w, "%9d  %s\n", sum.Counts[what], what)
 	}
-	for _, excuse := range []whole.Excuse{whole.UntrueWriteOff, whole.UntrueVouch, whole.AllCopiesDestroyed, NeededWriteOff, PutsNeedVouch, GapNeedsVouch} {
+	for _, excuse := range []whole.Excuse{whole.UntrueWriteOff, whole.UntrueVouch, whole.AllCopiesDestroyed, NeededWriteOff, PutsNeedVouch, GapNeedsVouch, whole.TwoFoundings, FewBeyondABorder} {
 		fmt.Fprintf(w, "%9d  excused in %d seeds: %s\n", sum.Excused[excuse], sum.SeedsExcused[excuse], excuse)
 	}
 	for _, failure := range sum.Failures {
