@@ -83,8 +83,11 @@ func TestNoWorkWaitsForRoomWithoutEnd(t *testing.T) {
 			t.Errorf("%+v waited for %v", c, waited)
 		}
 		now := time.Minute + c.want
-		if c.work.bytes = 12_000; !x.grant(now, &s, c.work) || !x.grant(now, &s, c.work) { // a whole change of a list
-			t.Errorf("%+v was cut short", c)
+		c.work.bytes = 12_000 // half of a change of a list
+		for range 2 {
+			if !x.grant(now, &s, c.work) {
+				t.Errorf("%+v was cut short", c)
+			}
 		}
 		for range 3 {
 			waited := waitOf(x, &s, c.work, now+time.Second, c.taken)
