@@ -36,6 +36,9 @@ type ticket uint64
 // onlySelf is the last reply of a member that is no keeper, and leaves the rest to its caller. Laptops may not reach each other.
 const onlySelf ticket = math.MaxUint32
 
+// notNow is the reply of a member that has had too many requests. The caller's ticket stays good.
+const notNow ticket = math.MaxUint64
+
 func (m ticket) Write(w *wire.Writer) { w.Uvarint(uint64(m)) }
 func (m *ticket) Read(r *wire.Reader) { *m = ticket(r.Uvarint()) }
 func (m callUp) Write(w *wire.Writer) { w.U64(uint64(m.last)); w.U8(m.level); m.ticket.Write(w) }
@@ -134,15 +137,22 @@ func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
 }
 
 // askNeighbours has a keeper call up those around it that are no keepers, whoever's arc they are on: nobody else may reach them.
-// It spares those that have answered lately.
+// It spares those that have answered lately, and all its tasks wait for one answer.
 func (r *Reconfigurer) askNeighbours(now peer.Time, done func(peer.Time)) {
 	maps.DeleteFunc(r.calledUp, func(_ ring.ID, at peer.Time) bool { return now-at > budget.Refresh/2 })
 	others := slices.DeleteFunc(r.Overlay.Neighbours(), func(n peer.Info) bool { return n.Keeper || r.calledUp[n.ID] != 0 })
 	one := rpc.Countdown(now, len(others), done)
 	for _, n := range others {
+		if r.awaiting[n.ID] = append(r.awaiting[n.ID], one); len(r.awaiting[n.ID]) > 1 {
+			continue
+		}
 		r.ask(now, n.Contact, callUp{task: task{last: n.ID}}, func(now peer.Time, _ bool) {
+			tasks := r.awaiting[n.ID]
 			r.calledUp[n.ID] = now
-			one(now)
+			delete(r.awaiting, n.ID)
+			for _, answered := range tasks {
+				answered(now)
+			}
 		})
 	}
 }
@@ -151,7 +161,10 @@ func (r *Reconfigurer) askNeighbours(now peer.Time, done func(peer.Time)) {
 func (r *Reconfigurer) ask(now peer.Time, to peer.Contact, m callUp, done func(now peer.Time, isDone bool)) {
 	rpc.Call(r.Calls, now, to, rpc.CallUp, m, func(now peer.Time, round ticket, reply rpc.Reply) {
 		if answered := reply.OK && reply.From.MayStore && round != onlySelf; answered && round != 0 || !answered && to.ID == r.Self.ID {
-			r.Alarms.Set(now+budget.Call, func(now peer.Time) { r.ask(now, to, callUp{m.task, round}, done) })
+			if round != notNow {
+				m.ticket = round
+			}
+			r.Alarms.Set(now+budget.Call, func(now peer.Time) { r.ask(now, to, m, done) })
 		} else {
 			done(now, answered)
 		}
@@ -160,19 +173,26 @@ func (r *Reconfigurer) ask(now peer.Time, to peer.Contact, m callUp, done func(n
 
 // assign asks the members of an arc in turn, until a keeper does the task. It calls done after that, or if there is none.
 func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(peer.Time)) {
-	r.findFirst(now, arc, 0, func(now peer.Time, first peer.Contact) {
+	r.findFirst(now, arc, 0, func(now peer.Time, first peer.Info) {
 		if !arc.Contains(first.ID) { // the ring may have yet to show this node
-			first = r.Overlay.Self().Contact
+			first = r.Overlay.Self()
 		}
 		if !arc.Contains(first.ID) {
 			done(now)
 			return
 		}
-		r.ask(now, first, callUp{task: t}, func(now peer.Time, isDone bool) {
+		rest := ring.Arc{First: first.ID + 1, Last: arc.Last}
+		if t.level == 0 && !first.Keeper && first.ID != r.Self.ID && first.ID != arc.Last { // or the times of a row of former keepers would add up
+			both := rpc.Countdown(now, 2, done)
+			r.ask(now, first.Contact, callUp{task: task{last: first.ID}}, func(now peer.Time, _ bool) { both(now) })
+			r.assign(now, rest, t, both)
+			return
+		}
+		r.ask(now, first.Contact, callUp{task: t}, func(now peer.Time, isDone bool) {
 			if isDone || first.ID == arc.Last {
 				done(now)
 			} else {
-				r.assign(now, ring.Arc{First: first.ID + 1, Last: arc.Last}, t, done)
+				r.assign(now, rest, t, done)
 			}
 		})
 	})
@@ -180,17 +200,17 @@ func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(pee
 
 // findFirst finds the first member from an arc's start, which may lie beyond its end. Lookups that end behind a cut always fail.
 // It then makes do with the first keeper in its view, or beyond that moves on by about one member.
-func (r *Reconfigurer) findFirst(now peer.Time, arc ring.Arc, failed int, done func(peer.Time, peer.Contact)) {
+func (r *Reconfigurer) findFirst(now peer.Time, arc ring.Arc, failed int, done func(peer.Time, peer.Info)) {
 	take := func(now peer.Time, found peer.Found) {
 		view := r.Overlay.Keepers()
 		rest := ring.Arc{First: arc.First + ring.ID(failed/2)*(ring.Whole.Last/ring.ID(2+r.Overlay.Population())), Last: arc.Last}
 		switch {
 		case found.OK:
-			done(now, found.Owner.Contact)
+			done(now, found.Owner)
 		case failed > 0 && view.Arc.Contains(arc.First) && len(view.From(arc.First, 1)) > 0:
-			done(now, view.From(arc.First, 1)[0].Contact)
+			done(now, view.From(arc.First, 1)[0])
 		case !arc.Contains(rest.First):
-			done(now, r.Overlay.Self().Contact)
+			done(now, r.Overlay.Self())
 		default:
 			r.Alarms.Set(now+budget.Answer, func(now peer.Time) { r.findFirst(now, rest, (failed+1)%3, done) })
 		}
@@ -215,7 +235,7 @@ func (r *Reconfigurer) serveCallUp(now peer.Time, from peer.Identity, m callUp, 
 	}
 	its, answered := r.tasks[m.task], false
 	if its == nil || len(its.waiting) >= maxCallers || !r.Budget.Grant(now, from.ID, budget.CallUps, 1) {
-		respond(now, ticket(math.MaxUint64))
+		respond(now, notNow)
 		return
 	}
 	answer := func(now peer.Time, round ticket) {

@@ -58,7 +58,7 @@ func New(parts Parts) *Reconfigurer {
 	r.renewed = r.askAgain
 	r.deputy = deputy{mute: map[ring.ID]bool{}, unfit: map[ring.ID]peer.Time{}, restarts: map[ring.ID][2]peer.Time{}}
 	r.tasks, r.bringing.work = map[task]*rounds{}, func(now peer.Time, done func(peer.Time)) { r.bringFrom(now, 0, 0, done) }
-	r.pulled, r.calledUp = map[pulled]bool{}, map[ring.ID]peer.Time{}
+	r.pulled, r.calledUp, r.awaiting = map[pulled]bool{}, map[ring.ID]peer.Time{}, map[ring.ID][]func(peer.Time){}
 	r.Puller.MayList = r.mayList
 	rpc.Handle(r.Calls, rpc.CallUp, r.serveCallUp)
 	rpc.Handle(r.Calls, rpc.Bring, r.serveBring)

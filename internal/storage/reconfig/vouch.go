@@ -16,6 +16,7 @@ type standingVouch struct {
 	standing map[int64]bool        // whether each is in force
 	tasks    map[task]*rounds      // see callup.go
 	calledUp map[ring.ID]peer.Time // see askNeighbours
+	awaiting map[ring.ID][]func(peer.Time)
 
 	bringing         rounds // see bring.go
 	lastTaker        ring.ID
