@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 // Views, lists and referrals name a member by its IPv4 address if it has one. A node whose network has only IPv6
@@ -25,7 +26,7 @@ const (
 type detours struct {
 	ipv4Until, ipv6At peer.Time
 	unansweredFrom    peer.Time // the first detour since ipv6At, or zero
-	of                map[peer.Contact]detour
+	of                map[ring.ID]detour
 }
 
 type detour struct {
@@ -36,9 +37,27 @@ type detour struct {
 func (d *detours) note(now peer.Time, from netip.AddrPort) {
 	if from.Addr().Unmap().Is4() {
 		d.ipv4Until = now + ipv4Silence
-	} else if !peer.StandIns.Contains(from.Addr()) {
+	} else if isIPv6(from) {
 		d.ipv6At, d.unansweredFrom = now, 0
 	}
+}
+
+// overhear spares a lookup. Where members advertise IPv4, the node could not even begin one without this.
+func (d *detours) overhear(now peer.Time, from peer.Contact) {
+	if d.ipv6At > d.ipv4Until && isIPv6(from.Addr) {
+		d.set(from.ID, detour{from.Addr, now + detourLife})
+	}
+}
+
+func isIPv6(addr netip.AddrPort) bool {
+	return addr.Addr().Unmap().Is6() && !peer.StandIns.Contains(addr.Addr())
+}
+
+func (d *detours) set(id ring.ID, to detour) {
+	if d.of == nil || len(d.of) >= maxDetours {
+		d.of = map[ring.ID]detour{}
+	}
+	d.of[id] = to
 }
 
 func (d *detours) isNeeded(to peer.Contact) bool {
@@ -61,19 +80,16 @@ func (n *Node) detour(now peer.Time, to peer.Contact) netip.AddrPort {
 		d.unansweredFrom = now
 		clear(d.of)
 	}
-	known := d.of[to]
+	known := d.of[to.ID]
 	addr := cmp.Or(known.addr, to.Addr)
 	if now < known.askAt {
 		return addr
 	}
-	if d.of == nil || len(d.of) >= maxDetours {
-		d.of = map[peer.Contact]detour{}
-	}
-	d.of[to] = detour{known.addr, now + detourRetry}
+	d.set(to.ID, detour{known.addr, now + detourRetry})
 	n.alarms.Set(now, func(now peer.Time) {
 		n.Overlay.AskForIPv6(now, to.ID, func(now peer.Time, found peer.Found) {
-			if found.Owner.ID == to.ID && found.Owner.Addr.Addr().Is6() {
-				d.of[to] = detour{found.Owner.Addr, now + detourLife}
+			if found.Owner.ID == to.ID && isIPv6(found.Owner.Addr) {
+				d.set(to.ID, detour{found.Owner.Addr, now + detourLife})
 			}
 		})
 	})

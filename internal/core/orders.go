@@ -84,6 +84,7 @@ type overheard struct {
 }
 
 func (l overheard) Receive(now peer.Time, from peer.Identity, message []byte) {
+	l.node.detours.overhear(now, from.Contact)
 	l.Layer.Receive(now, from, message)
 	if n := l.node; n.Orders != nil && from.ID != n.Link.Credential.ID {
 		n.Orders.Overhear(now, from.Contact)

@@ -219,6 +219,7 @@
 - [B5: a node without UDP never worked (open for labs that lose it)](b5-no-udp.md)
 - [Bugs, and what found them](bugs.md)
 - [The hosts of `busy-hosts` shrank with the calm](busy-hosts-shrank-with-the-calm.md)
+- [Call-ups were slow, and piled up (open in part)](call-ups-were-slow-and-piled-up.md)
 - [Captions ended at a less-than sign](captions-ended-at-a-less-than-sign.md)
 - [Clones that stood in never handed their votes back](clones-that-stood-in-kept-their-votes.md)
 - [Dead labs counted as closed, and closed ones as down](closed-or-down.md)

@@ -8,10 +8,11 @@
 
 **Fix** (`core/ipv6.go`). A node that has heard only IPv6 for five seconds looks up each member that it sends to by IPv4, with a new flag. That member answers with an IPv6 address of its own, and messages then go there.
 If nothing comes by IPv6 for two seconds, it forgets those addresses. A node that hears IPv4 does nothing new.
+It also notes where gossip comes from. That mends an older form of the bug, in which the labs advertised IPv4, so that not even a lookup could leave.
 
 **Ruled out.** A second address in each view. Labs that all joined by IPv4 never learn each other's, and lists, lookups and referrals would each have to choose.
 
 **Cost.** One lookup a minute for each member in use, which counts as upkeep. The first message to each is lost, and is sent again.
 Nodes of v0.3.0 drop the flag, so the laptop, the lab and the members between them must be upgraded.
 
-**Test.** `TestALaptopWithOnlyIPv6GetsAndPuts`, as a guest and as a member, among 9 and 60 labs, with a move to IPv4 and back. On real processes the two laptops now get 120 of 120, and 30 of 30 puts.
+**Test.** `TestALaptopWithOnlyIPv6GetsAndPuts`, as a guest and as a member, among 9 to 60 labs, with a move to IPv4 and back. On real processes the two laptops now get 120 of 120, and 30 of 30 puts.

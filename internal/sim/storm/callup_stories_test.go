@@ -55,7 +55,8 @@ func TestCallUpsDoNotPileUpAtASlowFormerKeeper(t *testing.T) {
 			s.Run(15 * time.Second)
 			s.reboot(s.Select(func(m *whole.Machine) bool { return m.AlwaysOn && s.Chance(0.4) }))
 		}
-		s.Run(time.Minute)
-		t.Log(worst)
+		if s.Run(time.Minute); worst > 2200 {
+			t.Errorf("call-ups take %.0f B/s at a laptop", worst)
+		}
 	})
 }

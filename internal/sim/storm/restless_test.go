@@ -30,13 +30,13 @@ func TestViewsSettleOnOneOfTwoAddresses(t *testing.T) {
 // The labs know each other by IPv4, so no list has an address that the laptop can dial.
 func TestALaptopWithOnlyIPv6GetsAndPuts(t *testing.T) {
 	t.Parallel()
-	for _, labs := range []int{9, 60} {
+	for labs, advertise := range map[int]bool{9: false, 20: true, 60: false} {
 		for _, guest := range []bool{false, true} {
 			t.Run(fmt.Sprint(labs, " labs, guest ", guest), func(t *testing.T) {
 				s := story(t, shape{Campuses: 3})
 				s.HasIPv6 = true
 				for range labs {
-					s.enrol(1, whole.Spec{AlwaysOn: true})
+					s.enrol(1, whole.Spec{AlwaysOn: true, Advertises: advertise})
 					s.Run(time.Second)
 				}
 				s.Run(time.Minute)

@@ -19,6 +19,7 @@ type Spec struct {
 	Guest       bool // a firewall lets only replies in
 	Border      *int // if set, that firewall is around this campus, where the machine stands, and stops nothing from within
 	JoinsByIPv6 bool
+	Advertises  bool // its IPv4 address
 	LacksIPv6   bool
 	LacksIPv4   bool
 	Reader      bool  // it may neither publish nor store

@@ -130,6 +130,10 @@ func (p *Process) build(now peer.Time) {
 			join = append(join, other.addr)
 		}
 	}
+	var advertised netip.AddrPort
+	if m.Advertises {
+		advertised = m.addr
+	}
 	m.heardOf.SetBit(&m.heardOf, m.number, 1)
 
 	linkConfig := fake.Config(m.ID, campus, w.Rand.Uint64())
@@ -145,7 +149,7 @@ func (p *Process) build(now peer.Time) {
 	}
 	p.Node = core.New(now, core.Config{
 		Link:    linkConfig,
-		Overlay: overlay.Config{Listen: m.addr, Join: join, Remembered: m.disk.remembered, SendProbe: send},
+		Overlay: overlay.Config{Listen: m.addr, Advertise: advertised, Join: join, Remembered: m.disk.remembered, SendProbe: send},
 		Storage: &storage.Config{
 			Env:     env.Env{Bodies: p.bodies, RunNote: runNote{m}},
 			Journal: p.journal, OutAfter: w.OutAfter, Waits: w.waits, Private: m.Private, Offence: accuse, Excess: accuse,
