@@ -57,6 +57,7 @@
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A journal that was cut short passed for sound if its mark was damaged too](a-journal-without-its-mark.md)
 - [A killed `fetch` left empty hidden files](a-killed-fetch-left-empty-parts.md)
+- [A lab in the middle of an update named no course to a cut-off campus](a-lab-in-mid-update-named-no-course.md)
 - [A lab named an edition that it knew to be withdrawn](a-lab-named-a-withdrawn-edition.md)
 - [A lab that drops large packets counted as live](a-lab-that-drops-large-packets.md)
 - [A lab with a rate limit named none of its courses to a cut-off campus](a-lab-with-a-rate-limit-named-no-course.md)

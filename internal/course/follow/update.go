@@ -36,6 +36,7 @@ func (c *followed) update(ctx context.Context, old, wanted edition) error {
 	if kept.addEdition(ctx, old) != nil { // what it needs is not known, so nothing may go yet
 		return c.complete(ctx, wanted, nil)
 	}
+	c.keepNotes(ctx, old, kept) // the campus opens it by name until then
 	err := c.complete(ctx, wanted, kept)
 	if err != nil {
 		_ = kept.fetch(ctx, func(int64) {}) // the old edition must last a while yet, so its holes are mended too

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/vfs"
 )
 
@@ -128,6 +129,31 @@ func TestALabMachineRemembersTheWithdrawalOfAnEditionBeforeTheOneThatItServed(t 
 		time.Sleep(time.Minute)
 		if proofs := l.follower.Proofs(blob.LabelFor(blob.ExclusivePrefix + "course/algebra")); len(proofs) > 0 {
 			t.Errorf("it names %v", proofs)
+		}
+	})
+}
+
+func TestALabMachineKeepsTheWholeEditionsRecordWhileItFetchesTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLaptop(t, vfs.NewMem(1<<30))
+		l.publish(l.lecture("one ", "old"))
+		l.follow("algebra")
+		time.Sleep(time.Minute)
+		l.withhold("new")
+		l.publish(l.lecture("two ", "new"))
+		l.after(time.Hour, client.FollowStalled, 1)
+		proofs := l.follower.Proofs(blob.LabelFor("course/algebra"))
+		if len(proofs) != 1 {
+			t.Fatalf("it names %d records", len(proofs))
+		}
+		folder, _, err := pinned.Open(l.disk)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for key := range proofs {
+			if _, has := folder.Size(key); !has {
+				t.Error("it names a record that it no longer has")
+			}
 		}
 	})
 }
