@@ -30,7 +30,6 @@ import (
 	"driftwood/internal/gateway/webdav"
 	"driftwood/internal/host"
 	"driftwood/internal/host/folders"
-	"driftwood/internal/host/snapshot"
 	"driftwood/internal/member"
 	"driftwood/internal/member/enrol"
 	"driftwood/internal/member/keyfile"
@@ -155,7 +154,7 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 	credential, err := keyfile.Load(c.Credential)
 	config := node.Config{
-		Credential: credential, Version: version(), DataDir: c.Data, MountsFile: c.Credential + ".mounts", RunDir: cmp.Or(c.RunDir, folders.Run()), KernelLog: snapshot.KernelLog,
+		Credential: credential, Version: version(), DataDir: c.Data, MountsFile: c.Credential + ".mounts", RunDir: cmp.Or(c.RunDir, folders.Run()), KernelRoot: "/",
 		AlwaysOn: c.isLab(), OpenHours: c.OpenHours.timetable,
 		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
 		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), Private: c.Private,

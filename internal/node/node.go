@@ -49,8 +49,8 @@ type Config struct {
 	MountsFile, SpareMountsFile string
 	// RunDir is a folder that a reboot empties, and is made if need be. Without one, every start counts as a reboot.
 	RunDir string
-	// KernelLog is snapshot.KernelLog, or else empty.
-	KernelLog string
+	// KernelRoot, if set, is where the kernel tells of snapshots: see snapshot.Open.
+	KernelRoot string
 	// Listen may have port 0, and an unspecified address. Advertise is optional.
 	Listen, Advertise netip.AddrPort
 	// Join names members to start from. With none, and none remembered, the node waits to be found.

@@ -29,7 +29,7 @@ type runFolder struct {
 	anchor    fileid.ID // that of runFile, or "" if there is none
 	stale     error     // why runFile is still that of an earlier run. The node does not vote meanwhile
 
-	snapshots *snapshot.Watch // nil if the kernel does not tell this process of them
+	snapshots snapshot.Watch // nil if the kernel does not tell this process of them
 }
 
 func openRunFolder(config Config, data vfs.FS, known snapshot.Sign) *runFolder {
@@ -44,9 +44,9 @@ func openRunFolder(config Config, data vfs.FS, known snapshot.Sign) *runFolder {
 	if r.refusal != nil && !errors.Is(r.refusal, vfs.ErrLocked) {
 		r.unclaimed = &runnote.Unclaimed{Dir: config.RunDir, Node: config.Credential.ID.String()}
 	}
-	if config.Credential.MayStore {
+	if config.Credential.MayStore && config.KernelRoot != "" {
 		var sign snapshot.Sign
-		if r.snapshots, sign, _ = snapshot.Open(config.KernelLog); r.file != nil && r.file.Predates(cmp.Or(sign, known)) {
+		if r.snapshots, sign, _ = snapshot.Open(config.KernelRoot); r.file != nil && r.file.Predates(cmp.Or(sign, known)) {
 			r.left = nil
 		}
 	}
@@ -61,7 +61,7 @@ func (n *Node) endRunAtSnapshot() {
 	if sign, err := n.run.snapshots.Wait(); err == nil {
 		n.loop.halt()
 		n.endedBy.Store(sign)
-		n.log.Warn("this machine was resumed from a snapshot, so the node starts anew: write it off before the next vouch")
+		n.log.Warn("this machine seems to have been resumed from a snapshot, so the node starts anew: if it was, write it off before the next vouch")
 		n.askToReopen()
 	}
 }

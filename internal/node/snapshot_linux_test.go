@@ -15,9 +15,11 @@ import (
 func TestASnapshotThatTheKernelReportsIsAReboot(t *testing.T) {
 	f := newFleet(t)
 	config := f.config()
-	config.RunDir, config.KernelLog = t.TempDir(), filepath.Join(t.TempDir(), "kmsg")
-	f.must(unix.Mkfifo(config.KernelLog, 0o600))
-	log, err := os.OpenFile(config.KernelLog, os.O_RDWR, 0)
+	config.RunDir, config.KernelRoot = t.TempDir(), t.TempDir()
+	path := filepath.Join(config.KernelRoot, "dev", "kmsg")
+	f.must(os.Mkdir(filepath.Dir(path), 0o700))
+	f.must(unix.Mkfifo(path, 0o600))
+	log, err := os.OpenFile(path, os.O_RDWR, 0)
 	f.must(err)
 	defer log.Close()
 	const kernel, user = 5, 13

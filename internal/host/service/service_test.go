@@ -12,7 +12,6 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/host/folders"
-	"driftwood/internal/host/snapshot"
 )
 
 func planFor(t *testing.T, system, uid, program string) Plan {
@@ -116,7 +115,7 @@ func TestTheMachinesServiceNeedsAProgramThatItsAccountCanRun(t *testing.T) {
 
 func TestTheSystemsServiceMayReadTheKernelsLog(t *testing.T) {
 	unit := planFor(t, "linux", "0", "/bin/driftwood").Files[0].Content
-	for _, line := range []string{"CapabilityBoundingSet=CAP_SYSLOG", "AmbientCapabilities=CAP_SYSLOG", "DeviceAllow=" + snapshot.KernelLog + " r", "BindReadOnlyPaths=-" + snapshot.KernelLog} {
+	for _, line := range []string{"CapabilityBoundingSet=CAP_SYSLOG", "AmbientCapabilities=CAP_SYSLOG", "DeviceAllow=/dev/kmsg r", "BindReadOnlyPaths=-/dev/kmsg"} {
 		if !strings.Contains(unit, "\n"+line+"\n") {
 			t.Errorf("the unit lacks %s", line)
 		}

@@ -1,26 +1,116 @@
 package snapshot
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
-
-	"driftwood/internal/known"
 )
 
 func TestAPlainAccountHearsOfSnapshots(t *testing.T) {
-	if restricts, _ := os.ReadFile("/proc/sys/kernel/dmesg_restrict"); os.Geteuid() != 0 || string(restricts) != "1\n" {
-		t.Skip("needs root, and a kernel that keeps its log from other accounts")
+	if restricts, _ := os.ReadFile("/proc/sys/kernel/dmesg_restrict"); os.Geteuid() != 0 || string(restricts) != "1\n" || !exists("/", "sys/bus/*/drivers/vmgenid/*:*") {
+		t.Skip("needs root, a kernel that keeps its log from other accounts, and a hypervisor that tells of snapshots")
 	}
-	known.Issue(t, "it gets no sign")
 	const nobody = 65534
 	if err := syscall.Seteuid(nobody); err != nil {
 		t.Fatal(err)
 	}
 	defer syscall.Seteuid(0)
-	w, _, err := Open(KernelLog)
+	w, _, err := Open("/")
 	if err != nil {
 		t.Fatal("it gets no sign: ", err)
 	}
 	w.Close()
+}
+
+const (
+	device     = "sys/bus/acpi/devices/QEMUVGID:00/modalias"
+	driver     = "sys/bus/acpi/drivers/vmgenid/uevent"
+	events     = "sys/firmware/acpi/interrupts/gpe_all"
+	interrupts = "proc/interrupts"
+	timer      = "           CPU0       CPU1\n  0:         31          7   IO-APIC   2-edge      timer\n"
+)
+
+// kernel is a folder that stands for the root of a virtual machine.
+type kernel struct {
+	*testing.T
+	root string
+}
+
+func newKernel(t *testing.T) kernel {
+	k := kernel{t, t.TempDir()}
+	k.set(device, "acpi:QEMUVGID:VM_GEN_COUNTER:\n")
+	k.set(interrupts, timer)
+	return k
+}
+
+func (k kernel) set(name, text string) {
+	path := filepath.Join(k.root, name)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path+".new", []byte(text), 0o600), os.Rename(path+".new", path)); err != nil {
+		k.Fatal(err)
+	}
+}
+
+func (k kernel) addLog() {
+	k.set("dev/null", "")
+	path := filepath.Join(k.root, "dev/kmsg")
+	made := syscall.Mkfifo(path, 0o600)
+	writer, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err = errors.Join(made, err); err != nil {
+		k.Fatal(err)
+	}
+	k.Cleanup(func() { writer.Close() })
+}
+
+func (k kernel) open() (Watch, Sign) {
+	w, sign, err := Open(k.root)
+	if err != nil {
+		k.Fatal("it gets no sign: ", err)
+	}
+	return w, sign
+}
+
+func TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone(t *testing.T) {
+	for name, c := range map[string]struct{ file, before, after string }{
+		"a general-purpose event": {events, "       0\n", "       1\n"},
+		"an event device":         {interrupts, timer + " 24:  0  0  IO-APIC  5-edge  ACPI:Ged\n", timer + " 24:  0  1  IO-APIC  5-edge  ACPI:Ged\n"},
+		"a device tree":           {interrupts, timer + " 13:  0  0  GICv3  35 Edge  vmgenid\n", timer + " 13:  1  0  GICv3  35 Edge  vmgenid\n"},
+	} {
+		for lacks, prepare := range map[string]func(kernel){"right": func(k kernel) { k.set(driver, "") }, "driver": kernel.addLog} {
+			t.Run(name+" with no "+lacks, func(t *testing.T) {
+				k := newKernel(t)
+				prepare(k)
+				k.set(c.file, c.before)
+				w, first := k.open()
+				if first != "" {
+					t.Error("it has made up the sign", first)
+				}
+				k.set(c.file, c.after)
+				heard, err := w.Wait()
+				if next, atStart := k.open(); err != nil || heard == "" || atStart != heard || next.Close() != nil {
+					t.Errorf("it hears %q (%v), and the next process finds %q", heard, err, atStart)
+				}
+				go w.Close()
+				if sign, err := w.Wait(); err == nil {
+					t.Error("it hears again of", sign)
+				}
+			})
+		}
+	}
+}
+
+func TestNoticesAreNoSignWhereTheyMeanSomethingElse(t *testing.T) {
+	for name, prepare := range map[string]func(kernel){
+		"the log tells":  func(k kernel) { k.set(driver, ""); k.addLog() },
+		"a real machine": func(k kernel) { k.set(device, "acpi:PNP0C09:\n") },
+		"a battery":      func(k kernel) { k.set("sys/class/power_supply/BAT1/type", "Battery\n") },
+	} {
+		k := newKernel(t)
+		k.set(events, "  5\n")
+		prepare(k)
+		if w, sign, err := Open(k.root); err == nil && (w.Close() != nil || sign != "") {
+			t.Errorf("%s: it has the sign %q", name, sign)
+		}
+	}
 }

@@ -6,12 +6,12 @@ import (
 )
 
 func TestTheRealLogIsReadToItsEndAndAWaitEndsWithTheWatch(t *testing.T) {
-	log, err := os.Open(KernelLog)
+	log, err := os.Open("/dev/kmsg")
 	if err != nil {
 		t.Skip("needs the right to read the kernel's log: ", err)
 	}
 	log.Close()
-	w, _, err := Open(KernelLog)
+	w, _, err := openLog(log.Name())
 	if err != nil {
 		t.Fatal(err)
 	}
