@@ -200,6 +200,24 @@ func TestANodeWithoutTheRightToMountServesCoveredCopiesUnaided(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsShownTheParentOfItsFolderFetchesCoveredCopiesUnaided(t *testing.T) {
+	m := members{T: t}
+	m.mount(t.TempDir(), t.TempDir())
+	s, file, _ := m.coveredWhileDown()
+	view := filepath.Join(s.home, "view")
+	m.must(os.Mkdir(view, 0o755))
+	m.must(unix.Mount(s.home, view, "", unix.MS_BIND, "")) // without the mounts in it, as for the system's service
+	t.Cleanup(func() { unix.Unmount(view, unix.MNT_DETACH) })
+	addr, _ := s.start(t, "127.0.0.1:0")
+	localtest.Eventually(t, func() error {
+		if status := s.program.Run(t, "", "status", "--json", "--api", addr); status.Code != 0 || strings.Contains(status.Stdout, "vanished") {
+			return fmt.Errorf("%+v", status)
+		}
+		_, err := os.Stat(file)
+		return err
+	})
+}
+
 func TestANodeWithoutTheRightToMountFindsCopiesThatWereCoveredWhileItWasDown(t *testing.T) {
 	m := members{T: t}
 	m.mount(t.TempDir(), t.TempDir())

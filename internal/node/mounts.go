@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"driftwood/internal/disk"
+	"driftwood/internal/disk/store"
 	"driftwood/internal/disk/vfs"
 )
 
@@ -25,7 +26,7 @@ func (f *folder) recallMounts(config Config, holdsFormer bool) error {
 	}
 	last, unnoted := os.ReadFile(f.mountsFile)
 	var err error
-	if _, unused := vfs.Identify(f.fs, journalFile); f.mount.Exceeds(string(last)) && errors.Is(unused, fs.ErrNotExist) && !holdsFormer && !vfs.SeesBeneath() {
+	if _, unused := vfs.Identify(f.fs, journalFile); f.mount.Exceeds(string(last)) && errors.Is(unused, fs.ErrNotExist) && !holdsFormer && !f.reaches(string(last)) {
 		err = vfs.WriteFile(f.fs, coversFile, nil)
 	}
 	f.covers.Store(!vfs.SeesBeneath())
@@ -47,6 +48,19 @@ func (f *folder) recallMounts(config Config, holdsFormer bool) error {
 		return nil
 	}
 	return err
+}
+
+// reaches reports whether the store's look beneath has shown all the copies of the folder that had so many disks.
+func (f *folder) reaches(record string) bool {
+	if vfs.SeesBeneath() {
+		return true
+	}
+	former := f.mount.Former(record)
+	if former == nil {
+		return false
+	}
+	_, hadNoVolume := vfs.Identify(former, store.MountsFile)
+	return errors.Is(hadNoVolume, fs.ErrNotExist) && store.CheckFolder(former) == nil
 }
 
 func writeAt(file, text string) error {

@@ -26,6 +26,9 @@ func (s *Store) Inherit(old *Store) {
 	covered := vfs.IsCovered(from.FS)
 	old.mu.Lock()
 	defer old.mu.Unlock()
+	if s.listLater(old.unlisted...); vfs.IsCovered(old.held) { // a volume may have covered it just before the folder was
+		s.listLater(old.held)
+	}
 	for key := range old.vanished {
 		s.SetVanished(key, true)
 	}
@@ -75,7 +78,7 @@ func (s *Store) Stranded() int {
 // It cannot be called off, since a later process may be unable to go on with it. Calls must not overlap.
 func (s *Store) Rescue(rescued func(blob.Key)) {
 	s.followMounts()
-	s.noteBuried(s.unlisted)
+	s.noteBuried()
 	s.mu.Lock()
 	waiting := maps.Clone(s.stranded)
 	s.mu.Unlock()

@@ -15,11 +15,20 @@ import (
 // MountsFile has the vfs.Mount of the store's directory.
 const MountsFile = "store.mounts"
 
-// noteMounts takes note of the directory as it is now.
-func (s *Store) noteMounts() {
-	if s.seen, s.held = vfs.MountOf(s.fs, dir), vfs.Watch(s.fs).Hold(dir); s.seen == (vfs.Mount{}) {
-		return
+// noteMounts takes note of the directory as it is now. It returns the one that it held before.
+func (s *Store) noteMounts() (former vfs.FS) {
+	s.seen = vfs.MountOf(s.fs, dir)
+	held := vfs.Watch(s.fs).Hold(dir)
+	s.mu.Lock()
+	former, s.held = s.held, held
+	s.mu.Unlock()
+	if s.seen != (vfs.Mount{}) {
+		s.saveMounts()
 	}
+	return former
+}
+
+func (s *Store) saveMounts() {
 	saved := disk.ReadMounts(s.fs, MountsFile)
 	due := s.seen.Expecting(saved).Expecting(s.mount.Load().Record())
 	s.mount.Store(&due)
@@ -35,28 +44,40 @@ func (s *Store) noteMounts() {
 }
 
 // LookBeneath has the store find the copies that were buried before it was opened, in the data folders that isOwn accepts.
-// That takes the right to mount. It comes before Rescue.
+// That takes the right to mount, or another view of their disk. It comes before the store is used.
 func (s *Store) LookBeneath(isOwn func(folder vfs.FS) bool) {
 	s.beneath = func() []vfs.FS { return vfs.Watch(s.fs).Beneath(dir, isOwn) }
-	s.noteBuried(s.beneath())
+	s.listLater(s.beneath()...)
+	s.noteBuried()
 }
 
-// followMounts takes up a mount or an unmount at the store's own directory.
+// followMounts takes up a mount or an unmount at the store's own directory. It comes before each new copy, since the next mount may cover that.
 func (s *Store) followMounts() {
-	if s.fs.CheckPath() != nil || !s.seen.Changed() {
+	s.following.Lock()
+	defer s.following.Unlock()
+	if !s.seen.Changed() || s.fs.CheckPath() != nil {
 		return
 	}
-	held := s.held
-	if s.noteMounts(); vfs.IsCovered(held) {
-		s.unlisted = append(s.unlisted, held)
+	if former := s.noteMounts(); vfs.IsCovered(former) {
+		s.listLater(former)
 	} else if s.seen.Record() != "" && s.beneath != nil {
-		s.unlisted = append(s.unlisted, s.beneath()...)
+		s.listLater(s.beneath()...)
 	}
 }
 
-// noteBuried lists some covered directories. Those that cannot be listed wait for the next Rescue.
-func (s *Store) noteBuried(covered []vfs.FS) {
-	s.unlisted = slices.DeleteFunc(covered, func(fsys vfs.FS) bool {
+func (s *Store) listLater(covered ...vfs.FS) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unlisted = append(s.unlisted, covered...)
+}
+
+// noteBuried lists the covered directories. Those that cannot be listed wait for the next Rescue.
+func (s *Store) noteBuried() {
+	s.mu.Lock()
+	covered := s.unlisted
+	s.unlisted = nil
+	s.mu.Unlock()
+	s.listLater(slices.DeleteFunc(covered, func(fsys vfs.FS) bool {
 		from := vfs.Watch(fsys)
 		return from.List(".", func(name string) {
 			if key, size, ok := disk.ParseCopyName(name); ok {
@@ -64,7 +85,7 @@ func (s *Store) noteBuried(covered []vfs.FS) {
 				s.strand(key, stranded{fs: from, name: name, size: size}, true)
 			}
 		}) == nil
-	})
+	})...)
 }
 
 // IsBuried reports whether a blob has a file beneath a mount.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -37,5 +38,87 @@ func TestACopyThatASecondVolumeCoversIsFetchedWithoutTheRightToMount(t *testing.
 	s.Rescue(func(blob.Key) {})
 	if _, err := os.Stat(filepath.Join(data, fileName(key, 0))); err != nil {
 		t.Error(err)
+	}
+}
+
+// A mounter stacks volumes on a data folder.
+type mounter struct {
+	*testing.T
+	data string
+}
+
+func (m mounter) must(err error) {
+	if m.Helper(); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m mounter) mount(name string) {
+	point := filepath.Join(m.data, name)
+	if err := unix.Mount("none", point, "tmpfs", 0, ""); err != nil { // of which there is no other view
+		m.Skip("needs the right to mount: ", err)
+	}
+	m.Cleanup(func() { unix.Unmount(point, unix.MNT_DETACH) })
+}
+
+func (m mounter) open() *Store {
+	fsys, err := vfs.OS(m.data)
+	m.must(err)
+	s, err := Open(fsys, nil, disk.Limits{Size: 1 << 20})
+	m.must(err)
+	s.LookBeneath(func(vfs.FS) bool { return true })
+	return s
+}
+
+func (m mounter) put(s *Store, text string) {
+	w, err := s.Create(blob.KeyOf([]byte(text)), int64(len(text)))
+	m.must(err)
+	_, err = w.Write([]byte(text))
+	m.must(errors.Join(err, w.Commit()))
+}
+
+func TestCopiesAreFetchedFromBeneathTwoMountsInQuickSuccession(t *testing.T) {
+	defer func(sees func() bool) { vfs.SeesBeneath = sees }(vfs.SeesBeneath)
+	for name, c := range map[string]struct {
+		second           string
+		isKilled, isRoot bool
+	}{
+		"both at the store":                   {dir, false, false},
+		"the second over the folder":          {".", false, false},
+		"the second over the folder, as root": {".", false, true},
+		"and then a kill":                     {".", true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			vfs.SeesBeneath = func() bool { return c.isRoot }
+			m := mounter{t, t.TempDir()}
+			s := m.open()
+			m.put(s, "before")
+			m.mount(dir)
+			m.put(s, "between")
+			if m.mount(c.second); c.second != dir {
+				old := s
+				if s = m.open(); !c.isKilled {
+					s.Inherit(old)
+				}
+			}
+			s.Rescue(func(blob.Key) {})
+			for _, text := range []string{"before", "between"} {
+				if _, err := os.Stat(filepath.Join(m.data, fileName(blob.KeyOf([]byte(text)), int64(len(text))))); err != nil {
+					t.Errorf("the copy from %s stays beneath", text)
+				}
+			}
+		})
+	}
+}
+
+func TestAStoreThatTakesNoFilesSaysSoBeforeAnyPut(t *testing.T) {
+	m := mounter{t, t.TempDir()}
+	if !m.open().Writable() {
+		t.Error("a sound store refuses files")
+	}
+	m.mount(dir)
+	m.must(unix.Mount("", filepath.Join(m.data, dir), "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY, ""))
+	if m.open().Writable() {
+		t.Error("it passes for writable")
 	}
 }

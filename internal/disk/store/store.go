@@ -47,11 +47,9 @@ type Store struct {
 	limits disk.Limits
 	mount  atomic.Pointer[vfs.Mount]
 
-	// These belong to Rescue.
-	seen     vfs.Mount       // the directory at the last look
-	held     vfs.FS          // the same, if it is no volume, so that it stays in reach beneath one
-	beneath  func() []vfs.FS // see LookBeneath
-	unlisted []vfs.FS        // covered directories
+	following sync.Mutex      // is held across followMounts
+	seen      vfs.Mount       // the directory at the last look
+	beneath   func() []vfs.FS // see LookBeneath
 
 	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
 	// it is striped, and apart from mu.
@@ -72,6 +70,8 @@ type Store struct {
 	used     int64                // by copies, and by files that are stuck
 	reserved int64                // by Writers
 	serial   uint64
+	held     vfs.FS   // the directory at the last look, so that it stays in reach beneath a volume
+	unlisted []vfs.FS // covered directories
 
 	removing atomic.Int32
 	missed   atomic.Bool // a file was found gone, since the last Audit
@@ -108,8 +108,20 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	}
 	s.mount.Store(new(vfs.Mount))
 	s.noteMounts()
-	_ = s.noteWrite(s.checkMount()) // it serves what it has even so
+	if s.noteWrite(s.checkMount()) == nil { // it serves what it has even so
+		_ = s.noteWrite(s.tryName())
+	}
 	return s, nil
+}
+
+// tryName shows whether the directory takes files, and needs no block and no sync.
+func (s *Store) tryName() error {
+	name := path.Join(dir, probeFile+vfs.TempSuffix)
+	file, err := s.fs.Create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), s.fs.Remove(name))
 }
 
 // CheckFolder returns nil if Open could list the copies. It changes nothing.

@@ -29,6 +29,7 @@ func (s *Store) Create(key blob.Key, size int64) (*Writer, error) {
 	if size < 0 || size > blob.MaxSize {
 		return nil, spool.ErrTooLarge
 	}
+	s.followMounts()
 	if err := s.noteWrite(s.checkMount()); err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -35,12 +34,13 @@ func inodeAt(path string) string {
 }
 
 func readMounts() (mountTable, error) {
-	text, err := os.ReadFile("/proc/self/mountinfo")
+	text, err := os.ReadFile("/proc/thread-self/mountinfo")
 	return parseMounts(string(text)), err
 }
 
 // Beneath opens what a directory's path would name without each of the mounts on its way, in the folders that accept passes.
-// The kernel shows that only to a process with the right to mount. No other thread or process sees any change.
+// The kernel shows that only to a process with the right to mount, or through another mount of the covered disk.
+// No other thread or process sees any change.
 func (w *Watchdog) Beneath(dir string, accept func(folder FS) bool) (covered []FS) {
 	o, isReal := w.FS.(osFS)
 	if !isReal || o.place == "" {
@@ -52,19 +52,30 @@ func (w *Watchdog) Beneath(dir string, accept func(folder FS) bool) (covered []F
 		return nil
 	}
 	seen := map[string]bool{"": true, inodeAt(path): true}
-	withOwnMounts(func() {
-		for _, m := range slices.Backward(table.wayTo(path)) {
-			if m.point == "/" || unix.Unmount(m.point, unix.MNT_DETACH) != nil {
-				return
-			}
-			if named := inodeAt(path); !seen[named] {
-				seen[named] = true
-				if folder, err := OS(o.place); err == nil && accept(folder) {
-					if part := folder.(osFS).part(dir); part != nil {
-						covered = append(covered, part)
-					}
+	look := func(place string) {
+		if named := inodeAt(filepath.Join(place, dir)); !seen[named] {
+			seen[named] = true
+			if folder, err := OS(place); err == nil && accept(folder) {
+				if part := folder.(osFS).part(dir); part != nil {
+					covered = append(covered, part)
 				}
 			}
+		}
+	}
+	if !SeesBeneath() {
+		for _, view := range table.viewsOf(o.place) {
+			look(view)
+		}
+		return covered
+	}
+	withOwnMounts(func() {
+		for {
+			table, _ := readMounts() // since a mount may have hidden others
+			way := table.wayTo(path)
+			if len(way) == 0 || way[len(way)-1].point == "/" || unix.Unmount(way[len(way)-1].point, unix.MNT_DETACH) != nil {
+				return
+			}
+			look(o.place)
 		}
 	})
 	return covered

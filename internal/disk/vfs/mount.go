@@ -68,6 +68,18 @@ func (m Mount) Exceeds(record string) bool {
 	return ok && m.disks > disks
 }
 
+// Former opens the directory of an earlier FullRecord, if another mount still shows it. Otherwise it returns nil.
+func (m Mount) Former(record string) FS {
+	table, _ := readMounts() // or else none is known
+	disks, ok := m.disksIn(record)
+	if view := table.viewsOf(m.path)[disks]; ok && view != "" && inodeAt(view) != "" {
+		if former, err := OS(view); err == nil {
+			return former
+		}
+	}
+	return nil
+}
+
 func (m Mount) disksIn(record string) (disks int, ok bool) {
 	number, path, _ := strings.Cut(record, " ")
 	disks, err := strconv.Atoi(number)
@@ -135,11 +147,36 @@ func (t mountTable) wayTo(dir string) (way mountTable) {
 	return way
 }
 
+// viewsOf returns other paths to what a path names with only so many of its disks, as a bind mount of the parent gives one.
+func (t mountTable) viewsOf(dir string) map[int]string {
+	views, way := map[int]string{}, t.wayTo(dir)
+	for i, m := range way {
+		for _, v := range t {
+			rest, isWithin := strings.CutPrefix(m.folderOf(dir)+"/", strings.TrimSuffix(v.folder, "/")+"/")
+			if view := path.Join(v.point, rest); v.device == m.device && isWithin && view != dir && t.leadsTo(view, v) {
+				views[way[:i+1].disksTo(dir)] = view
+			}
+		}
+	}
+	return views
+}
+
+// leadsTo reports whether a path ends on that mount, and on none that covers it.
+func (t mountTable) leadsTo(dir string, m mountEntry) bool {
+	way := t.wayTo(dir)
+	return len(way) > 0 && way[len(way)-1] == m
+}
+
+// folderOf is where on its device the mount has a path.
+func (m mountEntry) folderOf(dir string) string {
+	return path.Join(m.folder, strings.TrimPrefix(dir, m.point))
+}
+
 // disksTo counts those that make the path name another folder. One that shows the same again, as a service's sandbox does, is no disk.
 func (t mountTable) disksTo(dir string) (disks int) {
 	seen := map[string]bool{}
 	for _, m := range t.wayTo(dir) {
-		folder := m.device + path.Join(m.folder, strings.TrimPrefix(dir, m.point))
+		folder := m.device + m.folderOf(dir)
 		if !seen[folder] && m.point != "/" {
 			disks++
 		}

@@ -1,6 +1,9 @@
 package vfs
 
-import "testing"
+import (
+	"maps"
+	"testing"
+)
 
 func TestDisksAreCountedByTheFoldersThatTheyShow(t *testing.T) {
 	const root = "20 1 0:30 /@ / rw - btrfs\n"
@@ -18,6 +21,26 @@ func TestDisksAreCountedByTheFoldersThatTheyShow(t *testing.T) {
 	} {
 		if disks := parseMounts(root + c.table).disksTo("/srv/my data"); disks != c.disks {
 			t.Errorf("%s: %d disks", name, disks)
+		}
+	}
+}
+
+func TestACoveredFolderShowsOnlyThroughAnotherMountOfItsDisk(t *testing.T) {
+	const covered = "20 1 8:1 / / rw\n21 20 8:2 / /var/lib/data rw\n"
+	for name, c := range map[string]struct {
+		table string
+		views map[int]string
+	}{
+		"none":                {"", nil},
+		"of the parent":       {"22 20 8:1 /var/lib /run/view rw", map[int]string{0: "/run/view/data"}},
+		"of the whole disk":   {"22 20 8:1 / /mnt rw", map[int]string{0: "/mnt/var/lib/data"}},
+		"of the new disk":     {"22 20 8:2 / /mnt rw", map[int]string{1: "/mnt"}},
+		"of another disk":     {"22 20 8:3 /var/lib /run/view rw", nil},
+		"of a like name":      {"22 20 8:1 /var/li /run/view rw", nil},
+		"that is covered too": {"22 20 8:1 /var/lib /run/view rw\n23 22 8:3 / /run/view/data rw", nil},
+	} {
+		if views := parseMounts(covered + c.table).viewsOf("/var/lib/data"); !maps.Equal(views, c.views) {
+			t.Errorf("%s: %v", name, views)
 		}
 	}
 }
