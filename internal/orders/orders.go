@@ -126,13 +126,15 @@ type Gossip struct {
 	heardAt    peer.Time // when it last had a sign that it is not cut off
 	behindAt   peer.Time // when it was last not informed
 	awakeSince peer.Time
+	calledAt   peer.Time // when it was first seen to have called anybody since then, if hasCalled
+	hasCalled  bool
 	witnessed  []ring.ID // the informed partners that had nothing more, while it was behind
 	settleAt   peer.Time // when to make do with the answers so far
 }
 
 // New returns a Gossip that knows no orders.
 func New(now peer.Time, config Config) *Gossip {
-	g := &Gossip{config: config, lists: newLists(), nextPulse: now, awakeSince: now, freezingSince: peer.Never, alone: config.Founder}
+	g := &Gossip{config: config, lists: newLists(), nextPulse: now, awakeSince: now, calledAt: now, freezingSince: peer.Never, alone: config.Founder}
 	g.haste = peer.Allowance{Rate: 100, Burst: 4000}                      // a rumour at once, and a quarter of what the ceiling leaves over
 	g.trickle = peer.Allowance{Rate: 250, Burst: 2000}                    // an order every few seconds, so that they never stop
 	g.hashing = peer.Allowance{Rate: 8 * MaxOrders, Burst: 8 * MaxOrders} // a few hundredths of a core

@@ -15,6 +15,8 @@ import (
 const (
 	// reachTime is the longest round trip: a member that is silent for longer is out of reach. The link gives a handshake no longer.
 	reachTime = 6 * time.Second
+	// firstHello is how late a node's first hello may leave, since those that start together spread theirs out. Its reachTime runs from then.
+	firstHello = 2 * time.Second
 	// longestFreeze is the longest sleep of a node that keeps freezing, and its longest time awake.
 	longestFreeze = 10 * time.Second
 )
@@ -53,7 +55,10 @@ func (g *Gossip) isOwed(now peer.Time) bool {
 	maps.DeleteFunc(g.owing, func(_ ring.ID, spokeAt peer.Time) bool { return now-spokeAt > reachTime })
 	waiting, challenged := g.config.Calling(now)
 	awake := now - g.awakeSince // which bounds the wait, as anybody on the path can forge a challenge
-	return len(g.owing) > 0 && g.isPatient(now) || waiting && awake <= reachTime || challenged && awake <= staleAfter
+	if !g.hasCalled && awake <= firstHello {
+		g.calledAt, g.hasCalled = now, waiting || len(g.asks) > 0
+	}
+	return len(g.owing) > 0 && g.isPatient(now) || waiting && now-g.calledAt <= reachTime || challenged && awake <= staleAfter
 }
 
 // wake begins the comparison anew. Answers to earlier asks still bring orders, but say nothing of the time since.
@@ -64,7 +69,7 @@ func (g *Gossip) wake(now peer.Time) {
 	for len(g.asks) > 0 {
 		g.giveUpOn(0)
 	}
-	g.nextPulse, g.awakeSince = now, now
+	g.nextPulse, g.awakeSince, g.calledAt, g.hasCalled = now, now, now, false
 	g.fallBehind(now)
 }
 
@@ -104,7 +109,7 @@ func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
 
 // SeemsAlone reports that nobody has spoken for some seconds, and the node will be Offline unless a first answer is on its way.
 func (g *Gossip) SeemsAlone(now peer.Time) bool {
-	return now-max(g.awakeSince, g.spokenAt, g.heardAt) > offlineAfter && now-g.awakeSince <= reachTime
+	return now-max(g.awakeSince, g.spokenAt, g.heardAt) > offlineAfter && now-g.calledAt <= reachTime
 }
 
 // Offline reports that the node has tried for some seconds to catch up, and nobody is in reach. Its own user may
@@ -114,5 +119,6 @@ func (g *Gossip) Offline(now peer.Time) bool {
 	if g.lacks() {
 		patience = staleAfter
 	}
-	return !g.Informed(now) && now-max(g.awakeSince, g.heardAt) > patience && !g.isOwed(now)
+	isEarly := g.hasCalled && now-g.calledAt <= reachTime // one that wakes with its sessions asks without a hello
+	return !g.Informed(now) && now-max(g.awakeSince, g.heardAt) > patience && !g.isOwed(now) && !isEarly
 }

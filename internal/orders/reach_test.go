@@ -124,6 +124,37 @@ func TestANodeWithNoNetworkServesItsUserWithinTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseFirstHelloLeavesLateStillAwaitsItsAnswer(t *testing.T) {
+	f := newFleet(6)
+	n := f.add()
+	partner := n.config.Partner
+	n.delay, n.config.Partner = time.Hour, func() (peer.Info, bool) { return peer.Info{}, false }
+	f.run(time.Second)
+	n.calling, n.config.Partner = true, partner
+	called := f.now
+	f.await(t, time.Minute, func(m *node) bool { return m != n || m.Offline(f.now) })
+	if waited := f.now - called; waited < reachTime || waited > reachTime+pulse {
+		t.Error("it serves its user", waited, "after its hello")
+	}
+}
+
+func TestANodeThatWakesWithItsSessionsOnASlowLinkServesNothingThatWasTakenDown(t *testing.T) {
+	f := newFleet(6)
+	n, order := f.nodes[0], takedowns(0, 1)[0]
+	n.asleep = true
+	f.nodes[1].Submit(f.now, f.sign(order))
+	f.run(20 * time.Second)
+	n.asleep, n.delay = false, 2800*time.Millisecond
+	for _, other := range f.nodes[1:] { // nobody calls a laptop
+		partner := other.config.Partner
+		other.config.Partner = func() (peer.Info, bool) { p, ok := partner(); return p, ok && p.ID != 0 }
+	}
+	f.await(t, time.Minute, func(m *node) bool { return m != n || m.Offline(f.now) || m.Len() == 1 })
+	if n.Len() == 0 {
+		t.Error("it would serve the blob")
+	}
+}
+
 func TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown(t *testing.T) {
 	known.Issue(t, "it would serve the blob")
 	f := newFleet(6)
