@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -132,4 +133,33 @@ func TestAListOfTakedownsMayComeFromWindowsButNamesNoCourseByABlankLine(t *testi
 	for name, code := range map[string]int{"ebb": exitRefused, "flood": exitRefused, "neap": 0} {
 		l.await(code, []string{""}, "where", client.KeyOf([]byte(name)))
 	}
+}
+
+// Root has copied such files in, say, and a takedown would erase them.
+func TestABlobWhoseFilesCannotBeReadIsOutOfReachAndNotLost(t *testing.T) {
+	t.Parallel()
+	l := startLabs(t, 4, 2)
+	key := l.Put(l.reader, []byte("tides")).Key
+	var files []string
+	for _, holder := range l.awaitHolders(key) {
+		file := filepath.Join(holder.DataDir(), "store", key+".5")
+		if err := errors.Join(os.Rename(file, file+".away"), os.Symlink(file, file)); err != nil { // which root cannot read either
+			t.Fatal(err)
+		}
+		files = append(files, file)
+	}
+	localtest.Eventually(t, func() error {
+		l.run("get", key, "--retry", "0")
+		var losses []client.Loss
+		if said := l.run("authority", "lost", l.AuthorityDir(), "--json").Stdout; json.Unmarshal([]byte(said), &losses) != nil || len(losses) != 1 || !losses[0].Awaited {
+			return errors.New("the losses are " + said)
+		}
+		return nil
+	})
+	for _, file := range files {
+		if err := os.Rename(file+".away", file); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.await(0, []string{"tides"}, "get", key, "--retry", "0")
 }

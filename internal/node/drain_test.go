@@ -236,3 +236,21 @@ func TestANewLabIsNotHeldBackByBlobsThatWereLostBeforeItCame(t *testing.T) {
 		f.nodes = f.nodes[:3]
 	}
 }
+
+func TestANodeSaysSoWhileItMayNotReadFilesOfItsStore(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(100)
+	n := f.node(f.put(f.nodes[0], data).Holders[0])
+	mem := n.config.Disk.(*vfs.Mem)
+	mem.Inject(func(op vfs.Op, name string) error {
+		if op == "open" && name == "store/"+disk.CopyName(blob.KeyOf(data), 100) {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	f.eventually(func() error {
+		_, _ = n.Local(context.Background(), blob.KeyOf(data))
+		return demand(troubled(n, "denied"), "it says nothing")
+	})
+	mem.Inject(nil)
+	f.eventually(func() error { return demand(!troubled(n, "denied"), "it still complains") })
+}

@@ -165,6 +165,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	} else if !n.shelf.Writable() {
 		add("disk", "the store refuses new files, so this node takes no copies: check the volume of the data folder for inodes, rights and errors")
 	}
+	if n.folder.store.IsDenied() {
+		add("denied", "this node may not read some files of its store, which may be last copies: give %s to its account with `chown -R`", n.config.DataDir)
+	}
 	if files := n.folder.store.Unreadable(); files > 0 && n.core.Storage.Role.Draining {
 		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
 			"mend the disk, or delete those that the log names once `driftwood where` finds each on three other machines", files)
@@ -176,7 +179,7 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 			"start the node, and mount the disk again while it runs; if nothing lies beneath, delete %s", filepath.Join(n.config.DataDir, coversFile))
 	} else if files := n.folder.store.Unaccounted(); files > 0 {
 		add("vanished", "%d copies have gone from the store, and a drain waits until three other machines are found to have each: if `driftwood health` misses blobs, "+
-			"mount this machine's disk or put the files back (after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT); "+
+			"mount this machine's disk or put the files back and give them to the node's account (after `mount --bind PARENT DIR`, an empty DIR shows what lies beneath the mount points in PARENT); "+
 			"if they are gone for good, the machine can go", files)
 	} else if n.folder.isHidden() && n.core.Storage.Role.Draining {
 		add("vanished", "the drain waits for a disk that is not mounted, and may have last copies: mount it, or see `driftwood status` if it is gone for good")

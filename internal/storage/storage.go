@@ -330,7 +330,7 @@ func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 }
 
 // Missing lists the machines that a write-off would name, as far as this node can see.
-func (n *Node) Missing() []ring.ID { return n.reconfig.Missing() }
+func (n *Node) Missing() []ring.ID { return n.reconfig.Missing(n.Health.HasDrained) }
 
 // Margin is the least margin of the preference lists in this node's view: see quorum.Config.Margin.
 func (n *Node) Margin() (least int) {

@@ -45,6 +45,7 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 			back = append(back, key)
 		}
 	}
+	s.denied.Store(s.IsDenied())
 	return gone, back
 }
 
@@ -201,9 +202,24 @@ func (s *Store) SetVanished(key blob.Key, vanished bool) {
 func (s *Store) IsAway(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.isAway(key)
+}
+
+// Away lists those copies, some of them twice.
+func (s *Store) Away() []blob.Key {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(s.aside)), maps.Keys(s.vanished))
+	return slices.DeleteFunc(keys, func(key blob.Key) bool { return !s.isAway(key) })
+}
+
+func (s *Store) isAway(key blob.Key) bool {
 	_, unreadable := s.aside[key]
 	return unreadable || s.vanished[key] && (s.away.Load() || s.hides.Load()) || s.stranded[key].fs != nil
 }
+
+// IsDenied reports whether files are set aside, and some for want of the right to read them, as when root has copied them in.
+func (s *Store) IsDenied() bool { return s.denied.Load() && s.Unreadable() > 0 }
 
 // Writable reports whether the disk takes copies, without touching it. Once it has refused one, only Probe says yes again.
 func (s *Store) Writable() bool { return !s.refusing.Load() }

@@ -77,6 +77,7 @@ type Store struct {
 	missed   atomic.Bool // a file was found gone, since the last Audit
 	away     atomic.Bool // its volume was found unmounted, and no Audit has had it back since
 	refusing atomic.Bool // the disk has refused a copy, and no trial since
+	denied   atomic.Bool // see IsDenied
 	hides    atomic.Bool // its volume covers another, which this process may be unable to read
 }
 
@@ -311,6 +312,7 @@ func (s *Store) look(key blob.Key, size int64, c check) error {
 		}
 		return errGone
 	} else if err != nil {
+		s.denied.CompareAndSwap(false, errors.Is(err, fs.ErrPermission))
 		return err
 	}
 	return c(file, size)

@@ -294,3 +294,17 @@ func TestADrainDoesNotWaitBehindRoutineUpkeep(t *testing.T) {
 	s.Run(time.Minute)
 	s.drainAll(s.Machines[5:6])
 }
+
+// They hear of it when they next compare labs with a neighbour that was not cut off.
+func TestKeepersThatWereCutOffFromADrainComeToListNoDrainedMachineAsMissing(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		s.mustPut(s.Machines, 20)
+		m, heal := s.cutOffACampus()
+		drained := s.Select(func(other *whole.Machine) bool { return other.Campus != m.Campus })[0]
+		s.drainAll([]*whole.Machine{drained})
+		drained.Destroy()
+		heal()
+		s.Run(time.Hour)
+		s.mustBeMissed(false, drained, s.Keepers())
+	})
+}

@@ -82,7 +82,7 @@ type statement struct {
 	tags              []uint64
 	fellows           []peer.Contact
 	missed            []partners.Missed
-	away              []uint64 // the tags of the copies on a volume that seems not to be mounted
+	away              []uint64 // the tags of the copies that are only out of reach
 	troubles          Groups   // if it is a lab, and no keeper
 	words             []Lab
 	survivors         map[ring.ID]int64 // see keyindex.Index.Survivors
@@ -149,6 +149,10 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 		visit = s.tallier(q, &m)
 	} else {
 		away := s.Inventory.Away(q.arc)
+		if s.Away != nil {
+			away = append(away, slices.DeleteFunc(s.Away(), func(key blob.Key) bool { return !q.arc.Contains(key.Position()) })...)
+		}
+		m.hasHiddenDisk = m.hasHiddenDisk || len(away) > maxTags-copies // it cannot name them all
 		for _, key := range away[:min(len(away), maxTags-copies)] {
 			m.away = append(m.away, tagOf(key))
 		}

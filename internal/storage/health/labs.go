@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -108,6 +109,12 @@ func (s *Service) Follow(now peer.Time) {
 	})
 }
 
+// HasDrained reports whether a lab's latest word is that it has left with no copies. Only a keeper keeps up with those.
+func (s *Service) HasDrained(id ring.ID) bool {
+	lab, _ := s.find(id)
+	return lab.Empty && s.Role.Current().Keeper
+}
+
 // missedOn lists the lab machines on an arc that this node misses, some of them twice, and its words on those that have left its view.
 func (s *Service) missedOn(now peer.Time, arc ring.Arc) (missed []partners.Missed, words []Lab) {
 	view := s.Overlay.Keepers()
@@ -141,6 +148,8 @@ type leave struct {
 	MayHoldMore func() bool
 	// HasHiddenDisk, if the host sets it, reports whether those could be any blob's.
 	HasHiddenDisk func() bool
+	// Away, if the host sets it, lists the copies that it knows to be only out of reach, as files that cannot be read are.
+	Away func() []blob.Key
 
 	wasLab, hadCopies bool
 	told              news

@@ -291,14 +291,14 @@ func hasID(members []quorum.Member, id ring.ID) bool {
 }
 
 // Missing lists the machines that a write-off would name: the lab machines that have left this node's view,
-// and the members that its partitions wait for and that are gone, or have another disk.
-func (r *Reconfigurer) Missing() []ring.ID {
-	missing := r.writeOffs.vanished(r.Overlay.Keepers())
+// and the members that its partitions wait for and that are gone, or have another disk. hasDrained knows of drains that this node did not see.
+func (r *Reconfigurer) Missing(hasDrained func(ring.ID) bool) []ring.ID {
+	missing := slices.DeleteFunc(r.writeOffs.vanished(r.Overlay.Keepers()), hasDrained)
 	for _, run := range r.Index.In(partition.Everything) {
 		h := run.Value.History
 		for _, c := range h.Active {
 			for _, m := range c.Pending() {
-				if _, drained := r.writeOffs.draining[m.ID]; drained && r.Role.Ranges().At(run.First) == nil { // this history may be old
+				if _, drains := r.writeOffs.draining[m.ID]; (drains || hasDrained(m.ID)) && r.Role.Ranges().At(run.First) == nil { // this history may be old
 					continue
 				}
 				emptied := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && !now.ActsFor(m) })
