@@ -31,6 +31,7 @@
 - [A distant lecturer could not withdraw a shared course](a-distant-lecturer-could-not-withdraw.md)
 - [A doubt kept a proposal from being outbid](a-doubt-kept-a-proposal-from-being-outbid.md)
 - [A leader reports a doubt that has ended](a-doubt-that-is-reported-too-long.md)
+- [Keepers that were cut off from a drain listed that lab as missing for good](a-drain-behind-a-cut-stayed-missing.md)
 - [A drain waited behind routine upkeep](a-drain-behind-routine-upkeep.md)
 - [A drain missed files that had just been put into the store](a-drain-missed-files-that-were-just-put-back.md)
 - [A drain missed files that went with the journal](a-drain-misses-files-that-went-with-the-journal.md)
@@ -119,7 +120,7 @@
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
 - [A repeated get never said "lost"](a-repeated-get-never-said-lost.md)
 - [A disk that was mounted over another was mishandled](a-replaced-disk-was-called-unmounted.md)
-- [A snapshot that the kernel reported passed for a pause (open for plain accounts)](a-reported-snapshot-passed-for-a-pause.md)
+- [A snapshot that the kernel reported passed for a pause (open for plain accounts beside a battery)](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A restart forgot that a volume was missing](a-restart-forgets-a-missing-volume.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
@@ -204,6 +205,7 @@
 - [An S3 listing changed a name](an-s3-listing-changed-a-name.md)
 - [One unreadable file blocked a course's name for good](an-unreadable-file-blocked-a-name.md)
 - [A blob passed for lost while a laptop that was off had it](an-unrecorded-copy-on-a-laptop-passed-for-lost.md)
+- [A store that could not be written had no warning until a put came](an-unwritable-store-had-no-warning.md)
 - [On Linux an upgrade counted as a reboot](an-upgrade-counted-as-a-reboot.md)
 - [Another login's unread listings stopped the owner's Git LFS](another-login-held-all-listings.md)
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
@@ -250,6 +252,7 @@
 - [Calm puts left five copies where few labs stay on](few-labs-that-stay-on-make-five-copies.md)
 - [Without birth times every restart was a reboot, and a chmod locked a node out](file-systems-without-births.md)
 - [A file that was being put back into the store was deleted](files-put-back.md)
+- [Files that root had copied in were called lost](files-that-root-copied-in-were-called-lost.md)
 - [Two data folders that no longer started](folders-that-did-not-start.md)
 - [`follow` hid that its edition was unconfirmed](follow-hid-its-doubt.md)
 - [`follow` said "whole" of what did not open offline](follow-said-whole-of-what-did-not-open.md)
@@ -461,6 +464,7 @@
 - [Two machines with one credential undid each other's edition](two-machines-undid-each-others-edition.md)
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
+- [Two mounts within seconds left copies beneath](two-quick-mounts-left-copies-beneath.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [Two labs on slow links held up the others (open beyond 3.5 s)](two-slow-labs-held-up-the-others.md)
 - [Two storms that failed with no wrong answer](two-storms-traced.md)

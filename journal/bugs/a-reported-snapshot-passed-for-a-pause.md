@@ -1,4 +1,4 @@
-# A snapshot that the kernel reported passed for a pause (open for plain accounts)
+# A snapshot that the kernel reported passed for a pause (open for plain accounts beside a battery)
 
 **Found** by comparing the code with its design. A virtual machine that is resumed from a snapshot has forgotten its later votes, and went on voting.
 
@@ -9,9 +9,16 @@ At first that also ended a drain, as an independent test saw: the node asked its
 
 **Cost.** The node wakes for each line of the kernel's. A resumed snapshot that lost nothing is a reboot too.
 
-**Limits.** The node may answer in the instant before it has read the line. The system's service has `CAP_SYSLOG` and the device for it, and so can read all of the kernel's log, but not clear it. That unit was checked by `systemd-analyze verify`, and never booted. Other accounts get no sign where `dmesg_restrict` is set: `TestAPlainAccountHearsOfSnapshots` is marked. No real snapshot was resumed: the test writes the line to a pipe.
+**Plain accounts** may not read that log, and some cloud kernels lack the driver. The driver's event for user space was in Linux 6.8 only, and it has no file that shows the id.
+But the kernel learns of a new id by an interrupt, and anybody may read how many there were: in `gpe_all`, or on the lines of `/proc/interrupts` that are named `ACPI:Ged` or `vmgenid`.
+So where the machine has the device and the log cannot tell, the node reads that count every 50 ms, and takes any change for a resumption. The count lasts for the boot, so it also serves a node that was down.
 
-**Other signs that a plain account could read** were weighed, and none was built. The driver's event for user space is, as far as we recall, in one release of Linux only. `/proc/interrupts` counts the hypervisor's notice, but on our test machine as two lines that are both named only `ACPI:Ged`, and other hypervisors differ. A jump of the clock is also what a pause gives, which must cost no vote.
-An independent test also found a cloud kernel that has no such driver, and so gives no account a sign.
+In Debian 12 under QEMU, a plain account's lab now reboots when it is resumed while it runs, while it is down, and within one QEMU process, which keeps the id and logs nothing. Before, all three were restarts.
+A pause, the taking of a snapshot and later restarts cost no vote (measured, one run each). The two kinds of line in `/proc/interrupts` were tested on files only.
 
-**Tests.** `TestASnapshotThatTheKernelReportsIsAReboot` and `TestTheRealLogIsReadToItsEndAndAWaitEndsWithTheWatch`.
+**Cost.** Such a node wakes twenty times a second. A live migration or a device that is plugged in raises the same count, and is a reboot too. That is why the log is still read where it can be.
+
+**Limits.** The node may answer in the instant before it has read the line, or for 50 ms before it has read the count. The system's service has `CAP_SYSLOG` and the device, and so can read all of the kernel's log, but not clear it. It goes by the log, and so misses a resumption that keeps the id.
+A virtual battery can raise the count at every change of its charge, and a node would then keep rebooting. So the count is not used beside one, and `TestAPlainAccountHearsOfSnapshotsBesideABattery` is marked. We had no such machine to try.
+
+**Tests.** `TestASnapshotThatTheKernelReportsIsAReboot`, `TestAPlainAccountHearsOfSnapshots`, `TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone` and `TestNoticesAreNoSignWhereTheyMeanSomethingElse`.

@@ -8,7 +8,7 @@
 
 **Fix** (`orders/reach.go`). Only an answer counts as a comparison. A node neither calls itself offline nor settles among others that are behind while any of these holds:
 
-- A hello may yet be answered, in its first six seconds awake.
+- A hello may yet be answered, within six seconds of its first call.
 - A hello has had a challenge and no welcome, in its first 30 s.
 - A member that has spoken, even in gossip, owes an answer. That ends after ten seconds without a new order, or seven round trips.
 
@@ -18,8 +18,17 @@ A lead is awaited for six seconds, unless a partner that has every order has ans
 
 **Cost.** A node with no network serves its own user after six seconds, where it took three. After a power cut of everybody, nodes that greet a dead machine settle after six seconds, where they took two. A get may wait six seconds for a dead lead. No message changes.
 
-**Left.** Members that send nothing for six seconds look like no network, and the link gives up a hello then. At round trips of 5.6 s one real run of two served the blob for half a second, just after those six. That was not traced. All runs at 1.4 to 4 s held. The marked test is `TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown`.
-
-A later test measured the other side: 6.0 s for a followed file after an offline start, where two are promised. No timer serves both, since a slow link and no link look the same until the first answer. `TestANodeWithNoNetworkServesItsUserWithinTwoSeconds` is marked.
+**Two more holes,** both on real processes. At round trips of 5.6 s, two runs of six served the blob for half a second. A trace showed that the first hello had left 0.9 s after the start, while the six seconds ran from the start. They now run from the first call, and six runs of six held.
+A laptop that wakes with its sessions sends no hello, so it still waited only three seconds: at round trips of 4.6 s it served the blob in two runs of two. A question that has no answer yet now counts like a hello, and three of three held.
+So an offline node's first file takes up to a second longer after a start, and six seconds after a short sleep, where it took three.
 
 **Tests.** `TestALabThatReturnsOnASlowLinkServesNothingThatWasTakenDown`, and `reach_test.go` in `internal/orders`.
+
+## No wait is long enough
+
+A node that is alone must serve its user what it has, after some time T. Take two runs in which it sends the same datagrams. In one they are all dropped, as behind a captive portal. In the other they are all delayed by more than T, and a takedown was given.
+Until T the node sees the same in both, so it serves the file in both. A longer T only moves the limit, and a call must be answered within ten seconds.
+T is the six seconds after which the link gives a hello up, so this node could not open a session over a slower link either. `TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown` is marked.
+
+The kernel does tell of one case: with no route, a send fails at once. That cannot lengthen the wait where there is a route, since both runs above have one. It could shorten it where there is none, to the two seconds that a followed file is promised.
+But a laptop that wakes has no route until its Wi-Fi is back, seconds later, and would then serve taken-down files on the best of networks. So that was not built, and `TestANodeWithNoNetworkServesItsUserWithinTwoSeconds` is marked.

@@ -17,13 +17,11 @@ The first three took the core, the clients and the operator's tools, on real pro
 
 ## Seen, and not traced
 
-- Two mounts within seconds, at `store/` and over the data folder, left copies beneath. The node said `vanished`.
-- After a restart on a `store/` that it cannot write, a lab has no warning until a put comes.
-- Two labs listed a drained lab as `missing` after a healed cut, once. `status` omits a lab that died in its drain.
+- `status` [omits a lab that died in its drain](../bugs/a-drain-behind-a-cut-stayed-missing.md).
 - Laptops with only IPv6 are ready, yet get 503 if the labs advertise IPv4.
 - At 20% loss on every link, votes were not back in 100 s, and the busiest lab took 12 KB/s.
 - One survivor of a second founding was enough for the permanent gap.
-- The guests that a roll call remembers are never pruned, and each that has gone costs it 8 s (read).
+- The guests that a roll call remembers are never pruned, and each that has gone costs it 8 s, 32 at a time (read). At most 65,536 are kept, until a restart. To forget one could leave a roll call incomplete.
 - With the labs' campus cut off a minute after 110 laptops came, only 6 puts of 32 were taken, where 67a7643f took all.
 - With a fifth of the links at 10 Mbit/s, 92% of gets are in time. Nearly all that are late are the slowed nodes' own.
 - A killed `fetch` can leave a hidden partial file, since it opens one before it notes it (read).

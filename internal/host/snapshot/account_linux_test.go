@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"driftwood/internal/known"
 )
 
 func TestAPlainAccountHearsOfSnapshots(t *testing.T) {
@@ -63,6 +65,8 @@ func (k kernel) addLog() {
 	k.Cleanup(func() { writer.Close() })
 }
 
+func (k kernel) addBattery() { k.set("sys/class/power_supply/BAT1/type", "Battery\n") }
+
 func (k kernel) open() (Watch, Sign) {
 	w, sign, err := Open(k.root)
 	if err != nil {
@@ -104,7 +108,7 @@ func TestNoticesAreNoSignWhereTheyMeanSomethingElse(t *testing.T) {
 	for name, prepare := range map[string]func(kernel){
 		"the log tells":  func(k kernel) { k.set(driver, ""); k.addLog() },
 		"a real machine": func(k kernel) { k.set(device, "acpi:PNP0C09:\n") },
-		"a battery":      func(k kernel) { k.set("sys/class/power_supply/BAT1/type", "Battery\n") },
+		"a battery":      kernel.addBattery,
 	} {
 		k := newKernel(t)
 		k.set(events, "  5\n")
@@ -113,4 +117,15 @@ func TestNoticesAreNoSignWhereTheyMeanSomethingElse(t *testing.T) {
 			t.Errorf("%s: it has the sign %q", name, sign)
 		}
 	}
+}
+
+func TestAPlainAccountHearsOfSnapshotsBesideABattery(t *testing.T) {
+	known.Issue(t, "it gets no sign")
+	k := newKernel(t)
+	k.addBattery()
+	w, _, err := Open(k.root)
+	if err != nil {
+		t.Fatal("it gets no sign: ", err)
+	}
+	w.Close()
 }
