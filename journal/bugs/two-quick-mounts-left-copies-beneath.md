@@ -6,7 +6,8 @@
 A node that reopened its folder did not take over the directory that it held beneath `store/`. And root's look beneath missed a mount that another hid.
 
 **Fix.** The store looks before each new copy, and hands on what it holds. The look beneath reads the table of mounts again after each unmount.
+The case then still failed as root, twice of two: the last place that was noted for a copy was the empty upper volume, and the store gave the copy up. It now tries each buried file in turn.
 
 **Cost.** One `statx` more for each copy. Not measured.
 
-**Test.** `TestCopiesAreFetchedFromBeneathTwoMountsInQuickSuccession`.
+**Tests.** `TestCopiesAreFetchedFromBeneathTwoMountsInQuickSuccession` and `TestACopyIsFetchedFromTheLowerOfTwoCoveredVolumes`.

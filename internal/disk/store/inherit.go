@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"slices"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/spool"
@@ -83,25 +84,45 @@ func (s *Store) Rescue(rescued func(blob.Key)) {
 	waiting := maps.Clone(s.stranded)
 	s.mu.Unlock()
 	for key, c := range waiting {
-		if c.fs.Hangs() || s.fs.CheckPath() != nil {
-			continue
-		}
-		var err error
-		if c.served || s.Check(key) != nil {
-			err = c.fs.Do(func() error { return s.copyIn(key, c) })
-		}
-		switch {
-		case err == nil:
-			s.SetVanished(key, false)
-			rescued(key)
-		case errors.Is(err, spool.ErrCorrupt):
-			s.mu.Lock()
-			delete(s.stranded, key)
-			s.mu.Unlock()
-		case s.serveBuried(key):
+		if s.rescue(key, c) {
 			rescued(key)
 		}
 	}
+}
+
+// rescue reports whether the blob has become a copy. If its file is gone or corrupt, those that were found buried before it have their turns.
+func (s *Store) rescue(key blob.Key, c stranded) bool {
+	if c.fs.Hangs() || s.fs.CheckPath() != nil {
+		return false
+	}
+	var err error
+	if c.served || s.Check(key) != nil {
+		err = c.fs.Do(func() error { return s.copyIn(key, c) })
+	}
+	if err == nil {
+		s.SetVanished(key, false)
+		return true
+	} else if !errors.Is(err, spool.ErrCorrupt) {
+		return s.serveBuried(key)
+	}
+	next, isLeft := s.passOver(key, c)
+	return isLeft && s.rescue(key, next)
+}
+
+// passOver gives up on one file of a stranded copy, and returns the next.
+func (s *Store) passOver(key blob.Key, bad stranded) (next stranded, isLeft bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	files := s.buried[key]
+	if i := slices.IndexFunc(files, func(c stranded) bool { return c.fs == bad.fs && c.name == bad.name }); i >= 0 {
+		files = files[:i]
+	}
+	if _, waits := s.stranded[key]; !waits || len(files) == 0 {
+		delete(s.stranded, key)
+		return stranded{}, false
+	}
+	s.stranded[key] = files[len(files)-1]
+	return s.stranded[key], true
 }
 
 func (s *Store) copyIn(key blob.Key, c stranded) error {

@@ -122,3 +122,19 @@ func TestAStoreThatTakesNoFilesSaysSoBeforeAnyPut(t *testing.T) {
 		t.Error("it passes for writable")
 	}
 }
+
+// The old store still counts the copy, and so names the upper volume as its place.
+func TestACopyIsFetchedFromTheLowerOfTwoCoveredVolumes(t *testing.T) {
+	m := mounter{t, t.TempDir()}
+	m.must(os.Mkdir(filepath.Join(m.data, dir), 0o700))
+	m.mount(dir)
+	old := m.open()
+	m.put(old, "low")
+	m.mount(dir)
+	m.mount(".")
+	s := m.open()
+	s.Inherit(old)
+	s.Rescue(func(blob.Key) {})
+	_, err := os.Stat(filepath.Join(m.data, fileName(blob.KeyOf([]byte("low")), 3)))
+	m.must(err)
+}
