@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/outage"
 	"driftwood/internal/verdict"
@@ -18,6 +19,28 @@ func (b *bench) okToWipe(hosts ...*host) client.Ruling {
 	return answerTo(b, func(now peer.Time, done func(peer.Time, client.Ruling)) {
 		b.hosts[len(b.hosts)-1].Outage.Ask(now, plan, func(now peer.Time, r outage.Ruling) { done(now, verdict.OnOutage(r)) })
 	})
+}
+
+// Any of five holders may be the one that deletes its copy, at any moment after the answer.
+func TestNoDisksMayBeWipedOnTheStrengthOfASurplusCopy(t *testing.T) {
+	// Among three campuses the four are on all. Among two, the fifth is on one of theirs.
+	for _, campuses := range []int{3, 2} {
+		b := benchOf(24, campuses)
+		b.restartWith(1, 0)
+		key, fifth := blob.KeyOf([]byte("0")), b.hosts[4]
+		fifth.store[key] = true
+		fifth.Inventory.Add(key)
+		for _, h := range b.hosts[:4] {
+			h.partners.Note(key, fifth.self.ID, true)
+			fifth.partners.Note(key, h.self.ID, true)
+		}
+		if ruling := b.okToWipe(b.hosts[:4]...); ruling.Safety != client.Unsafe {
+			t.Errorf("on %d campuses, for four of its five holders: %+v", campuses, ruling)
+		}
+		if ruling := b.okToWipe(b.hosts[:3]...); ruling.Safety != client.Safe {
+			t.Errorf("on %d campuses, for three of them: %+v", campuses, ruling)
+		}
+	}
 }
 
 func TestNoDiskMayBeWipedUntilACopyThatStaysHasBeenRead(t *testing.T) {

@@ -23,7 +23,7 @@ var obstacles = []struct {
 	outage.Obstacle
 	code, text, advice string
 }{
-	{outage.Strands, "last-copies", "Some blobs have no copy on any other running machine", "stop fewer at once, or `driftwood drain` these first"},
+	{outage.Strands, "last-copies", "Some blobs have no copy on any other running machine, or only a surplus one that may be deleted", "stop fewer at once, or `driftwood drain` these first"},
 	{outage.StopsPuts, "puts", "Too few keepers of some keys would be left to take puts", fewer},
 	{outage.NeedsVouch, "vouch", "So many keepers of some keys would be away that 404s would wait for a vouch or a write-off", fewer},
 	{outage.Early, early, "Machines that were rebooted or emptied have yet to get their votes back", "ask again in a minute; if that lasts, see `driftwood health`"},

@@ -454,6 +454,7 @@
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three larger disks took more than the rest could mend](three-larger-disks-took-too-much.md)
 - [Three limits of a history are bugs (two are open)](three-limits-of-a-history.md)
+- [Trimming undid a yes to wipe](trimming-undid-a-yes-to-wipe.md)
 - [Two closing labs stopped all puts](two-closing-labs-stopped-all-puts.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
 - [Two days off demoted a lab that has `--always-on`](two-days-off-demoted-a-lab.md)
