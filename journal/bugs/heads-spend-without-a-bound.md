@@ -22,10 +22,12 @@ On the worst of `roll-out`, 55 KB of 193 were its calls as a head, and another 7
 | `rush`, 70 | 4,628 to 8,046 | 4,651 to **5,396** |
 | `rush`, 600 | 8,127 | **5,137** |
 | 2,400 nodes that grow by a twentieth each second | 12,132 | 4,886, with no get late. It is one seed, and similar runs took 5,400 to 6,900 |
-| `first-day`, 3,000 | 11,925 | **13,118** |
+| `first-day`, 3,000 | 11,925 | **10,663**, and 13,118 at first |
 | `first-day`, 8,000 | Not run | **16,593**, before the tests of firewalls went to neighbours. One minute in 700 was over the limit |
 
-**`first-day` is no better at its worst node,** which is one of the first three. All its nodes start within seconds, and the first are everybody's helpers. Among 3,000 the founder also spent 250 KB on lookups, which is not traced.
+**`first-day` is little better at its worst node,** which is one of the first three. All its nodes start within seconds, and the first are everybody's helpers. Among 3,000 the founder once also spent 250 KB on lookups.
+We counted who begins those that end at the busiest nodes. They are for boards, which lie at zero, and [old members' checks](old-members-thronged-a-waiting-leader.md), which now pause. That left the worst minute as it was, 10,596 before and 10,663 after, but at another node and without lookups.
+Its bytes are now the ring's 3,100, the keepers' views 2,500 and reports 1,300. In both runs 1,277 partitions had no configuration at the look after 55 s, and all had one at 60.
 From 1,500 to 8,000 nodes that worst minute grows as about the cube root of the fleet, so we reckon 30 KB/s among 60,000.
 
 On two seeds of eight, `rush` with 70 nodes now has leaders that count up to 869 partitions as refusing puts at the look after 10 s. Every put was taken. It is not traced, and may be labs whose turn had only just come.

@@ -24,6 +24,8 @@ The same test then cut the labs' campus off after a minute, and 0 to 6 puts of 3
 | Now, on five seeds | 17 to 30% | 72 to 83% | All | All | 4,200 to 4,600 |
 | With the priority `Vital`, not kept | 25 to 34% | All | All | All | 5,200 to 6,100 |
 
+On real processes the same test now has 31 puts of 32 taken, where it had none (one run each).
+
 **Still open.** The rest of the wait is for room: meeting sixty keepers and changing every list do not fit into one minute's upkeep. The limit is a promise and that speed is none, so the last row was dropped.
 
 **Tests.** `TestPutsOutlastTheLabsCampusSoonAfterACrowdOfLaptops`. `TestPutsOutlastTheLabsCampusAMinuteAfterACrowdOfLaptops` is marked.

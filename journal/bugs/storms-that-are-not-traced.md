@@ -19,7 +19,10 @@ Of 400 more at 67d50a5c two failed, and an independent review found a third.
 | 91000238, traffic; 90700175, late 404s | [Call-ups](call-ups-were-slow-and-piled-up.md), mended in part. 70100546, 80000230 and 80000406 looked the same, but were not replayed. |
 | 91000397, a last copy | Seven of eight machines went 0.4 s after a cut had healed. Two newcomers from its two sides were left, and never met. Whether either had had the other's address is not traced. |
 
-100000003 was probably [the two addresses](views-never-agreed-on-an-address.md), like its neighbours. The doubts after write-offs, 80000447 and 80000236, are not traced.
+100000003 was probably [the two addresses](views-never-agreed-on-an-address.md), like its neighbours. 80000236 is not traced.
+
+In 80000447 the fleet grew three times behind cuts. 79 s after the heal, half of an old list had yet to hand off, and the leader needed them. Those that we looked at had run all along, and were no longer on the list.
+So it is late, and no gap. We suppose that the leader's pause before it seeks a silent member, and its wait for room, add up. That is not shown.
 
 In `TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull` a node once knew a key that it did not keep. It was the 26th keeper just after a wave, had yet to hear that its list was retired, and held a copy of that blob.
 So the put went by the list from before the wave, which is allowed. The test is unchanged, and passes on twelve deals of twelve since [a boom's lists change sooner](laptops-waited-for-labs-that-all-kept.md).
