@@ -295,7 +295,6 @@ func TestADrainDoesNotWaitBehindRoutineUpkeep(t *testing.T) {
 	s.drainAll(s.Machines[5:6])
 }
 
-// They hear of it when they next compare labs with a neighbour that was not cut off.
 func TestKeepersThatWereCutOffFromADrainComeToListNoDrainedMachineAsMissing(t *testing.T) {
 	university(t, 9, 3, func(t *testing.T, s *storm) {
 		s.mustPut(s.Machines, 20)
@@ -304,7 +303,7 @@ func TestKeepersThatWereCutOffFromADrainComeToListNoDrainedMachineAsMissing(t *t
 		s.drainAll([]*whole.Machine{drained})
 		drained.Destroy()
 		heal()
-		s.Run(time.Hour)
+		s.Run(time.Minute)
 		s.mustBeMissed(false, drained, s.Keepers())
 	})
 }

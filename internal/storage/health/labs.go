@@ -50,9 +50,11 @@ func (w Word) overrules(other Word) bool { return w.At > other.At || w.At == oth
 
 // ledger is this node's labs, the latest word last.
 type ledger struct {
-	labs      []Lab
-	compareAt peer.Time // see CompareLabs
-	compared  int
+	labs       []Lab
+	compareAt  peer.Time // see CompareLabs
+	compared   int
+	returned   peer.Contact // a lab that is back in view, and may have seen others drain while this node was cut off
+	returnedAt peer.Time
 	// LabsChanged is for the host to clear, once it has saved Labs.
 	LabsChanged bool
 }
@@ -99,6 +101,9 @@ func (s *Service) Follow(now peer.Time) {
 		isKnown := func(lab Lab) bool { return lab.ID == k.ID && lab.inView }
 		if k.Stable && k.ID != s.Self.ID && !slices.ContainsFunc(s.labs, isKnown) {
 			before, _ := s.find(k.ID)
+			if before.LeftAt != 0 {
+				s.returned, s.returnedAt = k.Contact, now
+			}
 			s.note(Lab{Contact: k.Contact, Campus: k.Campus, Nightly: k.Nightly, Word: Word{At: s.Wall(now).Unix()}, Told: before.Told, inView: true})
 		}
 	}

@@ -30,6 +30,7 @@ func (s *Service) CompareLabs(now peer.Time) {
 	if !s.Role.Current().Keeper || s.compareAt == 0 {
 		s.compareAt, s.compared = now+firstComparison, 0
 	}
+	s.askReturned(now)
 	if now < s.compareAt || s.Briefed != nil && !s.Briefed(now) || !s.Ceiling.Grant(now, upkeep.Routine, comparisonBytes) {
 		return
 	}
@@ -39,12 +40,31 @@ func (s *Service) CompareLabs(now peer.Time) {
 		s.compareAt = now + wordPeriod/time.Duration(len(neighbours))
 	}
 	if count := len(view.List); count > 1 {
-		to := view.List[(view.Index(s.Self.ID)+count+place)%count]
-		rpc.Call(s.Calls, now, to.Contact, rpc.Tally, inquiry{seats: ring.Whole, compares: true}, func(now peer.Time, m statement, reply rpc.Reply) {
-			s.Calls.Wasted(now, reply.Cost)
-			s.adopt(m)
-		})
+		s.compareWith(now, view.List[(view.Index(s.Self.ID)+count+place)%count].Contact)
 	}
+}
+
+// askReturned compares with the last lab to have come back, once the view has settled, if another that stays on is still away.
+func (s *Service) askReturned(now peer.Time) {
+	if s.returned.ID == 0 || now-s.returnedAt < budget.Settle {
+		return
+	}
+	isAway := func(lab Lab) bool {
+		return lab.LeftAt != 0 && !lab.inView && !lab.Empty && !lab.Nightly && !lab.Laptop && !s.Index.IsGivenUp(lab.ID)
+	}
+	if !slices.ContainsFunc(s.labs, isAway) {
+		s.returned = peer.Contact{}
+	} else if s.Ceiling.Grant(now, upkeep.Routine, comparisonBytes) {
+		s.compareWith(now, s.returned)
+		s.returned = peer.Contact{}
+	}
+}
+
+func (s *Service) compareWith(now peer.Time, to peer.Contact) {
+	rpc.Call(s.Calls, now, to, rpc.Tally, inquiry{seats: ring.Whole, compares: true}, func(now peer.Time, m statement, reply rpc.Reply) {
+		s.Calls.Wasted(now, reply.Cost)
+		s.adopt(m)
+	})
 }
 
 // adopt takes the words on labs around here that are news.
