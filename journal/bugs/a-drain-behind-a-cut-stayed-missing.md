@@ -12,3 +12,6 @@
 The two lists were not merged, since a laptop has `missing` too, and only keepers have the other.
 
 **Test.** `TestKeepersThatWereCutOffFromADrainComeToListNoDrainedMachineAsMissing`.
+
+**Storms.** Of 60 fresh ones, 90000152 and 90000155 then broke "no needless operator", with no wrong answer, and neither was traced. The second fails in the same way without the new call.
+The first passes without it, and fails in the same way if the call is made and its reply ignored. So the call's timing brings that failure out, and what it learns plays no part.
