@@ -412,6 +412,7 @@
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [Slow laptops never answer the roll call](slow-laptops-never-answer-the-roll.md)
 - [A dozen slow zips shut the public site](slow-zips-shut-the-public-site.md)
+- [Small gets waited for a slow lab (partly open)](small-gets-waited-for-a-slow-lab.md)
 - [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
 - [Fresh storms that are not traced (open)](storms-that-are-not-traced.md)

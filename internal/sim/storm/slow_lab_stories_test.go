@@ -1,9 +1,11 @@
 package storm
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -145,7 +147,7 @@ func TestAGetThatWaitsBehindItsNodesOthersIsNotRefused(t *testing.T) {
 	for name, wasFast := range map[string]bool{"a slow link": false, "one that has become slow": true} {
 		t.Run(name, func(t *testing.T) {
 			h := hallOf(t, 2, 1, whole.Spec{})
-			files := h.putSlides(60)
+			files := h.putFiles(60, 64<<10)
 			if wasFast {
 				h.read(h.students[0])
 			}
@@ -168,7 +170,7 @@ func TestAGetThatWaitsBehindItsNodesOthersIsNotRefused(t *testing.T) {
 // Its clients ask for twice what the link carries, without end. To let them all wait would make every one late, and ever later.
 func TestANodeThatIsAskedForMoreThanItsLinkCarriesStillAnswers(t *testing.T) {
 	h := hallOf(t, 2, 1, whole.Spec{})
-	files := h.putSlides(200)
+	files := h.putFiles(200, 64<<10)
 	h.students[0].LimitDownload(oneMegabit)
 	waiting := len(files)
 	for _, file := range files {
@@ -182,9 +184,9 @@ func TestANodeThatIsAskedForMoreThanItsLinkCarriesStillAnswers(t *testing.T) {
 	h.awaitAnswers(&waiting)
 }
 
-func (h *lectureHall) putSlides(count int) (files []*whole.Blob) {
+func (h *lectureHall) putFiles(count int, size int64) (files []*whole.Blob) {
 	for i := range count {
-		files = append(files, h.NewBlob(64<<10))
+		files = append(files, h.NewBlob(size))
 		h.Machines[0].Put(files[i], func(whole.Answer) {})
 		h.Run(100 * time.Millisecond)
 	}
@@ -258,4 +260,43 @@ func TestAClassOfGuestsBehindAFullUplinkStaysWithItsSoundLab(t *testing.T) {
 	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
 	h.Uplinks[hallCampus].In.Rate = 2 * slowLink
 	h.demandRead(h.blob, 3*time.Second, 2*1.5, h.students...) // crossings count in usual lectures
+}
+
+// The holders bring the rest of such a file before a race has run its time, where its share of the lab's link needs many seconds.
+func TestAClassThatOpensSeveralSmallFilesLeavesASlowLab(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int64{150_000, 300_000} {
+		t.Run(strconv.FormatInt(size, 10), func(t *testing.T) { openBesideASlowLab(t, 4, size) })
+	}
+}
+
+func TestAClassThatOpensManySmallFilesLeavesASlowLab(t *testing.T) {
+	known.Issue(t, `after [0-9.]+s: `)
+	openBesideASlowLab(t, 24, 150_000)
+}
+
+// openBesideASlowLab has six guests each get so many files at once, while one of their two labs has 2 Mbit/s.
+func openBesideASlowLab(t *testing.T, count int, size int64) {
+	h := hallOf(t, 0, 0, whole.Spec{})
+	files := h.putFiles(count, size)
+	h.labs = h.enrol(2, whole.Spec{AlwaysOn: true, CacheSize: 8})
+	h.students = h.enrol(6, whole.Spec{Guest: true, Reader: true, CacheSize: 8})
+	h.Run(5 * time.Second)
+	h.labs[0].Throttle(2 * oneMegabit)
+	h.labs[0].LimitDownload(2 * oneMegabit)
+	before, waiting := h.BodyBytesInto(hallCampus), len(files)*len(h.students)
+	for _, m := range h.students {
+		for _, file := range files {
+			m.Get(file, func(a whole.Answer) {
+				if waiting--; a.Err != nil || a.Wait > 2*time.Second {
+					t.Errorf("after %v: %v", a.Wait, a.Err)
+				}
+			})
+		}
+	}
+	h.awaitAnswers(&waiting)
+	// Once for each lab, and once for the reader that races.
+	if crossed := h.BodyBytesInto(hallCampus) - before; crossed > 3*size*int64(len(files)) {
+		t.Errorf("%d bytes have crossed", crossed)
+	}
 }

@@ -31,7 +31,10 @@ func (v *Visit) hedge(now peer.Time) {
 		v.askHolders(now)
 	case isStuck && v.mayLeave(now):
 		v.leave(now, true)
-	case v.isBehind(now) && !v.calling:
+	case !v.isBehind(now):
+	case v.calling:
+		v.fellBehind = true
+	default:
 		v.askHome(now, false)
 	}
 }
@@ -56,7 +59,10 @@ func (v *Visit) mayLeave(now peer.Time) bool {
 }
 
 // isBehind reports whether the get is ready to race, or to leave on the word of one that has.
-func (v *Visit) isBehind(now peer.Time) bool { return v.fetch.MayRace(now) && v.mayLeave(now) }
+// In a burst of gets, one that has little to go is only waiting for its turn.
+func (v *Visit) isBehind(now peer.Time) bool {
+	return v.fetch.MayRace(now) && v.mayLeave(now) && (v.hedges < maxHedges || v.fetch.HasFarToGo())
+}
 
 // advise is a home's answer to a reader that is behind, and for which it has no better source.
 func (c *Campus) advise(now peer.Time, h *hall, reader *seat) verdict {

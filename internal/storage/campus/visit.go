@@ -36,7 +36,8 @@ type Visit struct {
 	complained bool // of one that would not
 
 	calling     bool
-	calls       int // made so far. Only the answer to the last counts
+	fellBehind  bool // during that call, which a slow home is slow to answer too
+	calls       int  // made so far. Only the answer to the last counts
 	setbacks    int
 	late, bad   []ring.ID // as in a want
 	retried     ring.ID   // the last machine that was asked although it had been late
@@ -319,7 +320,7 @@ func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
 // beginCall returns a test of whether the call's answers still count.
 func (v *Visit) beginCall() (isCurrent func() bool) {
 	v.calls++
-	v.calling, v.wellServed = true, false
+	v.calling, v.wellServed, v.fellBehind = true, false, false
 	number := v.calls
 	return func() bool { return v.stage == onCampus && v.calls == number }
 }
@@ -384,6 +385,10 @@ func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Durat
 			v.leave(now, false)
 		case a.verdict != stay:
 			v.race(now, a.verdict == raceAlone)
+		case v.fellBehind:
+			w := v.want(asHome, v.passToShare(v.key))
+			w.behind = true
+			v.call(now, from, w)
 		}
 	case declined:
 		v.noteBad(from.ID)

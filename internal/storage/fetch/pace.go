@@ -9,13 +9,14 @@ import (
 
 // pace is how a client's transfer has done in its latest step.
 type pace struct {
-	slow         bool  // at this rate it will be late
-	behind       bool  // and yet this node's link has room for more
-	wasBehind    bool  // in the step before, and it has not doubled its rate since
-	crawling     bool  // it has hardly moved
-	intake       int64 // bytes a second, of all the node's gets together
-	intakeBefore int64 // in the step before
-	measuredAt   peer.Time
+	slow             bool    // at this rate it will be late
+	behind           bool    // and yet this node's link has room for more
+	wasBehind        bool    // in the step before, and it has not doubled its rate since
+	crawling         bool    // it has hardly moved
+	intake           int64   // bytes a second, of all the node's gets together
+	intakeBefore     int64   // in the step before
+	rate, rateBefore float64 // the same, of this transfer alone
+	measuredAt       peer.Time
 }
 
 const (
@@ -65,7 +66,7 @@ func (f *Fetch) watch(since peer.Time) {
 		gains := float64(n.intake-before-2*blob.PieceSize) > 2*float64(f.intake)*step
 		f.pace = pace{
 			slow: isLate, behind: isLate && !n.fills(n.intake-before, now-since), wasBehind: f.behind && !gains,
-			crawling: rate < crawlRate, intake: intake, intakeBefore: f.intake, measuredAt: now,
+			crawling: rate < crawlRate, intake: intake, intakeBefore: f.intake, rate: rate, rateBefore: f.rate, measuredAt: now,
 		}
 		n.reach = max(n.reach, min(f.intake, f.intakeBefore)) // pieces that have waited for a lost one count in one step
 		f.watch(now)

@@ -20,16 +20,20 @@ const maxRacers = 2
 // A winner brings raceGain times the rate, and raceLead besides, since bytes count in whole pieces.
 const raceGain, raceLead = 1.5, blob.PieceSize * 5 / 4
 
-// MayRace reports whether the transfer stays behind, has lost no race, and has enough to go for one to be won.
-func (f *Fetch) MayRace(now peer.Time) bool {
-	return f.staysBehind(now) && !f.lostRace && f.Size-f.Received() > 3*raceLead
-}
+// MayRace reports whether the transfer stays behind, and has lost no race.
+func (f *Fetch) MayRace(now peer.Time) bool { return f.staysBehind(now) && !f.lostRace }
+
+// HasFarToGo reports whether enough is left for a race to show the link's rate.
+func (f *Fetch) HasFarToGo() bool { return f.Size-f.Received() > 3*raceLead }
 
 // Race has the holders whose offers are held back send beside the borrowed sources, and tells whether that has raised the rate.
 // It cannot if the limit is this node's own link or its campus's, and later gets then take that rate for all that there is.
+// A body that ends during the race is too short to show the link's rate, so there the holders need only have outrun this transfer.
 // The holders go on until DropHolders.
 func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
 	t, had, rate := f.transfer, f.Received(), max(f.intake, f.intakeBefore, crawlRate)
+	ownRate := max(f.rate, f.rateBefore, crawlRate)
+	others, until := f.OthersReceived(), began+raceTime
 	leastTime := stepTime / 3 // before which no holder's bytes can have made a difference
 	if f.Relayed() {
 		rate, leastTime = max(rate, leastRelayed), stepTime
@@ -37,9 +41,15 @@ func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
 	var judge func(peer.Time)
 	judge = func(now peer.Time) {
 		won := float64(f.Received()-had-raceLead) > raceGain*float64(rate)*max(now-began, leastTime).Seconds()
+		if f.OthersReceived() > others && f.Received()-had < raceLead { // the node's other gets have the link, and its turn is yet to come
+			others, until = f.OthersReceived(), now+raceTime
+		}
 		switch {
-		case won, f.transfer != t, f.Over():
-		case now-began < raceTime:
+		case won:
+		case f.Over():
+			won = float64(f.fromHolders) > raceGain*ownRate*(now-began).Seconds()
+		case f.transfer != t:
+		case now < until:
 			f.n.Alarms.Set(now+raceStep, judge)
 			return
 		default:

@@ -16,18 +16,19 @@ type moving struct {
 	offers []candidate
 	liars  []ring.ID
 
-	transfer   env.Transfer
-	sources    []candidate // of the transfer, that the fetch has asked
-	borrowed   []candidate // and those that it was given
-	successors []candidate // wait for the transfer to end
-	yielding   bool        // it was cancelled for a smaller offer, through no known fault of theirs
-	racing     bool        // see Race
-	lostRace   bool
-	movedAt    peer.Time // when it began, or last ended a step with new bytes
-	joinedAt   peer.Time // when it last gained a source
-	attempts   int
-	received   int64 // by the transfers that have ended
-	counted    int64 // in the node's intake
+	transfer    env.Transfer
+	sources     []candidate // of the transfer, that the fetch has asked
+	borrowed    []candidate // and those that it was given
+	successors  []candidate // wait for the transfer to end
+	yielding    bool        // it was cancelled for a smaller offer, through no known fault of theirs
+	racing      bool        // see Race
+	lostRace    bool
+	movedAt     peer.Time // when it began, or last ended a step with new bytes
+	joinedAt    peer.Time // when it last gained a source
+	attempts    int
+	received    int64 // by the transfers that have ended
+	fromHolders int64 // what the sources of the last of those have sent
+	counted     int64 // in the node's intake
 	pace
 }
 
@@ -241,6 +242,7 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	sources, borrowed, successors := f.sources, f.borrowed, f.successors
 	f.received = f.Received()
 	f.transfer, f.sources, f.borrowed, f.successors, f.Body = nil, nil, nil, nil, result.Body
+	f.fromHolders = 0
 	if f.purpose == env.ForClient {
 		f.count(now)
 		f.n.reach = max(f.n.reach, int64(float64(f.received)/max(now-f.Since, stepTime/4).Seconds()))
@@ -248,7 +250,7 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	last := f.attempts >= maxAttempts && len(successors) == 0
 	over := result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || last
 	for _, lender := range borrowed {
-		fault := f.account(now, lender, result)
+		_, fault := f.account(now, lender, result)
 		if fault == env.Lied || !over && len(successors) == 0 {
 			f.Failed(now, lender.ID, fault)
 		}
@@ -257,7 +259,8 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 		f.account(now, dropped, result)
 	}
 	for _, source := range sources {
-		fault := f.account(now, source, result)
+		sent, fault := f.account(now, source, result)
+		f.fromHolders += sent
 		switch {
 		case over || fault == env.Lied:
 		case f.yielding || len(successors) > 0:
@@ -280,8 +283,7 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 }
 
 // account settles one source's part in a transfer that has ended.
-func (f *Fetch) account(now peer.Time, source candidate, result env.Fetched) (fault env.Fault) {
-	var sent int64
+func (f *Fetch) account(now peer.Time, source candidate, result env.Fetched) (sent int64, fault env.Fault) {
 	for _, share := range result.Shares {
 		if share.ID == source.ID {
 			sent, fault = sent+share.Bytes, max(fault, share.Fault)
@@ -295,5 +297,5 @@ func (f *Fetch) account(now peer.Time, source candidate, result env.Fetched) (fa
 	} else if result.Err == nil && sent > 0 {
 		delete(f.n.strikes, source.ID)
 	}
-	return fault
+	return sent, fault
 }
