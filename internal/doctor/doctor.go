@@ -222,7 +222,7 @@ func checkQuorum(ctx context.Context, node *client.Client, status client.Status)
 	switch status.Margin {
 	case 0:
 		return finding(check, Notice, "the keepers are not spread, so this network lacks a guarantee: after one campus's power cut puts and 404s may wait until the operator vouches "+
-			"that no disk was restored, and one dead machine can stop puts until a write-off: add lab machines until no campus of three or more has most of them")
+			"that no disk was restored, and one dead machine can stop puts until a write-off: add lab machines until no campus of three or more has most of them, and give new ones a few minutes")
 	case fullMargin:
 		return finding(check, Good, "the keepers are spread, and need no operator after losing any one campus and two machines besides")
 	}

@@ -115,7 +115,9 @@ func (n *Node) shunned(now peer.Time) (trouble, bool) {
 		return trouble{"revoked", "the authority has revoked this node: ask the network's operator for a new credential"}, true
 	}
 	link := n.core.Link.Stats()
-	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", link.Refusal)}, link.Refusals > 0 && (n.isLost(now) || now-n.heard > shunnedAfter)
+	// Those that are refused together still hear each other.
+	isApart := n.isLost(now) || now-n.heard > shunnedAfter || len(n.core.Storage.Missing()) > len(n.core.Overlay.Keepers().List)
+	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", link.Refusal)}, link.Refusals > 0 && isApart
 }
 
 // troubles runs inside loop.enter.

@@ -194,7 +194,7 @@ func (n *Node) beat(now peer.Time) {
 	n.relay.Flush(now)
 	n.Health.GiveWord(now, n.isEmpty())
 	n.Health.CompareLabs(now)
-	if n.Inventory.Len() > 0 || n.Role.Narrow() {
+	if n.Role.TakesCopies() || n.Inventory.Len() > 0 || n.Role.Narrow() {
 		n.Role.SoundLink(now, n.partners.LatelyLost() > 0)
 	}
 	if n.Role.CopiesCount() {
@@ -332,7 +332,8 @@ func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 // Missing lists the machines that a write-off would name, as far as this node can see.
 func (n *Node) Missing() []ring.ID { return n.reconfig.Missing(n.Health.HasDrained) }
 
-// Margin is the least margin of the preference lists in this node's view: see quorum.Config.Margin.
+// Margin is the least margin of the preference lists in this node's view, and of the agreed ones that rest on it,
+// which can be minutes behind: see quorum.Config.Margin.
 func (n *Node) Margin() (least int) {
 	view := n.env.Overlay.Keepers()
 	for i, leader := range view.List {
@@ -343,6 +344,9 @@ func (n *Node) Margin() (least int) {
 		if i == 0 || len(c.Members) == peer.WindowSize && c.Margin() < least {
 			least = c.Margin()
 		}
+	}
+	for _, duty := range n.reconfig.Duties() {
+		least = min(least, duty.Value.Current().Margin())
 	}
 	return least
 }

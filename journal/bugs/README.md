@@ -82,6 +82,7 @@
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses](a-lookup-passes-over-a-paused-owner.md)
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
+- [One campus's narrow uplink retired the lone labs of the others](a-narrow-uplink-retired-sound-labs.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
 - [A lab that never held a blob could not be drained](a-new-lab-never-drained.md)
 - [A new laptop's `course list` omitted unlisted courses](a-new-laptop-omits-unlisted-courses.md)
@@ -191,6 +192,7 @@
 - [An assistant's edition changed its title](an-assistants-edition-changed-its-title.md)
 - [An assistant's edition rested on a grant that was refused](an-edition-rested-on-a-refused-grant.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
+- [An empty lab never found that its link drops large packets](an-empty-lab-never-sounded-its-link.md)
 - [An ignore file above the published folder was passed over](an-ignore-file-above-was-passed-over.md)
 - [An ignore line matched less than in Git, so solutions were published](an-ignore-line-matched-less-than-in-git.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
@@ -236,6 +238,7 @@
 - [Dead disks counted as copies](dead-disks-counted-as-copies.md)
 - [Nodes that were deaf behind thousands of takedowns](deaf-behind-takedowns.md)
 - [`dev --dir` killed two machines before its network had recovered](dev-killed-too-soon.md)
+- [`doctor` called keepers spread before their lists were](doctor-called-unspread-keepers-spread.md)
 - [A path with `./` was "not found", and `fetch -o -` made a file](dots-and-a-dash.md)
 - [A drain never ended on a guest, or with a journal that fails](drain-of-a-guest.md)
 - [`drain` did not end on a volume that had turned read-only](drain-of-a-read-only-volume.md)
@@ -467,6 +470,7 @@
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [Two mounts within seconds left copies beneath](two-quick-mounts-left-copies-beneath.md)
+- [Two labs that were revoked together advised a write-off](two-revoked-labs-advised-a-write-off.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [Two labs on slow links held up the others (open beyond 3.5 s)](two-slow-labs-held-up-the-others.md)
 - [Two storms that failed with no wrong answer](two-storms-traced.md)

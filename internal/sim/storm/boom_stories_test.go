@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,28 @@ func TestOldMembersDoNotThrongALeaderThatWaitsForRoom(t *testing.T) {
 		s.enrolCrowd()
 		if s.Run(2 * time.Minute); worst > upkeep.Limit {
 			t.Errorf("a node's upkeep took %.0f B/s", worst)
+		}
+	})
+}
+
+func TestNoLabCallsTheKeepersSpreadBeforeItsListsAre(t *testing.T) {
+	campuses(t, []int{24, 0, 0}, func(t *testing.T, s *storm) {
+		labs := slices.Clone(s.Machines)
+		s.enrolCrowd()
+		claim := func() (least int) {
+			least = fullMargin
+			for _, lab := range labs {
+				least = min(least, lab.Process.Storage.Margin())
+			}
+			return least
+		}
+		for range 30 {
+			if s.Run(5 * time.Second); claim() > 0 && s.Lists().Margin() == 0 {
+				t.Fatalf("every lab claims a margin of %d or more, and some list is not spread", claim())
+			}
+		}
+		if claim() == 0 {
+			t.Error("some lab still says that the keepers are not spread")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,30 @@ func TestChanceLossMakesNoLinkSeemNarrow(t *testing.T) {
 			t.Fatalf("%v seem narrow", narrow)
 		}
 	}
+}
+
+func TestALabWhoseLinkWasAlwaysNarrowFindsThatOut(t *testing.T) {
+	s := storyOf(t, 1, 0, shape{Size: 9, Campuses: 3, AlwaysOn: 1})
+	lab := s.Machines[4]
+	lab.MTU = 1000 // before it has a copy, and now it can get none
+	s.Run(7 * time.Minute)
+	if narrow := s.Select(isNarrow); len(narrow) != 1 || narrow[0] != lab {
+		t.Errorf("%v drops large packets, and those that say so are %v", lab, narrow)
+	}
+}
+
+// To the lone labs of the small campuses, nearly every keeper seems narrow.
+func TestALargeCampusOfNarrowLinksRetiresNoLabElsewhere(t *testing.T) {
+	campuses(t, []int{12, 1, 1}, func(t *testing.T, s *storm) {
+		s.stocked(60)
+		large, small := split(s.Machines, 1)
+		for _, m := range large {
+			m.MTU = 1000
+		}
+		for range 7 * 6 {
+			if s.Run(10 * time.Second); slices.ContainsFunc(small, isNarrow) {
+				t.Fatalf("%v seem narrow", s.Select(isNarrow))
+			}
+		}
+	})
 }

@@ -25,14 +25,15 @@ type sounding struct {
 	at      peer.Time // of the last answer that settled it, or of the start
 	turn    int       // among the keepers in view
 	strikes int
-	again   bool // the last greeting settled nothing
+	struck  peer.Campus // where the last came from
+	again   bool        // the last greeting settled nothing
 	calling bool
 }
 
 // Narrow reports whether this node's link drops large packets. It then rests, and its copies count for nothing.
 func (r *Role) Narrow() bool { return r.sounding.strikes == narrowAfter }
 
-// SoundLink is for each beat of a node that has copies. It is wary while their other holders are being lost.
+// SoundLink is for each beat of a node that keeps, or has copies. It is wary while their other holders are being lost.
 func (r *Role) SoundLink(now peer.Time, wary bool) {
 	s, calls, gap := &r.sounding, r.env.Calls, soundEvery
 	if wary || r.Narrow() {
@@ -45,35 +46,40 @@ func (r *Role) SoundLink(now peer.Time, wary bool) {
 		return
 	}
 	to, found := r.nextToSound()
-	s.calling = found && rpc.Maintain(calls, now, to, rpc.Greet, upkeep.Holders, rpc.Padding(), 0, func(now peer.Time, _ rpc.Raw, large rpc.Reply) {
+	s.calling = found && rpc.Maintain(calls, now, to.Contact, rpc.Greet, upkeep.Holders, rpc.Padding(), 0, func(now peer.Time, _ rpc.Raw, large rpc.Reply) {
 		if large.OK || large.Later {
 			*s = sounding{at: now, turn: s.turn}
 			return
 		}
-		rpc.Call(calls, now, to, rpc.Greet, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, small rpc.Reply) {
+		rpc.Call(calls, now, to.Contact, rpc.Greet, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, small rpc.Reply) {
 			isStrike := small.OK && small.RTT > 0 && !r.env.Peers.Congested(now) // a full queue also drops the larger first
 			if isStrike {
-				s.strikes = min(s.strikes+1, narrowAfter)
+				s.strikes, s.struck = min(s.strikes+1, narrowAfter), to.Campus
 			}
 			s.at, s.again, s.calling = now, isStrike && !r.Narrow(), false
 		})
 	})
 }
 
-// nextToSound takes the keepers in turn. The last strike must come from this campus, if it has another:
+// nextToSound takes the keepers in turn. The last strike must come from this campus if it has another, and else from a third:
 // a narrow path between campuses is a split, whose sides go on.
-func (r *Role) nextToSound() (to peer.Contact, found bool) {
+func (r *Role) nextToSound() (to peer.Info, found bool) {
 	s, self := &r.sounding, r.env.Self
 	others := slices.DeleteFunc(slices.Clone(r.env.Overlay.Keepers().List), func(k peer.Info) bool { return k.ID == self.ID })
 	if len(others) < 2 && !r.Narrow() { // either end may be to blame
 		return to, false
 	}
-	isFar := func(k peer.Info) bool { return k.Campus != self.Campus }
-	if near := slices.DeleteFunc(slices.Clone(others), isFar); s.strikes == narrowAfter-1 && len(near) > 0 {
-		others = near
+	if s.strikes == narrowAfter-1 {
+		near := slices.DeleteFunc(slices.Clone(others), func(k peer.Info) bool { return k.Campus != self.Campus })
+		third := slices.DeleteFunc(slices.Clone(others), func(k peer.Info) bool { return k.Campus == s.struck })
+		if len(near) > 0 {
+			others = near
+		} else if len(third) > 0 {
+			others = third
+		}
 	}
 	if s.turn++; len(others) == 0 {
 		return to, false
 	}
-	return others[(uint64(self.ID)+uint64(s.turn))%uint64(len(others))].Contact, true
+	return others[(uint64(self.ID)+uint64(s.turn))%uint64(len(others))], true
 }
