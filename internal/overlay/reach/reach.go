@@ -186,9 +186,9 @@ func (t *Tester) ask(now peer.Time) {
 	t.unconfirmed++
 	t.nextAt = now + min(askPatience*time.Duration(1+t.unconfirmed/lonelyAfter), t.port.Round)
 	if t.stage != byCampuses {
-		if helper, ok := t.helper(); ok {
+		if helper, ok := t.helper(now); ok {
 			if t.AskAlso(now, helper); t.port.Spares(now, helper.ID) { // which may not answer
-				t.nextAt = now + guestRetest/2
+				t.nextAt = now + min(t.retest<<min(t.unconfirmed-1, lonelyAfter), guestRetest/2) // a new verdict is the likeliest to be wrong
 			}
 		}
 	} else if prober, ok := t.host.Prober(t.reachedBy); ok {
@@ -215,13 +215,20 @@ func (t *currentTest) has(nonce uint64) bool {
 	return isProbers || t.nonce != 0 && nonce == t.nonce
 }
 
-func (t *Tester) helper() (peer.Contact, bool) {
+// helper picks whom to ask. A guest may have one finger, and seeks no more while that is short of room, so it repeats a request elsewhere.
+func (t *Tester) helper(now peer.Time) (peer.Contact, bool) {
 	if t.stage == byKeepers && t.unconfirmed <= lonelyAfter {
 		if keeper, ok := t.host.Keeper(); ok {
 			return keeper, true
 		}
 	}
-	return t.host.Helper()
+	helper, ok := t.host.Helper()
+	if ok && t.unconfirmed > 1 && t.port.Spares(now, helper.ID) {
+		if keeper, ok := t.host.Keeper(); ok {
+			return keeper, true
+		}
+	}
+	return helper, ok
 }
 
 func (t *Tester) conclude(now peer.Time, standing gossip.Standing, addr netip.AddrPort) {

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -124,4 +125,23 @@ func TestASilentCampusPutsOffNoTest(t *testing.T) {
 		}
 	}
 	t.Error("it never tests itself again")
+}
+
+// Broken paths have just made it a guest. Its only finger stays short of room, and drops its requests.
+func TestANewGuestWhoseOnlyHelperIsShortSoonAsksAKeeper(t *testing.T) {
+	s := newSubject(gossip.Guest)
+	s.port.Ceiling, s.port.Round = new(upkeep.Ceiling), 2*time.Second
+	s.conclude(0, gossip.Guest, home)
+	s.nonces = nil
+	var keeperAskedAt time.Duration
+	for now := time.Second; now <= 5*time.Minute; now += time.Second {
+		s.port.Ceiling.NoteShortage(now, reader.ID, 1)
+		s.port.Ceiling.NoteShortage(now, keeper.ID, 1)
+		if s.Tick(now); s.asked == keeper && keeperAskedAt == 0 {
+			keeperAskedAt = now
+		}
+	}
+	if keeperAskedAt == 0 || keeperAskedAt > 5*time.Second || len(s.nonces) > 15 {
+		t.Errorf("it first asked a keeper after %v, and made %d requests in five minutes", keeperAskedAt, len(s.nonces))
+	}
 }
