@@ -34,3 +34,6 @@ It also noted that `busy-hosts`, the flood of lectures and the test of repair's 
 
 - **Ten minutes for a node that was away to fetch 20,000 takedown keys,** where it had ten seconds. Those are 640 KB of hashes, and the contract counts them as maintenance, of which a minute has 300 KB. A key that a client asks for keeps the ten seconds.
 - **A keeper that lies during a split.** The contract now trusts what keepers say of their own votes.
+
+The mark of patch night judged only the first seed that missed, and so passed at 67d50a5c with 6,262 B/s while two later seeds took 6,946 and 7,151. It now judges all eight, against that commit's mean of 5,584 and its worst.
+At a06823ff the mean is 5,253 and the worst 6,538, which was the first to miss. All is simulated.

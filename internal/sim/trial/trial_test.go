@@ -2,8 +2,10 @@ package trial
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"driftwood/internal/known"
@@ -11,6 +13,10 @@ import (
 
 // missedOn plays a trial in a small fleet, and returns the verdicts that it misses.
 func missedOn(t *testing.T, trial Trial, seed uint64) []verdict {
+	return slices.DeleteFunc(verdictsOn(t, trial, seed), func(v verdict) bool { return v.met })
+}
+
+func verdictsOn(t *testing.T, trial Trial, seed uint64) []verdict {
 	if testing.Short() {
 		t.Skip("it simulates minutes")
 	}
@@ -24,7 +30,7 @@ func missedOn(t *testing.T, trial Trial, seed uint64) []verdict {
 			t.Logf("%v\n%s", err, &out)
 		}
 	})
-	return slices.DeleteFunc(verdicts, func(v verdict) bool { return v.met })
+	return verdicts
 }
 
 // busyHostsOfAFixedSize is for bounds that must hold from one version to the next. A cheaper calm would shrink the hosts under the same failures.
@@ -53,17 +59,36 @@ func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 // isPatchNightUpkeep picks the verdict that the next test judges.
 func isPatchNightUpkeep(v verdict) bool { return v.of == upkeepRate && v.phase == "a patch night" }
 
+// Seeds differ by half, so all eight are judged: neither their mean nor their worst may pass what it was at 67d50a5c.
 func TestUpkeepStaysUnderItsLimitOnAPatchNight(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `a node takes (5\d|6[0-4])\d\d B/s`) // from 6,500 on it has got worse
+	if testing.Short() {
+		t.Skip("it simulates minutes")
+	}
+	const seeds, meanBound, worstBound = 8, 5584, 7151 // B/s
 	outages := All[slices.IndexFunc(All, func(trial Trial) bool { return trial.Name == "outages" })]
-	for seed := uint64(1); seed <= 8; seed++ {
-		for _, v := range missedOn(t, outages, seed) {
-			if isPatchNightUpkeep(v) {
-				t.Fatalf("seed %d: a node takes %.0f B/s", seed, v.value)
-			}
+	var played [seeds][]verdict
+	var playing sync.WaitGroup
+	for i := range played {
+		playing.Go(func() { played[i] = verdictsOn(t, outages, uint64(i+1)) })
+	}
+	playing.Wait()
+	var misses []known.Miss
+	mean := known.Miss{What: "the mean of the seeds", Bound: meanBound}
+	for i, verdicts := range played {
+		at := slices.IndexFunc(verdicts, isPatchNightUpkeep)
+		if at < 0 {
+			t.Fatalf("seed %d had no patch night", i+1)
+		}
+		v := verdicts[at]
+		if mean.Figure += v.value / seeds; !v.met {
+			misses = append(misses, known.Miss{What: fmt.Sprint("seed ", i+1), Figure: v.value, Bound: worstBound})
 		}
 	}
+	if len(misses) > 0 {
+		misses = append(misses, mean)
+	}
+	known.Bounded(t, "known issue", true, misses)
 }
 
 func (s shortfall) covers(v verdict) bool { return v.of == s.of && s.bounds[v.phase] > 0 }
