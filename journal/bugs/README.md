@@ -84,6 +84,7 @@
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
 - [One campus's narrow uplink retired the lone labs of the others](a-narrow-uplink-retired-sound-labs.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
+- [A new guest asked only one helper, which was short of room](a-new-guest-asked-one-short-helper.md)
 - [A lab that never held a blob could not be drained](a-new-lab-never-drained.md)
 - [A new laptop's `course list` omitted unlisted courses](a-new-laptop-omits-unlisted-courses.md)
 - [A publish from a new laptop undid a withdrawal](a-new-laptop-undid-a-withdrawal.md)

@@ -26,3 +26,7 @@ So it is late, and no gap. We suppose that the leader's pause before it seeks a 
 
 In `TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull` a node once knew a key that it did not keep. It was the 26th keeper just after a wave, had yet to hear that its list was retired, and held a copy of that blob.
 So the put went by the list from before the wave, which is allowed. The test is unchanged, and passes on twelve deals of twelve since [a boom's lists change sooner](laptops-waited-for-labs-that-all-kept.md).
+
+90000152 and 90000155 both replay at a06823ff, and neither is mended.
+In the first, a rebooted lab is on the list of 22 keepers, but two configurations of 22 lack it and have a destroyed machine, so `/readyz?voting` waits. By our reading, `outgrown` takes that swap for drift, which may wait 90 s, and the judge allows 75.
+In the second, the drill's vouch is refused for a machine that runs on a copy of the founder's folder. The drill's operator does not write it off as the manual says, and the judge still demands service. So it may be the judge.
