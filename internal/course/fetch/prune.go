@@ -153,6 +153,9 @@ func (j *job) dissolve(folder string) bool {
 		}
 	}
 	for _, path := range innermostFirst(versions) {
+		if path != folder { // that name's part is the new file's
+			j.dropPartial(path)
+		}
 		_ = j.remove(path, versions[path]) // what stays is set aside with the folder
 	}
 	return !exists(j.root.FS(), folder)

@@ -277,7 +277,8 @@ func TestWhatAKillLeftUnderAPassingNameGoesUnlessItIsTheUsers(t *testing.T) {
 	r.has("a=2 .driftwood-B.swap=answers")
 }
 
-func TestThePartOfADroppedFileGoesWithItsFolder(t *testing.T) {
+// interruptedInAFolder returns a reader whose copy has a part of week/film.
+func interruptedInAFolder(t *testing.T) *reader {
 	r := newReader(t)
 	film := r.store.AddFile([]byte("ab"), []byte("a"), []byte("b"))
 	film.Name = "film"
@@ -295,10 +296,21 @@ func TestThePartOfADroppedFileGoesWithItsFolder(t *testing.T) {
 	if _, err := fetch.Key(t.Context(), course.NewLibrary(r.store), first.Key, "", r.dest, &notices{}, r.options); err == nil {
 		t.Fatal("the first fetch has finished")
 	}
+	return r
+}
+
+func TestThePartOfADroppedFileGoesWithItsFolder(t *testing.T) {
+	r := interruptedInAFolder(t)
 	r.fetch("notes=1", "")
 	if left, _ := os.ReadDir(r.dest); len(left) != 1 {
 		t.Errorf("the copy has %v", left)
 	}
+}
+
+func TestThePartOfADroppedFileGoesWithAFolderThatBecomesAFile(t *testing.T) {
+	r := interruptedInAFolder(t)
+	r.fetch("week=1", "")
+	r.has("week=1")
 }
 
 // The receipt has a file before its part can be made, so a kill at any moment leaves no part that it lacks.
