@@ -116,6 +116,9 @@ func (c *Courses) ServeUnjoined(w http.ResponseWriter, r *http.Request, file Fou
 	}
 	advice := fmt.Sprintf("download it from its start, send If-Range, or put %s in place of the course's name", file.Edition.Key)
 	others, err := c.OtherFiles(r.Context(), file)
+	if err == nil && len(others) == 0 && mayResume(r) {
+		file.Edition = c.lookAgain(r.Context(), file)
+	}
 	switch {
 	case err != nil:
 		api.WriteError(w, Unproved(err, advice))

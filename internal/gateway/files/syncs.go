@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 
@@ -20,19 +21,24 @@ func (c *Courses) CheckListable(r *http.Request, f Found) error {
 	if !f.FollowsName() {
 		return nil
 	}
-	edition := *f.Edition
-	if edition.InDoubt && c.registry.Follower.Kept(edition.Name).Record != nil { // Find hardly waits for the network then
-		if again, err := c.registry.Resolve(r.Context(), f.asked); err == nil && again.Record == edition.Record {
-			edition = again
-		}
-	}
-	switch {
+	switch edition := c.lookAgain(r.Context(), f); {
 	case edition.InDoubt:
 		return fmt.Errorf("%w: an edition newer than %d may be out of reach: try again, or ask for this one by its key, %s", client.ErrRetryLater, edition.Number, edition.Key)
 	case edition.GapMayHideNewer && copiesTrees(r):
 		return api.Errorf(client.ErrNeedsCondition, "a gap may hide an edition newer than %d, which a copy would undo: use `driftwood fetch`, or put %s in place of the course's name", edition.Number, edition.Key)
 	}
 	return checkSameFiles(r, f)
+}
+
+// lookAgain returns the same edition, with what a patient lookup can say of it. It comes before a refusal for doubt,
+// since Find hardly waits for the network if the course is whole on this machine.
+func (c *Courses) lookAgain(ctx context.Context, f Found) *names.Resolved {
+	if f.Edition.InDoubt && c.registry.Follower.Kept(f.Edition.Name).Record != nil {
+		if again, err := c.registry.Resolve(ctx, f.asked); err == nil && again.Record == f.Edition.Record {
+			return &again
+		}
+	}
+	return f.Edition
 }
 
 // checkSyncable is CheckListable for what others read in doubt, but rclone syncs from. It lets a HEAD pass,

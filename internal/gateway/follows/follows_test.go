@@ -144,6 +144,27 @@ func TestAnOfflineFollowerLetsNoKnownDownloaderResume(t *testing.T) {
 	})
 }
 
+func TestAFollowerOnASlowLinkResumesOnlyTheNewestEdition(t *testing.T) {
+	for program, part := range map[string]string{"Wget/1.21.3": "bytes=4-", "curl/7.88.1": "bytes=4-", "aria2/1.36.0": "bytes=4-6"} {
+		onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
+			slow := func(coursetest.Call) error {
+				time.Sleep(2 * time.Second)
+				return nil
+			}
+			l.publish(l.lecture("one ", "old"))
+			l.follow("algebra")
+			l.after(time.Hour, client.FollowWhole, 1)
+			l.network.Before(slow)
+			l.reads("algebra/lecture", "old", "true", "Range", part, "User-Agent", program)
+
+			l.network.Before(func(coursetest.Call) error { return nil })
+			l.publish(l.lecture("two ", "new"))
+			l.network.Before(slow)
+			l.isRefused("algebra/lecture", http.StatusPreconditionRequired, "Range", part, "User-Agent", program)
+		})
+	}
+}
+
 func TestAnOfflineFollowerContinuesNoNewerEdition(t *testing.T) {
 	known.Issue(t, "it continues the new file with the old")
 	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
