@@ -43,6 +43,7 @@
 - [A fingerprint hid a drain](a-fingerprint-hid-a-drain.md)
 - [A range from byte 0 joined two editions](a-first-range-joined-two-editions.md)
 - [A flag that said "false" confirmed](a-flag-that-said-no-confirmed.md)
+- [A folder that became a file kept a partial download](a-folder-that-became-a-file-kept-a-part.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
 - [A followed copy outlasted its takedown](a-followed-copy-outlasted-its-takedown.md)
 - [A followed course could not be listed on a slow link](a-followed-course-could-not-be-listed.md)
@@ -82,6 +83,7 @@
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses](a-lookup-passes-over-a-paused-owner.md)
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
+- [An `rclone mount` fails reads after a new edition (open)](a-mount-fails-reads-after-an-edition.md)
 - [One campus's narrow uplink retired the lone labs of the others](a-narrow-uplink-retired-sound-labs.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
 - [A new guest asked only one helper, which was short of room](a-new-guest-asked-one-short-helper.md)
@@ -203,6 +205,7 @@
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
 - [An old write-off undid a withdrawal](an-old-write-off-undid-a-withdrawal.md)
 - [An older fetch undid a newer one](an-older-fetch-undid-a-newer-one.md)
+- [A follower on a slow link refused to resume a download](an-online-follower-refused-a-resume.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
 - [An S3 listing changed a name](an-s3-listing-changed-a-name.md)
@@ -214,6 +217,7 @@
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
 - [Another login could own `localhost`, or shut the node's user out](another-login-took-localhost.md)
 - [Puts, and emptied leaders, hid lost blobs](audits-that-hid-losses.md)
+- [`aws s3 sync` ends well with two editions (open)](aws-sync-ends-well-with-two-editions.md)
 - [B1: two rings for more than 40 rounds](b1-two-rings.md)
 - [B2, in part: two leaders replaced each other's lists for ever](b2-a-lasting-cut.md)
 - [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)

@@ -9,9 +9,9 @@ On real processes, with an edition published amid 400 files, rclone by S3 exited
 We had argued that a sync's request is the same as that of a reader who wants the newest edition. But rclone and `aws` say who they are, and a run keeps its connections. So a connection of theirs that has been served one edition gets 412, once, for the next. rclone then begins again by itself, and `aws` exits 1.
 In listings by name, `aws` is given dates that go back as editions come.
 
-**Cost.** `rclone mount` can fail one read on each connection after an edition. The dates that `aws` shows and sets are not the editions' own, and it downloads all files again for each edition, as rclone does.
+**Cost.** `rclone mount` [can fail one request on each connection](a-mount-fails-reads-after-an-edition.md) after an edition. The dates that `aws` shows and sets are not the editions' own, and it downloads all files again for each edition, as rclone does.
 
-**Still open: other clients, and proxies.** One long-lived boto3 or DuckDB connection carries copies and single reads alike, with the same requests, and a single read must get the newest edition. A proxy's connections are no one client's, and an address is shared by many runs. A copy also escapes if it uses none of its earlier connections again.
+**Still open: other clients, and proxies.** One long-lived boto3 or DuckDB connection carries copies and single reads alike, with the same requests, and a single read must get the newest edition. A proxy's connections are no one client's, and an address is shared by many runs. A copy also escapes if it uses none of its earlier connections again, as [`aws` does after its listing](aws-sync-ends-well-with-two-editions.md).
 
 **Still open: two keys in one folder.** rclone by WebDAV decides on path and size alone, and `aws` on a date that no key has. So a node can only move the paths, or refuse every such copy by key, though it is right in any fresh folder and the manual has always offered it.
 We built the first: a folder for the key, as a name has for its edition. The marked test then passed. But `--files-from` and `--include /week/**` copied nothing and exited 0, and a copy of one file still kept the other key's bytes. That is worse, so it was dropped.

@@ -19,6 +19,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
+	"driftwood/internal/known"
 )
 
 // ways are rclone's arguments for the course "data" at a site.
@@ -64,6 +65,9 @@ func TestRcloneDoesNotGoBackAnEditionInAGap(t *testing.T) {
 		}
 		if got := site.Do("GET", "/s3/data", "", "User-Agent", "aws-cli/2.15.0"); got.StatusCode != 428 || !strings.Contains(got.Text, "gap") {
 			t.Errorf("the AWS command gets %s: %s", got.Status, got.Text)
+		}
+		if got := site.Do("GET", "/files/data/a.txt", "", "User-Agent", "rclone/v1.60.1"); got.StatusCode != 428 || !strings.Contains(got.Text, "gap") {
+			t.Errorf("for a file, rclone gets %s: %s", got.Status, got.Text)
 		}
 		if got := site.Do("GET", "/files/data/a.txt", "").Text; got != "first" {
 			t.Errorf("a reader gets %q", got)
@@ -117,6 +121,29 @@ func TestOnlyACopyOnItsOwnConnectionIsRefusedANewEdition(t *testing.T) {
 				t.Errorf("with %s: %s", headers, got.Status)
 			}
 		}
+	}
+}
+
+// The AWS command lists on one connection and downloads on others. Of what is listed, it has the first file already.
+func TestTheAWSCommandDownloadsTheEditionThatItListed(t *testing.T) {
+	known.Issue(t, "the download is of another edition than the listing")
+	own, site := start(t, Config{})
+	own.Publish("data", own.Store.AddSmallFile("a", "1"), own.Store.AddSmallFile("b", "1"))
+	site.Do("GET", "/s3/data?list-type=2", "", "User-Agent", "aws-cli/2.15.0", "Connection", "close")
+	own.Publish("data", own.Store.AddSmallFile("a", "2"), own.Store.AddSmallFile("b", "2"))
+	if site.Do("GET", "/s3/data/b", "", "User-Agent", "aws-cli/2.15.0").Text == "2" {
+		t.Error("the download is of another edition than the listing")
+	}
+}
+
+// A mount keeps its connections from one edition to the next, and does not retry a listing.
+func TestAMountListsANewEditionAtItsFirstTry(t *testing.T) {
+	known.Issue(t, "the mount's listing fails")
+	own, site := start(t, Config{})
+	site.Do("GET", "/s3/tides", "", "User-Agent", "rclone/v1.60.1")
+	own.Publish("tides", own.Store.AddSmallFile("a.txt", "second"))
+	if got := site.Do("GET", "/s3/tides", "", "User-Agent", "rclone/v1.60.1"); got.StatusCode != 200 {
+		t.Errorf("the mount's listing fails: %s", got.Status)
 	}
 }
 
