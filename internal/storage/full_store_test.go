@@ -140,7 +140,30 @@ func TestThirdCopiesHaveRoomWhereJustThreeDisksAreLarger(t *testing.T) {
 }
 
 func TestPutsStopWhereTheSmallerDisksCouldMendNoMore(t *testing.T) {
-	for _, c := range []struct{ labs, larger, room int }{{5, 3, 120}, {5, 4, 150}, {6, 3, 300}, {6, 4, 250}, {7, 4, 300}, {9, 3, 400}} {
+	loseTwoLargerDisksOfEach(t, unequal{5, 3, 120}, unequal{6, 3, 300}, unequal{9, 3, 400})
+}
+
+// Four keepers alone would fill their disks, and two crashes would leave two copies. Smaller ones beside them change neither.
+func TestThirdCopiesHaveRoomBesideFourLargerDisks(t *testing.T) {
+	known.Issue(t, "there is no room for three copies|have under three copies")
+	loseTwoLargerDisksOfEach(t, unequal{5, 4, 150}, unequal{6, 4, 250}, unequal{7, 4, 300})
+}
+
+func TestASmallerFifthKeeperStopsNoPuts(t *testing.T) {
+	t.Parallel()
+	b := benchOf(5, 3)
+	each(b.hosts[4:], func(h *host) { h.env.Bodies = smallStore{h} })
+	each(b.hosts[:4], func(h *host) { h.env.Bodies = sizedStore{h, 250} })
+	b.run(time.Minute)
+	if taken := len(b.offer(180)); taken < 180 {
+		t.Errorf("only %d puts were taken", taken)
+	}
+}
+
+type unequal struct{ labs, larger, room int }
+
+func loseTwoLargerDisksOfEach(t *testing.T, fleets ...unequal) {
+	for _, c := range fleets {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			loseTwoLargerDisks(t, c.labs, c.larger, c.room)

@@ -66,6 +66,7 @@
 - [A lab without its disk said that it was empty](a-lab-without-its-disk-said-it-was-empty.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
+- [A laptop with only IPv6 asked its campus for bodies by IPv4](a-laptop-with-only-ipv6-borrowed-by-ipv4.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes (open for separate orders)](a-large-takedown.md)
 - [A late disk that took no copy hid those beneath it](a-late-disk-without-room.md)
@@ -150,6 +151,7 @@
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [A slow reader was taken for a slow relay](a-slow-reader-was-taken-for-a-slow-relay.md)
 - [An upgrade of one machine after another leaves a gap](a-slow-upgrade-leaves-a-gap.md)
+- [A smaller fifth keeper stopped all puts (fixed; third copies beside four larger disks are open)](a-smaller-fifth-keeper-stopped-all-puts.md)
 - [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
 - [A staggered power-off cost a list its full margin (open for quick waves)](a-staggered-power-off.md)
 - [Through a stale node, `fetch` and rclone deleted a newer edition's files](a-stale-node-deleted-newer-files.md)
@@ -320,6 +322,7 @@
 - [`health`, `lost` and `ok-to-stop` missed the wrong labs](labs-were-missed-by-three-half-rules.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
 - [Laptops waited for labs that all kept (open in part)](laptops-waited-for-labs-that-all-kept.md)
+- [Laptops with only IPv6 break the ring of members with only IPv4 (open)](laptops-with-only-ipv6-break-the-ring.md)
 - [Laptops with only IPv6 got 503](laptops-with-only-ipv6-got-503.md)
 - [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
 - [Larger disks overran the reserve for third copies](larger-disks-overrun-the-reserve.md)

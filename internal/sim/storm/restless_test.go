@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -57,5 +58,46 @@ func TestALaptopWithOnlyIPv6GetsAndPuts(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Its campus's labs advertise IPv4, and their offers come by IPv6.
+func TestALaptopWithOnlyIPv6BorrowsFromItsCampusInTime(t *testing.T) {
+	s := story(t, shape{Campuses: 3})
+	s.HasIPv6 = true
+	for range 20 {
+		s.enrol(1, whole.Spec{AlwaysOn: true, Advertises: true})
+		s.Run(time.Second)
+	}
+	s.Run(time.Minute)
+	laptop := s.enrol(1, whole.Spec{LacksIPv4: true})[0]
+	s.Run(40 * time.Second)
+	for range 40 {
+		b := s.NewBlob(20_000)
+		if err := s.answerOf(s.Machines[0].Put, b); err != nil {
+			t.Fatal(err)
+		}
+		laptop.Get(b, func(a whole.Answer) {
+			if a.Err != nil || a.Wait > 500*time.Millisecond { // to wait for one lab in vain takes longer
+				t.Errorf("a get takes %v: %v", a.Wait, a.Err)
+			}
+		})
+		s.Run(11 * time.Second)
+	}
+}
+
+// Members that have both families can dial them back, so they do not become guests.
+func TestLaptopsWithOnlyIPv6BreakNoRingOfLabsWithOnlyIPv4(t *testing.T) {
+	known.Issue(t, "the ring is not right")
+	s := story(t, shape{Campuses: 3})
+	s.HasIPv6 = true
+	for i := range 9 {
+		s.enrol(1, whole.Spec{AlwaysOn: true, LacksIPv6: i%3 == 2})
+		s.Run(time.Second)
+	}
+	s.Run(time.Minute)
+	s.enrol(8, whole.Spec{LacksIPv4: true})
+	if s.Run(2 * time.Minute); s.CheckRing() != nil {
+		t.Error("the ring is not right: ", s.CheckRing())
 	}
 }

@@ -88,6 +88,7 @@ func (t *transfer) Add(source env.Source) {
 	}
 	m, w := t.p.m, t.p.m.w
 	t.sources, t.movedAt = t.sources+1, w.now
+	unroutable := m.lacks(source.Addr)
 	source.Addr = asIPv4(source.Addr)
 	from := w.byAddr[source.Addr]
 	switch {
@@ -96,6 +97,8 @@ func (t *transfer) Add(source env.Source) {
 		t.takeAll(source.ID)
 	case len(source.Body) > 0:
 		t.giveUp(source.ID, env.Lied)
+	case unroutable:
+		w.After(cmp.Or(source.Patience, usualPatience), func() { t.giveUp(source.ID, env.Silent) })
 	case from == nil || from.addr != source.Addr || from.ID != source.ID || from == m:
 		w.After(time.Millisecond, func() { t.giveUp(source.ID, env.Refused) })
 	default:

@@ -48,7 +48,7 @@ func (v *Visit) askAll(now peer.Time, lenders []fetch.Referral, patience time.Du
 			case a.verdict != offered || reply.From.Campus != v.Self.Campus:
 				v.noteBad(l.ID)
 			default:
-				v.take(now, l.Contact, a, reply.RTT)
+				v.take(now, reply.From.Contact, a, reply.RTT)
 			}
 			waiting--
 			if waiting == 0 && isCurrent() {
@@ -59,7 +59,8 @@ func (v *Visit) askAll(now peer.Time, lenders []fetch.Referral, patience time.Du
 	}
 }
 
-// take uses an offer. The first in answer to a call replaces the sources so far, unless it is too slow to do alone.
+// take uses an offer, at the address from which it came: the one that was called may be out of this node's reach.
+// The first in answer to a call replaces the sources so far, unless it is too slow to do alone.
 func (v *Visit) take(now peer.Time, from peer.Contact, a answer, took time.Duration) {
 	rtt := min(took, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited
 	source := env.Source{Contact: from, Offer: a.offer, RTT: rtt, Campus: v.Self.Campus, Near: true, Patience: v.patienceWith(now, from.ID)}

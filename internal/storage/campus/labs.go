@@ -92,7 +92,7 @@ func (v *Visit) AskLabs(now peer.Time) bool {
 		}
 		rpc.CallNear(v.Calls, now, lab, rpc.Want, v.patience(now), v.want(asLender, 0), func(now peer.Time, a answer, reply rpc.Reply) {
 			if a.verdict == offered && isNeeded() {
-				v.take(now, lab, a, reply.RTT)
+				v.take(now, reply.From.Contact, a, reply.RTT)
 			}
 			settle(now)
 		})

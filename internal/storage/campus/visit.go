@@ -363,7 +363,7 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 		v.trusted = reply.From.MayStore
 		v.seated = a.keepsSeat()
 	}
-	v.obey(now, from, a, reply.RTT)
+	v.obey(now, reply.From.Contact, a, reply.RTT)
 }
 
 func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Duration) {

@@ -60,12 +60,13 @@ func Reserve(limit, exposed, lacking int64, keepers int) int64 {
 func Filling(used, limit int64) bool { return 3*used >= limit }
 
 // Mendable is the room that one copy of every blob may take, if three are to fit after the two largest of five or more keepers have crashed.
+// It is never under the fourth largest, which four keepers alone could fill: smaller ones that join them must not stop puts.
 // limits are those of the keepers that are Filling. It reports false if the others leave no bound.
 func Mendable(limits []int64, keepers int) (room int64, bounded bool) {
 	const crashes, spare = 2, 0.5 // the copies of each blob that they have beyond that, since no fourth one is deleted
 	slices.Sort(limits)
 	fifth := keepers - crashes - SafeCopies
-	if fifth < 0 || fifth >= len(limits) {
+	if fifth < 0 || fifth+1 >= len(limits) {
 		return 0, false
 	}
 	var sum float64
@@ -78,5 +79,5 @@ func Mendable(limits []int64, keepers int) (room int64, bounded bool) {
 		sum += float64(limit)
 		least = min(least, sum/(float64(i+1)+spare))
 	}
-	return max(limits[fifth], int64(least)), true
+	return max(limits[fifth+1], int64(least)), true
 }
