@@ -166,3 +166,19 @@ func TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown(t
 		t.Error("it would serve the blob")
 	}
 }
+
+// Its tunnel opens in the ninth second, as at round trips of 300 ms.
+func TestANodeThatTurnsToTCPServesNothingThatWasTakenDown(t *testing.T) {
+	known.Issue(t, "it would serve the blob")
+	f := newFleet(6)
+	f.restoreEverywhere(takedowns(0, 1))
+	n, began := f.add(), f.now
+	n.calling = true
+	f.await(t, time.Minute, func(m *node) bool {
+		n.cutOff = f.now-began < 9*time.Second
+		return m.Offline(f.now) || m.Len() == 1
+	})
+	if n.Len() == 0 {
+		t.Error("it would serve the blob")
+	}
+}

@@ -27,6 +27,7 @@
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
 - [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
 - [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
+- [A disk at the store was not unmounted](a-disk-at-the-store-was-not-unmounted.md)
 - [A node wrote beneath a disk that was mounted late, and never used one that came back](a-disk-that-was-mounted-late.md)
 - [A distant lecturer could not withdraw a shared course](a-distant-lecturer-could-not-withdraw.md)
 - [A doubt kept a proposal from being outbid](a-doubt-kept-a-proposal-from-being-outbid.md)
@@ -67,6 +68,7 @@
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
 - [A laptop with only IPv6 asked its campus for bodies by IPv4](a-laptop-with-only-ipv6-borrowed-by-ipv4.md)
+- [A laptop without UDP served a taken-down blob (open)](a-laptop-without-udp-served-a-taken-down-blob.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes (open for separate orders)](a-large-takedown.md)
 - [A late disk that took no copy hid those beneath it](a-late-disk-without-room.md)
@@ -125,7 +127,7 @@
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
 - [A repeated get never said "lost"](a-repeated-get-never-said-lost.md)
 - [A disk that was mounted over another was mishandled](a-replaced-disk-was-called-unmounted.md)
-- [A snapshot that the kernel reported passed for a pause (open for plain accounts beside a battery)](a-reported-snapshot-passed-for-a-pause.md)
+- [A snapshot that the kernel reported passed for a pause (open beside a battery)](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A restart forgot that a volume was missing](a-restart-forgets-a-missing-volume.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
@@ -461,6 +463,7 @@
 - [Version 0.3.0 destroyed the journals of later versions](the-release-destroyed-newer-journals.md)
 - [The ring behind busy uplinks](the-ring-behind-busy-uplinks.md)
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
+- [The service missed a revert in place (open beside a battery)](the-service-missed-a-revert-in-place.md)
 - [The service stopped with its disk, and never came back](the-service-stopped-with-its-disk.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)

@@ -33,13 +33,13 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"mounts": mountUnits,
 }).ParseFS(files, "templates/*"))
 
-// mountUnits names the mounts on which a folder can lie.
-func mountUnits(folder string) string {
+// mountUnits names the mounts on which a data folder or its store can lie.
+func mountUnits(data string) string {
 	var units []string
-	for ; folder != path.Dir(folder); folder = path.Dir(folder) {
+	for folder := data; folder != path.Dir(folder); folder = path.Dir(folder) {
 		units = append(units, unit.UnitNamePathEscape(folder)+".mount")
 	}
-	return strings.Join(units, " ")
+	return strings.Join(append(units, unit.UnitNamePathEscape(path.Join(data, "store"))+".mount"), " ")
 }
 
 // Target is the machine and the user to install for.

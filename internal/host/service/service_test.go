@@ -134,3 +134,16 @@ func TestTheSystemsServiceIsGivenWhatRootHasMadeInItsFolder(t *testing.T) {
 		}
 	}
 }
+
+// The node holds store/ open, so a disk there can only be unmounted after its stop.
+func TestTheSystemsServiceStopsBeforeADiskAtItsStoreIsUnmounted(t *testing.T) {
+	for data, mount := range map[string]string{"": "var-lib-driftwood-store.mount", "/srv/data": "srv-data-store.mount", "/srv/data/": "srv-data-store.mount"} {
+		plan, err := For(Target{System: "linux", UID: "0", Data: data})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !regexp.MustCompile(`(?m)^After=(.* )?` + mount + `( |$)`).MatchString(plan.Files[0].Content) {
+			t.Error("it is not ordered after", mount)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"driftwood/internal/known"
 )
@@ -81,7 +82,11 @@ func TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone(t *testing.T) {
 		"an event device":         {interrupts, timer + " 24:  0  0  IO-APIC  5-edge  ACPI:Ged\n", timer + " 24:  0  1  IO-APIC  5-edge  ACPI:Ged\n"},
 		"a device tree":           {interrupts, timer + " 13:  0  0  GICv3  35 Edge  vmgenid\n", timer + " 13:  1  0  GICv3  35 Edge  vmgenid\n"},
 	} {
-		for lacks, prepare := range map[string]func(kernel){"right": func(k kernel) { k.set(driver, "") }, "driver": kernel.addLog} {
+		for lacks, prepare := range map[string]func(kernel){
+			"right":  func(k kernel) { k.set(driver, "") },
+			"driver": kernel.addLog,
+			"new id": func(k kernel) { k.set(driver, ""); k.addLog() },
+		} {
 			t.Run(name+" with no "+lacks, func(t *testing.T) {
 				k := newKernel(t)
 				prepare(k)
@@ -91,7 +96,11 @@ func TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone(t *testing.T) {
 					t.Error("it has made up the sign", first)
 				}
 				k.set(c.file, c.after)
+				giveUp := time.AfterFunc(time.Minute, func() { w.Close() })
 				heard, err := w.Wait()
+				if !giveUp.Stop() {
+					t.Fatal("it hears nothing")
+				}
 				if next, atStart := k.open(); err != nil || heard == "" || atStart != heard || next.Close() != nil {
 					t.Errorf("it hears %q (%v), and the next process finds %q", heard, err, atStart)
 				}
@@ -106,9 +115,9 @@ func TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone(t *testing.T) {
 
 func TestNoticesAreNoSignWhereTheyMeanSomethingElse(t *testing.T) {
 	for name, prepare := range map[string]func(kernel){
-		"the log tells":  func(k kernel) { k.set(driver, ""); k.addLog() },
-		"a real machine": func(k kernel) { k.set(device, "acpi:PNP0C09:\n") },
-		"a battery":      kernel.addBattery,
+		"a battery beside the log": func(k kernel) { k.set(driver, ""); k.addLog(); k.addBattery() },
+		"a real machine":           func(k kernel) { k.set(device, "acpi:PNP0C09:\n") },
+		"a battery":                kernel.addBattery,
 	} {
 		k := newKernel(t)
 		k.set(events, "  5\n")
@@ -128,4 +137,35 @@ func TestAPlainAccountHearsOfSnapshotsBesideABattery(t *testing.T) {
 		t.Fatal("it gets no sign: ", err)
 	}
 	w.Close()
+}
+
+func TestTheLogIsHeededBesideTheCount(t *testing.T) {
+	k := newKernel(t)
+	k.addLog()
+	k.set(events, "  5\n")
+	report := func() {
+		if err := os.WriteFile(filepath.Join(k.root, "dev/kmsg"), []byte("5,701,5140900,-;random: crng reseeded due to virtual machine fork\n"), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w, before := k.open()
+	report()
+	if sign, err := w.Wait(); err != nil || sign == "" || w.Close() != nil {
+		t.Errorf("it hears %q (%v)", sign, err)
+	}
+	report() // again, as a pipe does not keep what was read
+	if w, after := k.open(); after == before || w.Close() != nil {
+		t.Error("the next process still finds", after)
+	}
+}
+
+func TestARevertThatKeepsTheIdIsHeardBesideABattery(t *testing.T) {
+	known.Issue(t, "it gets no sign")
+	k := newKernel(t)
+	k.addBattery()
+	k.addLog()
+	k.set(events, "  1\n")
+	if w, sign := k.open(); w.Close() != nil || sign == "" {
+		t.Error("it gets no sign")
+	}
 }

@@ -23,7 +23,7 @@ type logWatch struct {
 }
 
 // openLog also returns the latest sign that the log still has.
-func openLog(path string) (Watch, Sign, error) {
+func openLog(path string) (*logWatch, Sign, error) {
 	log, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, "", err

@@ -35,7 +35,10 @@ type noticeWatch struct {
 	closed chan struct{}
 }
 
-func openNotices(root string) (Watch, Sign, error) {
+func openNotices(root string) (*noticeWatch, Sign, error) {
+	if !countsResumptions(root) {
+		return nil, "", errors.ErrUnsupported
+	}
 	sign, err := countNotices(root)
 	if err != nil {
 		return nil, "", err
@@ -81,11 +84,19 @@ func (w *noticeWatch) Wait() (Sign, error) {
 			return "", os.ErrClosed
 		case <-time.After(noticePeriod):
 		}
-		if sign, err := countNotices(w.root); err == nil && sign != w.seen { // or else the next look shows it
-			w.seen = sign
-			return sign, nil
+		if w.hasChanged() {
+			return w.seen, nil
 		}
 	}
+}
+
+func (w *noticeWatch) hasChanged() bool {
+	sign, err := countNotices(w.root)
+	if err != nil || sign == w.seen { // after an error the next look shows it
+		return false
+	}
+	w.seen = sign
+	return true
 }
 
 func (w *noticeWatch) Close() error {

@@ -2,7 +2,12 @@
 // Memory and disks have then gone back together, and only the hypervisor's notice to the kernel tells.
 package snapshot
 
-import "path/filepath"
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+)
 
 // A Sign names one resumption within a boot. It is empty for none.
 type Sign string
@@ -16,16 +21,40 @@ type Watch interface {
 }
 
 // Open watches the kernel whose dev, proc and sys are in root, and also returns the latest sign so far.
-// The log is exact, but takes the driver and a right that most accounts lack. The count of notices takes neither.
+// It heeds both signs where it can. The log tells at once, but takes the driver and a right that most accounts lack,
+// and is silent if the machine keeps its generation id. The count of notices does not suit every machine.
 func Open(root string) (Watch, Sign, error) {
-	if !exists(root, "sys/bus/*/drivers/vmgenid") && countsResumptions(root) {
-		return openNotices(root)
+	log, logged, logErr := openLog(filepath.Join(root, "dev/kmsg"))
+	notices, counted, countErr := openNotices(root)
+	switch {
+	case logErr != nil && countErr != nil:
+		return nil, "", errors.Join(logErr, countErr)
+	case logErr != nil:
+		return notices, counted, nil
+	case countErr != nil:
+		return log, logged, nil
 	}
-	w, sign, err := openLog(filepath.Join(root, "dev/kmsg"))
-	if err != nil && countsResumptions(root) {
-		return openNotices(root)
+	return bothWatch{log, notices}, logged + counted, nil
+}
+
+// A bothWatch waits for the log between its looks at the count.
+type bothWatch struct {
+	*logWatch
+	notices *noticeWatch
+}
+
+func (w bothWatch) Wait() (Sign, error) {
+	for {
+		if err := w.log.SetReadDeadline(time.Now().Add(noticePeriod)); err != nil {
+			return "", err
+		}
+		if sign, err := w.logWatch.Wait(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return sign, err
+		}
+		if w.notices.hasChanged() {
+			return w.notices.seen, nil
+		}
 	}
-	return w, sign, err
 }
 
 func exists(root, pattern string) bool { return len(glob(root, pattern)) > 0 }

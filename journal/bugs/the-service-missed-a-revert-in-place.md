@@ -1,0 +1,16 @@
+# The service missed a revert in place (open beside a battery)
+
+**Found by** an independent test, in Debian 12 under QEMU.
+
+**How it showed.** After `service install`, a node kept its votes through two `loadvm`s of two, which can give false 404s. Under v0.3.0's unit the same program took that for a reboot.
+
+**Cause.** The new unit may read the kernel's log, and a node that could read it went by that alone. Such a revert keeps the generation id, so the kernel logs nothing. The count of the hypervisor's notices does rise.
+
+**Fix.** A node heeds both the log and the count, while it runs and at its start.
+
+**Cost.** The service and root now pay [what a plain account does](a-reported-snapshot-passed-for-a-pause.md): about 2% of a core on a large virtual machine, and a reboot for a live migration or a new device. One resumption can count twice, if its line comes late or has left the log by a later start.
+
+**Tests.** The cases "with no new id" of `TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone`, and `TestTheLogIsHeededBesideTheCount`.
+`TestNoticesAreNoSignWhereTheyMeanSomethingElse` demanded that the count be ignored beside the log, which was the bug. It now demands that only if there is a battery too.
+
+**Still open.** Beside a battery the count is not used, so `TestARevertThatKeepsTheIdIsHeardBesideABattery` is marked.
