@@ -40,6 +40,8 @@ type Config struct {
 	Spent upkeep.Statement
 	// Send must neither keep the datagram nor call the Node.
 	Send func(to netip.AddrPort, datagram []byte)
+	// Pongs is that of orders.Config.
+	Pongs func() int64
 	// NewRand is called once for each layer.
 	NewRand func() *rand.Rand
 	// Outgoing and Incoming, if set, put something between a layer and the link, to watch or to change its messages.
@@ -121,7 +123,7 @@ func (n *Node) Start(now peer.Time, boot storage.Boot) {
 	n.Storage.Inventory.LogStored()
 	n.Orders = orders.New(now, orders.Config{
 		Network: n.config.Authority, Sender: n.sender(mux.Orders), Rand: n.config.NewRand(), Ceiling: n.Mux.Ceiling,
-		Partner: n.Overlay.RandomMember, Calling: n.Link.Calling, Unread: n.Mux.NoteUnread, Founder: boot.Founding == keyindex.Founder,
+		Partner: n.Overlay.RandomMember, Calling: n.Link.Calling, Pongs: n.config.Pongs, Unread: n.Mux.NoteUnread, Founder: boot.Founding == keyindex.Founder,
 		Keep: n.config.Host.KeepOrder, KeepSheet: n.config.Host.KeepSheet, Obey: n.obey,
 	})
 	n.attach(mux.Storage, n.Orders.Guard(n.Storage))

@@ -217,7 +217,7 @@ func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config
 			},
 		},
 		Authority: credential.Network, Host: orderHost{n}, Spent: remembered.Spent,
-		Send: n.loop.outbox.Add, NewRand: newRand, Incoming: n.overhear,
+		Send: n.loop.outbox.Add, Pongs: n.sockets.main.Pongs, NewRand: newRand, Incoming: n.overhear,
 	}
 }
 

@@ -69,6 +69,8 @@ type Config struct {
 	Partner func() (peer.Info, bool)
 	// Calling is link.Link.Calling.
 	Calling func(peer.Time) (waiting, challenged bool)
+	// Pongs, if set, is datagram.Socket.Pongs.
+	Pongs func() int64
 	// Unread, if set, is told the IP bytes of each message that Guard keeps from its layer.
 	Unread func(bytes int)
 	// Founder says that the node starts a new network, so there is nothing that it can have missed.
@@ -128,6 +130,7 @@ type Gossip struct {
 	awakeSince peer.Time
 	calledAt   peer.Time // when it was first seen to have called anybody since then, if hasCalled
 	hasCalled  bool
+	oldPongs   int64     // those from before awakeSince
 	witnessed  []ring.ID // the informed partners that had nothing more, while it was behind
 	settleAt   peer.Time // when to make do with the answers so far
 }
@@ -280,7 +283,7 @@ func (g *Gossip) Tick(now peer.Time) {
 	if g.resume(now); now < g.nextAsk {
 		return
 	}
-	behind, partners := !g.informed && !g.Offline(now) && !(g.briefed && g.lacks()), 1
+	behind, partners := !g.informed && !g.hearsNobody(now) && !(g.briefed && g.lacks()), 1
 	if behind && !g.downloading() && g.mayHurry(now) {
 		partners = witnesses + 1 // one to spare
 	}

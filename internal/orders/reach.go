@@ -70,6 +70,7 @@ func (g *Gossip) wake(now peer.Time) {
 		g.giveUpOn(0)
 	}
 	g.nextPulse, g.awakeSince, g.calledAt, g.hasCalled = now, now, now, false
+	g.oldPongs = g.pongs()
 	g.fallBehind(now)
 }
 
@@ -113,8 +114,19 @@ func (g *Gossip) SeemsAlone(now peer.Time) bool {
 }
 
 // Offline reports that the node has tried for some seconds to catch up, and nobody is in reach. Its own user may
-// then as well read what it has.
+// then as well read what it has. One that gets answers by TCP is still finding its way, for as long as one that is challenged.
 func (g *Gossip) Offline(now peer.Time) bool {
+	return g.hearsNobody(now) && (g.pongs() == g.oldPongs || now-g.awakeSince > staleAfter)
+}
+
+func (g *Gossip) pongs() int64 {
+	if g.config.Pongs == nil {
+		return 0
+	}
+	return g.config.Pongs()
+}
+
+func (g *Gossip) hearsNobody(now peer.Time) bool {
 	patience := g.stretch(offlineAfter)
 	if g.lacks() {
 		patience = staleAfter

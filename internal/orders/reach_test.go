@@ -167,18 +167,41 @@ func TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown(t
 	}
 }
 
-// Its tunnel opens in the ninth second, as at round trips of 300 ms.
-func TestANodeThatTurnsToTCPServesNothingThatWasTakenDown(t *testing.T) {
-	known.Issue(t, "it would serve the blob")
+// turnsToTCP adds a node that gets pongs from its fourth second, and whose messages pass after a while. It reports whether it would serve a blob that is down.
+func turnsToTCP(t *testing.T, after time.Duration) bool {
 	f := newFleet(6)
 	f.restoreEverywhere(takedowns(0, 1))
 	n, began := f.add(), f.now
+	partner := n.config.Partner
 	n.calling = true
-	f.await(t, time.Minute, func(m *node) bool {
-		n.cutOff = f.now-began < 9*time.Second
-		return m.Offline(f.now) || m.Len() == 1
-	})
-	if n.Len() == 0 {
+	n.config.Pongs = func() int64 { return int64((f.now - began) / (4 * time.Second)) }
+	n.config.Partner = func() (peer.Info, bool) { p, ok := partner(); return p, ok && f.now-began > after }
+	for _, other := range f.nodes[:6] { // nobody calls a laptop
+		partner := other.config.Partner
+		other.config.Partner = func() (peer.Info, bool) { p, ok := partner(); return p, ok && p.ID != 6 }
+	}
+	f.await(t, time.Minute, func(m *node) bool { return m.Offline(f.now) || m.Len() == 1 })
+	return n.Len() == 0
+}
+
+func TestANodeThatTurnsToTCPServesNothingThatWasTakenDown(t *testing.T) {
+	if turnsToTCP(t, 14*time.Second) {
 		t.Error("it would serve the blob")
 	}
+}
+
+func TestANodeWhoseTunnelsNeverOpenServesNothingThatWasTakenDown(t *testing.T) {
+	known.Issue(t, "it would serve the blob")
+	if turnsToTCP(t, time.Hour) {
+		t.Error("it would serve the blob")
+	}
+}
+
+func TestPongsFromBeforeASleepDoNotHoldAnOfflineNodesUserBack(t *testing.T) {
+	f := newFleet(6)
+	n := f.nodes[0]
+	n.asleep, n.delay, n.config.Pongs = true, time.Hour, func() int64 { return 9 }
+	f.run(20 * time.Second)
+	n.asleep = false
+	f.await(t, reachTime+2*pulse, func(m *node) bool { return m != n || m.Offline(f.now) })
 }

@@ -1,15 +1,23 @@
-# A laptop without UDP served a taken-down blob (open)
+# A laptop without UDP served a taken-down blob (open on slow links)
 
 **Found by** an independent test on real processes.
 
 **How it showed.** A laptop started on a network that passes only TCP, and served its user a file that was taken down while it was off. At round trips of 200 to 600 ms that lasted from the seventh second until the eighth to fourteenth. At 1.2 s it did not end.
 
-**Causes.** A node tries UDP alone for three seconds, and then pings a tunnel nine times before it uses it. The orders know nothing of that, and take six seconds without a message for no network.
+**Causes.** A node tries UDP alone for three seconds, and then pings a tunnel nine times before it uses it. The orders knew nothing of that, and took six seconds without a message for no network.
 And the nine pings must fit into eight seconds, so at round trips of over 0.7 s no tunnel ever opens.
 
-**What was tried.** A node was not offline in its first 30 s if a tunnel had returned a ping since it started or woke, and the eight seconds ran from the last such ping. That held in 14 starts of 14 on real processes, up to 1.2 s. It came too late for the release.
+**Fix.** A node does not serve its user as offline in its first 30 s if a tunnel has returned a ping since it started or woke. An accepted connection does not count, as a captive portal gives one too. On real processes that holds from 20 to 600 ms.
+A pong does not count as a challenge, since after a power cut that would keep labs from settling for 30 s.
 
-**Test.** `TestANodeThatTurnsToTCPServesNothingThatWasTakenDown` is marked.
+**Cost.** A user whose node gets pongs but no session has 503s for 30 s, in place of six.
+
+**Tests.** `TestANodeThatTurnsToTCPServesNothingThatWasTakenDown` and `TestPongsFromBeforeASleepDoNotHoldAnOfflineNodesUserBack`.
+
+## Still open
+
+At 1.2 s the file is served from the thirtieth second, as no tunnel opens. Above about 1.4 s even the first pong should come too late. `TestANodeWhoseTunnelsNeverOpenServesNothingThatWasTakenDown` is marked.
+With the eight seconds running from the last pong (`trial.Reset(trialTime)` in `dial`), two starts of two held at 1.2 s. That changes what nodes send, and came too late for the release.
 
 The same test saw two more cases, which were not traced. A laptop that woke with a changed NAT mapping served the file for four to seven seconds, at round trips of 2.8 s and more.
 Eight laptops of one LAN that started together served it for up to four seconds, in four starts of ten, with the labs 2.4 to 4.4 s away.

@@ -82,6 +82,7 @@ type tunnels struct {
 	began      time.Time
 	silentFrom atomic.Int64 // the first send since UDP was last heard, after began, or zero
 	open       atomic.Int64 // len(dialled) + len(accepted), for a look without the lock
+	pongs      atomic.Int64
 	called     called
 	island     island
 
@@ -110,6 +111,9 @@ func (s *Socket) KeepToUDP() {
 	defer s.tunnels.mu.Unlock()
 	s.tunnels.keepsToUDP = true
 }
+
+// Pongs counts the pings that tunnels have returned. Each shows that a node is in reach by TCP, long before a datagram goes that way.
+func (s *Socket) Pongs() int64 { return s.tunnels.pongs.Load() }
 
 func (ts *tunnels) start(deliver func(from netip.AddrPort, datagram []byte)) {
 	ts.mu.Lock()
@@ -285,6 +289,7 @@ func (ts *tunnels) notePong(t *tunnel) {
 	defer ts.mu.Unlock()
 	t.isPinging, t.pongedAt = false, time.Now()
 	t.pongs++
+	ts.pongs.Add(1)
 	ts.goOn(t)
 }
 

@@ -101,6 +101,9 @@ func TestDatagramsGoByTCPOnlyWhileNoUDPPasses(t *testing.T) {
 	member, memberLog := withTunnels(t)
 	front := firewall(t, member, &open)
 	tunnelled := sendUntil(t, guest, front, memberLog, func(heard) bool { return true })
+	if guest.Pongs() <= trialPings {
+		t.Error("it counts only", guest.Pongs(), "pongs")
+	}
 	member.Send(tunnelled.from, []byte("welcome"))
 	if got := sendUntil(t, guest, front, guestLog, func(heard) bool { return true }); got.from != front || got.body != "welcome" {
 		t.Errorf("the answer is %+v", got)
