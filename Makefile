@@ -18,7 +18,7 @@ build: ## the program, as ./driftwood
 PURE := ^driftwood/internal/(admission|blob|core|link|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity|scenario|rehearsal))(/|$$)
 
 # These repeat on many seeds what other tests do on one, or build a program for each bug that they plant.
-SWEEPS := InTimeOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
+SWEEPS := InTimeOnEverySeed|TwoCampusesOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
 
 # By default the race detector unmaps its shadow of every large buffer, and faults it in again.
 # Where page faults are slow, as in a virtual machine, that stalls every test in the process.
