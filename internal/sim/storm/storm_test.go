@@ -2,9 +2,12 @@ package storm
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"runtime"
 	"testing"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -55,5 +58,19 @@ func TestASeedReplaysExactly(t *testing.T) {
 	Run(4, events, &again)
 	if first.Len() == 0 || !bytes.Equal(first.Bytes(), again.Bytes()) {
 		t.Errorf("the stories differ: %d bytes, and then %d", first.Len(), again.Len())
+	}
+}
+
+// A change of protocol deals these seeds anew. Replace one that no longer fails with another from `make soak`, unless its cause was mended.
+func TestStormsThatAreNotTracedKeepEveryPromise(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	for seed, symptom := range map[uint64]string{90000155: "no needless operator", 92000025: "traffic dies down", 92000349: "one answer, in time"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			known.Issue(t, symptom)
+			for _, failure := range Sweep(seed, 1, 1, io.Discard).Failures {
+				t.Error(failure.Broken)
+			}
+		})
 	}
 }
