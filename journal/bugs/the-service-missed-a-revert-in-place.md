@@ -8,7 +8,10 @@
 
 **Fix.** A node heeds both the log and the count, while it runs and at its start.
 
-**Cost.** The service and root now pay [what a plain account does](a-reported-snapshot-passed-for-a-pause.md): about 2% of a core on a large virtual machine, and a reboot for a live migration or a new device. One resumption can count twice, if its line comes late or has left the log by a later start.
+**Cost.** The service and root now pay [what a plain account does](a-reported-snapshot-passed-for-a-pause.md): a reboot for a live migration or a new device. One resumption can count twice, if its line comes late or has left the log by a later start.
+
+At twenty looks a second an idle lab took 14 ms of processor time a second, where it had taken 1.4. We blamed `/proc/interrupts`, but with each interrupt's own counter it was still 10: most of it is the waking.
+So beside the log a node looks twice a second, which took 3.2 against 2.5 (one run each, on a loaded machine). Such a revert can therefore go unseen for half a second. This last form was not tried under QEMU.
 
 **Tests.** The cases "with no new id" of `TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone`, and `TestTheLogIsHeededBesideTheCount`.
 `TestNoticesAreNoSignWhereTheyMeanSomethingElse` demanded that the count be ignored beside the log, which was the bug. It now demands that only if there is a battery too.

@@ -77,10 +77,10 @@ func (k kernel) open() (Watch, Sign) {
 }
 
 func TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone(t *testing.T) {
-	for name, c := range map[string]struct{ file, before, after string }{
-		"a general-purpose event": {events, "       0\n", "       1\n"},
-		"an event device":         {interrupts, timer + " 24:  0  0  IO-APIC  5-edge  ACPI:Ged\n", timer + " 24:  0  1  IO-APIC  5-edge  ACPI:Ged\n"},
-		"a device tree":           {interrupts, timer + " 13:  0  0  GICv3  35 Edge  vmgenid\n", timer + " 13:  1  0  GICv3  35 Edge  vmgenid\n"},
+	for name, c := range map[string]struct{ line, file, before, after string }{
+		"a general-purpose event": {"", events, "       0\n", "       1\n"},
+		"an event device":         {" 24:  0  0  IO-APIC  5-edge  ACPI:Ged\n", "sys/kernel/irq/24/per_cpu_count", "0,0\n", "0,1\n"},
+		"a device tree":           {" 13:  0  0  GICv3  35 Edge  vmgenid\n", "sys/kernel/irq/13/per_cpu_count", "0,0\n", "1,0\n"},
 	} {
 		for lacks, prepare := range map[string]func(kernel){
 			"right":  func(k kernel) { k.set(driver, "") },
@@ -90,6 +90,7 @@ func TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone(t *testing.T) {
 			t.Run(name+" with no "+lacks, func(t *testing.T) {
 				k := newKernel(t)
 				prepare(k)
+				k.set(interrupts, timer+c.line)
 				k.set(c.file, c.before)
 				w, first := k.open()
 				if first != "" {

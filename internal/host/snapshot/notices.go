@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -30,51 +29,60 @@ func countsResumptions(root string) bool {
 }
 
 type noticeWatch struct {
-	root   string
-	seen   Sign
-	closed chan struct{}
+	counters []string
+	seen     Sign
+	closed   chan struct{}
 }
 
 func openNotices(root string) (*noticeWatch, Sign, error) {
 	if !countsResumptions(root) {
 		return nil, "", errors.ErrUnsupported
 	}
-	sign, err := countNotices(root)
+	counters, err := findCounters(root)
 	if err != nil {
 		return nil, "", err
 	}
-	return &noticeWatch{root, sign, make(chan struct{})}, sign, nil
+	sign, err := countNotices(counters)
+	if err != nil {
+		return nil, "", err
+	}
+	return &noticeWatch{counters, sign, make(chan struct{})}, sign, nil
 }
 
-// countNotices adds up ACPI's general-purpose events, and the interrupts that other machines have in their place.
-func countNotices(root string) (Sign, error) {
-	events, err := os.ReadFile(filepath.Join(root, "sys/firmware/acpi/interrupts/gpe_all"))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	interrupts, err := os.ReadFile(filepath.Join(root, "proc/interrupts"))
-	sum := addUp(strings.Fields(string(events)))
-	for line := range strings.Lines(string(interrupts)) {
+// findCounters names the files that count ACPI's general-purpose events, and the interrupts that other machines have in their place.
+// The table of all interrupts is too dear to read at every look.
+func findCounters(root string) ([]string, error) {
+	counters := glob(root, "sys/firmware/acpi/interrupts/gpe_all")
+	table, err := os.ReadFile(filepath.Join(root, "proc/interrupts"))
+	for line := range strings.Lines(string(table)) {
 		if strings.Contains(line, "ACPI:Ged") || strings.Contains(line, "vmgenid") {
-			sum += addUp(strings.Fields(line)[1:]) // the interrupt's number, a count for each processor, and names
+			number, _, _ := strings.Cut(strings.TrimSpace(line), ":")
+			counters = append(counters, filepath.Join(root, "sys/kernel/irq", number, "per_cpu_count"))
 		}
 	}
-	if err != nil || sum == 0 {
-		return "", err
+	return counters, err
+}
+
+// countNotices adds up the counters, each of which is a list of numbers with commas between them.
+func countNotices(counters []string) (Sign, error) {
+	sum := 0
+	for _, path := range counters {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return "", err
+		}
+		for field := range strings.SplitSeq(string(text), ",") {
+			count, err := strconv.Atoi(strings.TrimSpace(field))
+			if err != nil {
+				return "", err
+			}
+			sum += count
+		}
+	}
+	if sum == 0 {
+		return "", nil
 	}
 	return Sign("notice " + strconv.Itoa(sum)), nil
-}
-
-// addUp sums the numbers that come before the first word.
-func addUp(fields []string) (sum int) {
-	for _, field := range fields {
-		count, err := strconv.Atoi(field)
-		if err != nil {
-			break
-		}
-		sum += count
-	}
-	return sum
 }
 
 func (w *noticeWatch) Wait() (Sign, error) {
@@ -91,7 +99,7 @@ func (w *noticeWatch) Wait() (Sign, error) {
 }
 
 func (w *noticeWatch) hasChanged() bool {
-	sign, err := countNotices(w.root)
+	sign, err := countNotices(w.counters)
 	if err != nil || sign == w.seen { // after an error the next look shows it
 		return false
 	}

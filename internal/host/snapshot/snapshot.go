@@ -37,6 +37,10 @@ func Open(root string) (Watch, Sign, error) {
 	return bothWatch{log, notices}, logged + counted, nil
 }
 
+// revertPeriod is how long a revert that keeps the generation id can go unseen beside the log.
+// At noticePeriod every lab on a virtual machine would spend 1% of a core on waking up.
+const revertPeriod = 500 * time.Millisecond
+
 // A bothWatch waits for the log between its looks at the count.
 type bothWatch struct {
 	*logWatch
@@ -45,7 +49,7 @@ type bothWatch struct {
 
 func (w bothWatch) Wait() (Sign, error) {
 	for {
-		if err := w.log.SetReadDeadline(time.Now().Add(noticePeriod)); err != nil {
+		if err := w.log.SetReadDeadline(time.Now().Add(revertPeriod)); err != nil {
 			return "", err
 		}
 		if sign, err := w.logWatch.Wait(); !errors.Is(err, os.ErrDeadlineExceeded) {
