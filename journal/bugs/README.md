@@ -388,6 +388,7 @@
 - [`publish` missed a change made while it waited for the network](publish-missed-a-change-while-it-waited.md)
 - [`publish` sent the copies that `fetch` had kept](publish-sent-the-copies-that-fetch-kept.md)
 - [A put was acknowledged with a holder that had long been dead](put-counts-dead-holders.md)
+- [Quick power cuts need a vouch (open)](quick-power-cuts-need-a-vouch.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
 - [rclone went back an edition in a gap](rclone-goes-back-in-a-gap.md)
 - [rclone joined two editions of a file](rclone-joins-two-editions.md)
