@@ -10,7 +10,7 @@
 - [Some gets of a burst on a slow link were refused](a-burst-on-a-slow-link-is-refused.md)
 - [A whole campus began its roster with its one keeper](a-campus-began-with-its-one-keeper.md)
 - [A campus that is restored to when it was alone takes puts that the others deny](a-campus-restored-to-when-it-was-alone.md)
-- [One campus's firewall made guests of the others' labs](a-campus-whose-probes-cannot-get-out.md)
+- [One campus's firewall made guests of the others' labs (open where one campus is not upgraded)](a-campus-whose-probes-cannot-get-out.md)
 - [Thirty downloads of one zip deadlocked the node](a-class-downloading-a-zip-broke-it.md)
 - [A class left a sound lab](a-class-leaves-a-sound-lab.md)
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)

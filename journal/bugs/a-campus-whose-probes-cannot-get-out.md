@@ -1,4 +1,4 @@
-# One campus's firewall made guests of the others' labs
+# One campus's firewall made guests of the others' labs (open where one campus is not upgraded)
 
 **Found by** an independent test of the clients' networks, on real processes. Our own fixes for [border firewalls](a-probe-from-within-the-border.md) and [visitors](visitors-probe-from-within-a-border.md) caused it.
 

@@ -30,3 +30,8 @@ So the put went by the list from before the wave, which is allowed. The test is 
 90000152 and 90000155 both replay at a06823ff, and neither is mended.
 In the first, a rebooted lab is on the list of 22 keepers, but two configurations of 22 lack it and have a destroyed machine, so `/readyz?voting` waits. By our reading, `outgrown` takes that swap for drift, which may wait 90 s, and the judge allows 75.
 In the second, the drill's vouch is refused for a machine that runs on a copy of the founder's folder. The drill's operator does not write it off as the manual says, and the judge still demands service. So it may be the judge.
+
+## At b3578a1a
+
+Of some 520 fresh storms three failed, and none is traced. In 92000025 a node still took 5,004 B/s at the end. In 92000349 a put among four laptops had no answer after 11 s. In 92000523 partitions stayed in doubt.
+`TestStormsThatAreNotTracedKeepEveryPromise` replays the first two and 90000155, and is marked.

@@ -50,6 +50,7 @@
 - [Storms and sweeps, with a bounded wait for room](storms-with-a-bounded-wait.md)
 - [What became of each simulated test under the rule for reboots](tests-under-the-rule-for-reboots.md)
 - [The check of v0.3.0](the-check-of-v0.3.0.md)
+- [The check of v0.3.1, and what its fixes cost](the-check-of-v0.3.1.md)
 - [The cost of each call](the-cost-of-each-call.md)
 - [The last independent check](the-last-independent-check.md)
 - [The page on 10 files and on 100,000](the-page.md)
