@@ -9,6 +9,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/disk/store"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/link"
 	"driftwood/internal/mux"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
@@ -114,10 +115,10 @@ func (n *Node) shunned(now peer.Time) (trouble, bool) {
 	if n.core.Revoked {
 		return trouble{"revoked", "the authority has revoked this node: ask the network's operator for a new credential"}, true
 	}
-	link := n.core.Link.Stats()
-	// Those that are refused together still hear each other.
-	isApart := n.isLost(now) || now-n.heard > shunnedAfter || len(n.core.Storage.Missing()) > len(n.core.Overlay.Keepers().List)
-	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", link.Refusal)}, link.Refusals > 0 && isApart
+	stats := n.core.Link.Stats()
+	// Those that are revoked together still hear each other. Any other refusal may be a stranger's, at a dead keeper's address.
+	isOutcast := stats.Refusal == link.Revoked && len(n.core.Storage.Missing()) > len(n.core.Overlay.Keepers().List)
+	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", stats.Refusal)}, stats.Refusals > 0 && (n.isLost(now) || now-n.heard > shunnedAfter || isOutcast)
 }
 
 // troubles runs inside loop.enter.
