@@ -24,7 +24,7 @@ const (
 const script = `{"name": "story", "seed": 1,
 	"fleet": {"nodes": 4, "campuses": 2, "survey_s": 1}, "blobs": {"small_bytes": 100, "large_bytes": 1000},
 	"phases": [
-		{"name": "fill", "seconds": 10, "load": {"puts_per_node_s": 0.05}, "expect": {"puts_acked_percent": 99}},
+		{"name": "fill", "seconds": 10, "load": {"puts_per_node_s": 0.05}, "expect": {"puts_acked_percent": 55}},
 		{"name": "load", "seconds": 100, "events": [{"at_s": 1, "do": "pause", "count": 1, "for_s": 1}],
 		 "expect": {"gets_in_time_percent": 99, "absent_not_found_percent": 99, "lookups_right_percent": 99,
 		            "mean_hops": 3, "ring_within_rounds": 40, "maintenance_bytes_s": 5000}},
@@ -106,8 +106,10 @@ func soundStory(t *testing.T) *story {
 	for i := range 200 {
 		y.add(i%2, record.Entry{Kind: record.Get, At: 20 * s, Wait: time.Duration(i+1) * 10 * ms, N: 2})
 	}
-	y.add(0, record.Entry{Kind: record.Get, At: 20 * s, Blob: -5, Outcome: record.NotFound},
-		record.Entry{Kind: record.Lookup, At: 30 * s, Blob: -7, N: 3, IDs: [3]record.ID{ids[y.owner(-7)]}})
+	for range 100 { // the fewest that show 99%
+		y.add(0, record.Entry{Kind: record.Get, At: 20 * s, Blob: -5, Outcome: record.NotFound},
+			record.Entry{Kind: record.Lookup, At: 30 * s, Blob: -7, N: 3, IDs: [3]record.ID{ids[y.owner(-7)]}})
+	}
 	y.add(0, record.Entry{Kind: record.Finished, At: 120 * s})
 	y.add(1, record.Entry{Kind: record.Finished, At: 120 * s})
 	return y
@@ -183,7 +185,9 @@ func (y *story) crosses(times float64) {
 
 func (y *story) firstReadsTake(wait time.Duration) {
 	y.header.Scenario.Phases[1].Expect.FirstReadsP99 = 250
-	y.gets(record.Entry{At: 20 * s, Wait: wait, Flags: record.First})
+	for range 20 {
+		y.gets(record.Entry{At: 20 * s, Wait: wait, Flags: record.First})
+	}
 }
 
 // Each case spoils the story in one way, and names exactly what must be found broken.
@@ -250,9 +254,19 @@ var cases = []struct {
 		y.add(0, record.Entry{Kind: record.Put, Outcome: record.RetryLater})
 	}, PutsTaken + " (fill)"},
 	{"doubt about absent keys", func(y *story) { y.gets(record.Entry{At: 20 * s, Blob: -1, Outcome: record.RetryLater}) }, AbsentNotFound + " (load)"},
-	{"an owner passed over", func(y *story) { y.first(0, record.Lookup).IDs[0] = ids[(y.owner(-7)+1)%4] }, RightOwners + " (load)"},
+	{"an owner passed over", func(y *story) {
+		passedOver := *y.first(0, record.Lookup)
+		passedOver.IDs[0] = ids[(y.owner(-7)+1)%4]
+		y.add(0, passedOver, passedOver)
+	}, RightOwners + " (load)"},
 	{"many hops", func(y *story) { y.first(0, record.Lookup).N = 4 }, FewHops + " (load)"},
 	{"nothing to measure", func(y *story) { y.drop(0, record.Lookup) }, RightOwners + " (load), " + FewHops + " (load)"},
+	{"every lookup right, of too few", func(y *story) { y.first(0, record.Lookup).At = 5 * s }, RightOwners + " (load)"},
+	{"every get in reach in time, but most out of reach", func(y *story) {
+		for range 130 {
+			y.missesWithCopyAt(3, 11*s)
+		}
+	}, GetsInReach + " (load)"},
 	{"one busy node", func(y *story) { y.first(1, record.Upkeep).N = 501_000 }, Maintenance + " (load)"},
 	{"one busy minute in a phase that is quiet on the whole", func(y *story) {
 		y.drop(1, record.Upkeep)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"driftwood/internal/lab/record"
@@ -125,33 +126,47 @@ func (j *judge) promise(name string) *Verdict {
 	return v
 }
 
+// casesFor returns the fewest cases that can show a share: so many that the share allows one of them to fail.
+// "All" is shown by a hundred.
+func casesFor(percent float64) int64 {
+	if percent >= 100 {
+		return 100
+	}
+	return int64(math.Round(100 / (100 - percent)))
+}
+
 // limits holds a phase's figures to what it expects.
 func (j *judge) limits(phase int) {
 	want, f := j.Phases[phase].Expect, j.report.Phases[phase]
-	hold := func(promise string, limit float64, holds bool, evidence string) {
+	hold := func(promise string, limit float64, holds bool, cases, needed int64, evidence string) {
 		if limit == 0 {
 			return
 		}
 		v := j.promise(promise + " (" + f.Name + ")")
-		if v.Evidence = evidence; !holds {
+		switch v.Evidence = evidence; {
+		case cases < needed:
+			v.fail("too few cases for a verdict: the limit of %v needs %d", limit, needed)
+		case !holds:
 			v.fail("the limit is %v", limit)
 		}
 	}
-	atLeast := func(promise string, percent float64, s Share) {
-		hold(promise, percent, s.Percent() >= percent, fmt.Sprintf("%.3f%% of %d", s.Percent(), s.Of))
+	atLeast := func(promise string, percent float64, s Share, needed int64) {
+		hold(promise, percent, s.Percent() >= percent, s.Of, max(needed, casesFor(percent)), fmt.Sprintf("%.3f%% of %d", s.Percent(), s.Of))
 	}
 	atMost := func(promise string, limit, got float64, m Mean, unmeasured int64) {
-		hold(promise, limit, m.Count > 0 && unmeasured == 0 && got <= limit, fmt.Sprintf("mean %.2f, at most %.0f, of %d", m.Mean, m.Max, m.Count))
+		hold(promise, limit, unmeasured == 0 && got <= limit, m.Count, 1, fmt.Sprintf("mean %.2f, at most %.0f, of %d", m.Mean, m.Max, m.Count))
 	}
-	atLeast(GetsInTime, want.GetsInTime, f.Gets.Within(record.Deadline))
-	atLeast(GetsInReach, want.GetsInReach, f.InReach())
-	atLeast(PutsTaken, want.PutsAcked, f.Puts.Succeeded())
-	atLeast(AbsentNotFound, want.AbsentNotFound, f.Absent)
-	atLeast(RightOwners, want.LookupsRight, f.Lookups)
+	gets := f.Gets.Within(record.Deadline)
+	atLeast(GetsInTime, want.GetsInTime, gets, 0)
+	// A fleet whose holders never get ready has few gets in reach, and may not pass by those alone.
+	atLeast(GetsInReach, want.GetsInReach, f.InReach(), gets.Of/4)
+	atLeast(PutsTaken, want.PutsAcked, f.Puts.Succeeded(), 0)
+	atLeast(AbsentNotFound, want.AbsentNotFound, f.Absent, 0)
+	atLeast(RightOwners, want.LookupsRight, f.Lookups, 0)
 	atMost(FewHops, want.MeanHops, f.LookupHops.Mean, f.LookupHops, 0)
 	atMost(Maintenance, want.Maintenance, f.Maintenance.Max, f.Maintenance, f.Unmetered)
 	p99 := f.FirstReads.Quantile(0.99).Seconds() * 1000
-	hold(QuickFirstReads, want.FirstReadsP99, p99 > 0 && p99 <= want.FirstReadsP99, f.FirstReads.String()+" ms")
-	hold(FewCrossings, want.Crossings, f.Crossings() > 0 && f.Crossings() <= want.Crossings, fmt.Sprintf("%.3f, of %d MB", f.Crossings(), f.OpenedBytes/1e6))
+	hold(QuickFirstReads, want.FirstReadsP99, p99 <= want.FirstReadsP99, f.FirstReads.Succeeded().Of, casesFor(99), f.FirstReads.String()+" ms")
+	hold(FewCrossings, want.Crossings, f.Crossings() <= want.Crossings, min(f.OpenedBytes, f.CrossedBytes), 1, fmt.Sprintf("%.3f, of %d MB", f.Crossings(), f.OpenedBytes/1e6))
 	atMost(AmpleHosts, want.HostCPU, f.CPU.Mean, f.CPU, 0)
 }

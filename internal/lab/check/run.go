@@ -2,8 +2,8 @@
 // docs/promises.md. It was written from the documents alone and imports none of
 // the code that it judges.
 //
-// Where the record cannot tell, the system gets no credit: a limit with nothing
-// to measure fails, and so does a run with a host or a fault missing.
+// Where the record cannot tell, the system gets no credit: a limit with too
+// little to measure fails, and so does a run with a host or a fault missing.
 package check
 
 import (

@@ -186,8 +186,9 @@ func (f *Fleet) note(kind record.Kind, n *Node) {
 }
 
 // Found makes n, which has yet to start, the network's first node. An authority allows that once.
+// On many hosts its folder is a copy, and whoever hands that to the lab says that it has founded nothing.
 func (f *Fleet) Found(ctx context.Context, n *Node) error {
-	return f.authority(ctx, "found", "--data", f.path(n, "data"))
+	return f.authority(ctx, "found", "--not-restored", "--data", f.path(n, "data"))
 }
 
 func (f *Fleet) authority(ctx context.Context, command string, flags ...string) error {
