@@ -1,4 +1,4 @@
-# A snapshot that the kernel reported passed for a pause (open beside a battery)
+# A snapshot that the kernel reported passed for a pause
 
 **Found** by comparing the code with its design. A virtual machine that is resumed from a snapshot has forgotten its later votes, and went on voting.
 
@@ -19,6 +19,8 @@ A pause, the taking of a snapshot and later restarts cost no vote (measured, one
 **Cost.** Such a node wakes twenty times a second. An independent test measured idle labs of a plain account, on a real virtual machine with 32 processors: 17 to 20 ticks in ten seconds, against 2 to 3 before (six nodes each). That is about 2% of a core, probably for reading `/proc/interrupts`. A live migration or a device that is plugged in raises the same count, and is a reboot too.
 
 **Limits.** The node may answer in the instant before it has read the line, or for 50 ms before it has read the count. The system's service has `CAP_SYSLOG` and the device, and so can read all of the kernel's log, but not clear it. It [heeds both signs](the-service-missed-a-revert-in-place.md).
-A virtual battery can raise the count at every change of its charge, and a node would then keep rebooting. So the count is not used beside one, and `TestAPlainAccountHearsOfSnapshotsBesideABattery` is marked. We had no such machine to try.
 
-**Tests.** `TestASnapshotThatTheKernelReportsIsAReboot`, `TestAPlainAccountHearsOfSnapshots`, `TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone` and `TestNoticesAreNoSignWhereTheyMeanSomethingElse`.
+**Beside a battery** v0.3.1 ignored the count, since a virtual battery can raise it at every change of its charge. That risked a false 404 to avoid reboots that nobody had seen, so the exception is gone.
+A keeper in a laptop's virtual machine may now lose its votes at each such notice, and several on one laptop may need a standing vouch. This was tested on stand-ins for the kernel's files only: we had no such machine.
+
+**Tests.** `TestASnapshotThatTheKernelReportsIsAReboot`, `TestAPlainAccountHearsOfSnapshots`, `TestAPlainAccountHearsOfSnapshotsBesideABattery`, `TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone` and `TestNoticesAreNoSignWhereTheyMeanSomethingElse`.

@@ -1,4 +1,4 @@
-# The service missed a revert in place (open beside a battery)
+# The service missed a revert in place
 
 **Found by** an independent test, in Debian 12 under QEMU.
 
@@ -14,6 +14,6 @@ At twenty looks a second an idle lab took 14 ms of processor time a second, wher
 So beside the log a node looks twice a second, which took 3.2 against 2.5 (one run each, on a loaded machine). Such a revert can therefore go unseen for half a second. This last form was not tried under QEMU.
 
 **Tests.** The cases "with no new id" of `TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone`, and `TestTheLogIsHeededBesideTheCount`.
-`TestNoticesAreNoSignWhereTheyMeanSomethingElse` demanded that the count be ignored beside the log, which was the bug. It now demands that only if there is a battery too.
+`TestNoticesAreNoSignWhereTheyMeanSomethingElse` demanded that the count be ignored beside the log, which was the bug.
 
-**Still open.** Beside a battery the count is not used, so `TestARevertThatKeepsTheIdIsHeardBesideABattery` is marked.
+In v0.3.1 the count was still ignored beside a battery. It no longer is: `TestARevertThatKeepsTheIdIsHeardBesideABattery`.

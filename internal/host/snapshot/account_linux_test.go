@@ -7,12 +7,10 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"driftwood/internal/known"
 )
 
 func TestAPlainAccountHearsOfSnapshots(t *testing.T) {
-	if restricts, _ := os.ReadFile("/proc/sys/kernel/dmesg_restrict"); os.Geteuid() != 0 || string(restricts) != "1\n" || !exists("/", "sys/bus/*/drivers/vmgenid/*:*") {
+	if restricts, _ := os.ReadFile("/proc/sys/kernel/dmesg_restrict"); os.Geteuid() != 0 || string(restricts) != "1\n" || len(glob("/", "sys/bus/*/drivers/vmgenid/*:*")) == 0 {
 		t.Skip("needs root, a kernel that keeps its log from other accounts, and a hypervisor that tells of snapshots")
 	}
 	const nobody = 65534
@@ -116,9 +114,8 @@ func TestTheHypervisorsNoticeIsASignWhereTheLogGivesNone(t *testing.T) {
 
 func TestNoticesAreNoSignWhereTheyMeanSomethingElse(t *testing.T) {
 	for name, prepare := range map[string]func(kernel){
-		"a battery beside the log": func(k kernel) { k.set(driver, ""); k.addLog(); k.addBattery() },
-		"a real machine":           func(k kernel) { k.set(device, "acpi:PNP0C09:\n") },
-		"a battery":                kernel.addBattery,
+		"a real machine":       func(k kernel) { k.set(device, "acpi:PNP0C09:\n") },
+		"a real one's battery": func(k kernel) { k.set(device, "acpi:PNP0C09:\n"); k.addBattery() },
 	} {
 		k := newKernel(t)
 		k.set(events, "  5\n")
@@ -130,7 +127,6 @@ func TestNoticesAreNoSignWhereTheyMeanSomethingElse(t *testing.T) {
 }
 
 func TestAPlainAccountHearsOfSnapshotsBesideABattery(t *testing.T) {
-	known.Issue(t, "it gets no sign")
 	k := newKernel(t)
 	k.addBattery()
 	w, _, err := Open(k.root)
@@ -161,7 +157,6 @@ func TestTheLogIsHeededBesideTheCount(t *testing.T) {
 }
 
 func TestARevertThatKeepsTheIdIsHeardBesideABattery(t *testing.T) {
-	known.Issue(t, "it gets no sign")
 	k := newKernel(t)
 	k.addBattery()
 	k.addLog()

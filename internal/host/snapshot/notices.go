@@ -12,7 +12,7 @@ import (
 )
 
 // The hypervisor tells of a resumption by an interrupt, and any account may read how many there were. It sends the same
-// for a live migration or a device that is plugged in. Those pass for resumptions too, which is the safe side.
+// for a live migration, a device that is plugged in, or a virtual battery. Those pass for resumptions too, which is the safe side.
 
 // noticePeriod is how long a resumption can go unseen. The kernel wakes nobody when a count changes.
 const noticePeriod = 50 * time.Millisecond
@@ -20,9 +20,9 @@ const noticePeriod = 50 * time.Millisecond
 // generationDevice matches the names that ACPI and device trees give to the sender of such notices.
 var generationDevice = regexp.MustCompile(`(?i)vm_gen_counter|vmgenctr|vmgenid`)
 
-// countsResumptions reports whether resumptions are among the machine's notices, and not drowned by those of a battery.
+// countsResumptions reports whether resumptions are among the machine's notices.
 func countsResumptions(root string) bool {
-	return !exists(root, "sys/class/power_supply/BAT*") && slices.ContainsFunc(glob(root, "sys/bus/*/devices/*/modalias"), func(path string) bool {
+	return slices.ContainsFunc(glob(root, "sys/bus/*/devices/*/modalias"), func(path string) bool {
 		names, _ := os.ReadFile(path) // not every device has any
 		return generationDevice.Match(names)
 	})

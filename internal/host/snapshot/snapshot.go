@@ -61,8 +61,6 @@ func (w bothWatch) Wait() (Sign, error) {
 	}
 }
 
-func exists(root, pattern string) bool { return len(glob(root, pattern)) > 0 }
-
 func glob(root, pattern string) []string {
 	paths, _ := filepath.Glob(filepath.Join(root, pattern)) // which fails only for a malformed pattern
 	return paths
