@@ -1,4 +1,4 @@
-# Three silent labs of nine stopped all publishing (partly open)
+# Three silent labs of nine stopped all publishing
 
 **Found by** the consortium's case `write-off-denies-later-keepers`, which passed at 83ccac27.
 
@@ -18,7 +18,8 @@
 | Changes got 503 while two campuses were split, and for 20 s as the labs doubled. | A note's write goes on to all that a listing would reach, and a keeper counts in each list that it knows. |
 | Beyond a cut, a true write-off lets another machine publish in a gap, with a high number. It cannot oust the leader, whose later withdrawal then lost to it. | A bare quorum takes only new files. |
 
-**Still open:** in that last story the leader's new files rank below the earlier edition, as at 83ccac27. No answer is confirmed. The leader sees exactly what it sees in the consortium's case, which demands that it publish, and the other machine sees a gap, in which the contract demands the same. Neither side's view depends on which came first, so only a clock could order the two, and one that is behind would rank a gap's edition below those that the write-off hides. To refuse the leader would end it, and fail that case again.
+**A limit:** in that last story the leader's new files rank below the earlier edition, as at 83ccac27. No answer is confirmed. The leader sees exactly what it sees in the consortium's case, which demands that it publish, and the other machine sees a gap, in which the contract demands the same. Neither side's view depends on which came first, so only a clock could order the two, and one that is behind would rank a gap's edition below those that the write-off hides. To refuse the leader would end it, and fail that case again.
+So the order gives way, as it is promised only for confirmed answers. The marked test that demanded it is now `TestEditionsFromBothSidesOfAWriteOffAreKeptAndNeverConfirmed`: neither edition is confirmed, both open by ID, all readers agree, and the next edition wins.
 
 **Cost.** A process's first change to an existing course takes one more listing, and so does each turn between an owner and an assistant. It gets 503 if the keepers that cannot record it are a quorum. A note costs up to 24 syncs, where it cost nine. After a restart, a lecturer's node still needs a complete listing for its first change. A machine that runs 83ccac27 does not wait, so upgrade all the machines that sign for one course.
 

@@ -23,3 +23,12 @@ Readers do not check the clearance, which may itself have been refused. So a hos
 
 **Tests.** `TestAnAssistantsEditionKeepsItsTitle`, and `unfinished_test.go`, whose random test passed on 1,500 seeds and fails on the first without the fix.
 On real processes, an owner was paused amid changes to 16 courses, seven times. 14 numbers had two titles before the fix, and none after it. None had with half the labs on 83ccac27, whether the owner was paused or killed.
+
+## Beneath a page of later notes
+
+v0.3.1 looked for the cleared reservation in the first page of the owner's notes, which has 32. Each refused try leaves a note, so after 40 of them edition 44 was acknowledged with one title and later confirmed with another. A review found it by reading.
+The assistant now lists down to the owner's last record. The proof of its grant could be buried in the same way, which locked it out until the owner shared again, so that is paged too. Both use the loop that lists a course's records (`names/pages.go`).
+
+**Cost.** One listing for every 32 such notes, and none in the usual case. With over 32 notes under one number the assistant gets 503 until the owner's next edition.
+
+**Tests.** `TestAnAssistantFinishesARefusedChangeBeneathManyLaterNotes` and `TestAnAssistantFindsItsGrantBeneathManyLaterNotes`, which both fail without it. Neither was run on real processes.

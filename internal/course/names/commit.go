@@ -131,18 +131,20 @@ func (g *Registry) checkAlone(ctx context.Context, before survey, isRival func(w
 // The proof is an empty note under the number of an owner's record that has the grant, which only commit posts.
 func (g *Registry) checkGrant(ctx context.Context, grantor record) error {
 	owners := grantor.series()
-	listing := patiently(ctx, course.Listing.Final, func() course.Listing {
-		listing, _ := g.Store.NotesBelow(ctx, owners.numbers(), owners.signer(), grantor.Number)
-		return listing
-	})
+	below := g.numbersBelow(ctx, owners, course.Listing.Final)
 	isProof := func(key blob.Key) bool {
 		return key.Serial() >= grantor.Grant.Since && key.Serial() > grantor.first && key == owners.numberKey(key.Serial(), nil)
 	}
+	page, doubt := below(grantor.Number)
+	keys := page.Keys
+	if doubt == nil && !slices.ContainsFunc(keys, isProof) {
+		keys, doubt = owners.keysDownTo(grantor.Grant.Since, page, below)
+	}
 	switch {
-	case slices.ContainsFunc(listing.Keys, isProof):
+	case slices.ContainsFunc(keys, isProof):
 		return nil
-	case !listing.Final():
-		return listing.Err()
+	case doubt != nil:
+		return doubt
 	}
 	return fmt.Errorf("%w: the owner of %s has not finished sharing it with this node: if that lasts, ask the owner to run `driftwood course share` again",
 		client.ErrRetryLater, grantor.Name)

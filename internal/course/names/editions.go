@@ -176,27 +176,6 @@ func readSeries(ctx context.Context, store course.Store, network member.Network,
 	return slices.DeleteFunc(records, func(r record) bool { return !r.exists() }), slices.Insert(doubts, 0, unlisted)
 }
 
-// recordKeys lists the records of a series, and fails unless they are all. Pages overlap, since two records can have one number.
-func recordKeys(ctx context.Context, store course.Store, s series) (keys []blob.Key, doubt error) {
-	for from := s.lastNumber(); ; {
-		page, err := store.NotesBelow(ctx, s.editions(), s.signer(), from)
-		if err == nil && !page.Complete {
-			err = fmt.Errorf("not every edition of %s can be listed: %w", s.name, page.Err())
-		}
-		keys, doubt = append(keys, page.By(s.signer())...), cmp.Or(doubt, err)
-		slices.SortFunc(keys, blob.Key.Compare)
-		keys = slices.Compact(keys)
-		if !page.EndsAmid(s.signer()) {
-			return keys, doubt
-		}
-		last := keys[len(keys)-1].Serial()
-		if last == from {
-			return keys, fmt.Errorf("%s has more records of edition %d than can be listed", s.name, last)
-		}
-		from = last
-	}
-}
-
 // readRecord takes a note that is no record of this name, under its own number, for none.
 func readRecord(ctx context.Context, store course.Store, network member.Network, name Name, key blob.Key) (record, error) {
 	note, err := store.ReadNote(ctx, key)

@@ -9,7 +9,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
-	"driftwood/internal/known"
 	"driftwood/internal/ring"
 )
 
@@ -122,16 +121,28 @@ func TestABareQuorumTakesOnlyNewFiles(t *testing.T) {
 	})
 }
 
-func TestALeadersEditionOutranksAnEarlierOneFromBeyondAWriteOff(t *testing.T) {
-	known.Issue(t, "the later edition has the lower number")
+// Neither side can tell which came first. So neither edition may pass for the newest, or be lost, and the next one settles it.
+func TestEditionsFromBothSidesOfAWriteOffAreKeptAndNeverConfirmed(t *testing.T) {
 	inWorld(t, func(w world) {
 		laptop := w.member(true)
 		w.publish(laptop, algebra, 1)
 		w.LeaveGap()
-		earlier := w.ok(w.machine(laptop.Self).Publish(w.Context(), algebra, blob.Key{2}))
+		earlier, store := w.ok(w.machine(laptop.Self).Publish(w.Context(), algebra, blob.Key{2})), laptop.Store
 		bareQuorum(laptop, func(key blob.Key) bool { return key.Serial() == earlier.Number })
-		if later, err := laptop.Publish(w.Context(), algebra, blob.Key{3}); err == nil && later.Number < earlier.Number {
-			w.Error("the later edition has the lower number")
+		later := w.ok(laptop.Publish(w.Context(), algebra, blob.Key{3}))
+		laptop.Store = store
+		for _, g := range []*Registry{laptop, w.member(false)} {
+			newest := w.ok(g.Resolve(w.Context(), algebra))
+			if newest.Confirmed || earlier.Confirmed || later.Confirmed || newest.Number != max(earlier.Number, later.Number) {
+				w.Errorf("after %+v and %+v the course is %+v", earlier, later, newest)
+			}
+			for _, e := range []Resolved{earlier, later} {
+				if got, err := g.Edition(w.Context(), newest, e.ID()); err != nil || got.Key != e.Key {
+					w.Errorf("edition %s is %+v, %v", e.ID(), got, err)
+				}
+			}
 		}
+		w.ok(laptop.Publish(w.Context(), algebra, blob.Key{3}))
+		w.expectAt(w.member(false), algebra, 3, false)
 	})
 }

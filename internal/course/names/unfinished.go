@@ -30,7 +30,10 @@ func (g *Registry) unfinished(ctx context.Context, s survey) (reservation blob.K
 		return blob.Key{}, nil
 	}
 	owners, grantor := s.tallies[0], s.newest.owners()
-	reserved := owners.numbers.By(owners.of.signer())
+	reserved, err := owners.of.keysDownTo(grantor.Number, owners.numbers, g.numbersBelow(ctx, owners.of, s.isEnough))
+	if err != nil {
+		return blob.Key{}, err
+	}
 	named := append(slices.DeleteFunc(slices.Clone(reserved), func(key blob.Key) bool {
 		return !slices.Contains(reserved, owners.of.clearanceOf(key))
 	}), s.newest.finishes)

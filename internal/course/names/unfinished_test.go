@@ -188,3 +188,50 @@ func TestNoNumberHasTwoTitlesWhicheverNotesTurnUp(t *testing.T) {
 		})
 	}
 }
+
+// The owner's record is refused, and so are her next tries, each just after it has reserved its number.
+func TestAnAssistantFinishesARefusedChangeBeneathManyLaterNotes(t *testing.T) {
+	for _, tries := range []int{0, 5, 40, 100} {
+		inWorld(t, func(w world) {
+			alice, bob := w.sharedCourse()
+			name, store := algebra.by(alice.Self.ID), alice.Store
+			late := &postsLater{Store: store}
+			alice.Store = late
+			w.refused(client.ErrRetryLater)(alice.Revise(w.Context(), name, Revision{Title: new("Refused")}))
+			alice.Store = storesAndFails{store}
+			for try := range tries {
+				alice.Revise(w.Context(), name, Revision{Title: new(fmt.Sprint("Try ", try))})
+			}
+			his := w.ok(bob.Publish(w.Context(), name, blob.Key{2}))
+			late.post()
+			if got := w.ok(w.member(false).Resolve(w.Context(), name)); got.Number != his.Number || got.Title != his.Title {
+				w.Errorf("after %d tries, edition %d was acknowledged as %q, and edition %d is now %q (confirmed: %v)", tries, his.Number, his.Title, got.Number, got.Title, got.Confirmed)
+			}
+		})
+	}
+}
+
+type storesAndFails struct{ course.Store }
+
+func (s storesAndFails) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
+	s.Store.PostNote(ctx, label, serial, text)
+	return client.ErrRetryLater
+}
+
+// The owner's last record is stored but refused, so the proof of the grant lies beneath all her tries.
+func TestAnAssistantFindsItsGrantBeneathManyLaterNotes(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, bob := w.sharedCourse()
+		name, store := algebra.by(alice.Self.ID), alice.Store
+		alice.Store = storesAndFails{store}
+		for try := range 40 {
+			w.refused(client.ErrRetryLater)(alice.Revise(w.Context(), name, Revision{Title: new(fmt.Sprint("Try ", try))}))
+		}
+		late := &postsLater{Store: store}
+		alice.Store = late
+		w.refused(client.ErrRetryLater)(alice.Revise(w.Context(), name, Revision{Title: new("Refused")}))
+		late.post()
+		w.publish(bob, algebra, 2)
+		w.expectTitle("Refused")
+	})
+}
