@@ -1,9 +1,12 @@
 package shelf
 
 import (
+	"context"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/bulk"
 )
 
@@ -124,7 +127,7 @@ func (s *Shelf) readSmall(key blob.Key) ([]byte, error) {
 func (s *Shelf) UploadRate() int64 { return s.Transport.UploadRate() }
 
 // Upload is bulk.Config.Open.
-func (s *Shelf) Upload(key blob.Key) (bulk.Body, int64, error) {
+func (s *Shelf) Upload(_ context.Context, key blob.Key, _ traffic.Class) (bulk.Body, int64, error) {
 	part := s.arrivingBody(key) // first, for it may become whole and leave the hand at any moment
 	handle, err := s.open(key, toSend)
 	switch {

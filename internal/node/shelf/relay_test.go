@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/transport/datagram"
 )
@@ -36,7 +38,7 @@ var lecture = func() []byte {
 
 var lectureKey = blob.KeyOf(lecture)
 
-func listen(t *testing.T, open func(blob.Key) (bulk.Body, int64, error)) (*bulk.Transport, peer.Identity) {
+func listen(t *testing.T, open func(context.Context, blob.Key, traffic.Class) (bulk.Body, int64, error)) (*bulk.Transport, peer.Identity) {
 	socket, err := datagram.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
 	if err != nil {
 		t.Fatal(err)
@@ -68,7 +70,7 @@ func newMember(t *testing.T, memory int64) member {
 // sourceOf has so many of the pieces, and never gets more.
 func sourceOf(t *testing.T, pieces [][]byte, has int, reader member) env.Source {
 	chain := slices.Concat(pieces...)
-	transport, id := listen(t, func(blob.Key) (bulk.Body, int64, error) {
+	transport, id := listen(t, func(context.Context, blob.Key, traffic.Class) (bulk.Body, int64, error) {
 		return struct {
 			io.ReaderAt
 			io.Closer
@@ -221,7 +223,7 @@ func TestAnUploadFindsRotWithoutHashing(t *testing.T) {
 	holder := newMember(t, 1<<24)
 	holder.storeLecture(t)
 	holder.fs.Flip("store/"+disk.CopyName(lectureKey, lectureSize), 3*blob.BlockSize)
-	if _, _, err := holder.Upload(lectureKey); err == nil || holder.keeps(lectureKey) {
+	if _, _, err := holder.Upload(t.Context(), lectureKey, traffic.Client); err == nil || holder.keeps(lectureKey) {
 		t.Errorf("it gave %v, and the copy is kept: %v", err, holder.keeps(lectureKey))
 	}
 }
@@ -233,7 +235,7 @@ func TestAClientSharesNoBodyOfWhichOnlyTheChecksumsAreRight(t *testing.T) {
 		forged[i] ^= b
 	}
 	vfs.WriteFile(holder.fs, "store/"+disk.CopyName(lectureKey, lectureSize), forged)
-	upload, _, err := holder.Upload(lectureKey)
+	upload, _, err := holder.Upload(t.Context(), lectureKey, traffic.Client)
 	if err != nil {
 		t.Fatalf("the upload hashed the body: %v", err)
 	}

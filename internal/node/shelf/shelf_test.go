@@ -21,6 +21,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/transport/pull"
 )
@@ -327,7 +328,7 @@ func TestALargeBodyThatWasSlowToOpenIsReadyForTheNextTry(t *testing.T) {
 		defer b.disk.Hang(func(vfs.Op) bool { time.Sleep(100 * time.Millisecond); return false })()
 		for try := range 2 {
 			began := time.Now()
-			body, _, err := b.Upload(blob.KeyOf(large))
+			body, _, err := b.Upload(t.Context(), blob.KeyOf(large), traffic.Client)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -6,6 +6,7 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/netip"
@@ -30,8 +31,8 @@ type Config struct {
 	// Socket is the node's. Its owner passes Transport.Receive to Socket.Serve.
 	Socket *datagram.Socket
 	// Open finds the body that a ticket was granted for, and its size. It may block, and may be
-	// called from several goroutines.
-	Open func(blob.Key) (Body, int64, error)
+	// called from several goroutines. The context ends with the upload, and the class is its reader's.
+	Open func(context.Context, blob.Key, traffic.Class) (Body, int64, error)
 	// Short and RunningOut may be nil. They are pull.Server's.
 	Short, RunningOut func() bool
 	// UploadLimit and DownloadLimit cap all bodies together, in bytes a second. Zero is no cap.

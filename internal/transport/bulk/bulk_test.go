@@ -13,6 +13,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/datagram"
 	"driftwood/internal/transport/pull"
 )
@@ -32,7 +33,7 @@ func startNode(t testing.TB, stored []byte, size int) testNode {
 }
 
 func startNodeAt(t testing.TB, ip netip.Addr, stored []byte, size int) testNode {
-	return startNodeWith(t, ip, func(blob.Key) (Body, int64, error) {
+	return startNodeWith(t, ip, func(context.Context, blob.Key, traffic.Class) (Body, int64, error) {
 		if stored == nil {
 			return nil, 0, os.ErrNotExist
 		}
@@ -40,7 +41,7 @@ func startNodeAt(t testing.TB, ip netip.Addr, stored []byte, size int) testNode 
 	})
 }
 
-func startNodeWith(t testing.TB, ip netip.Addr, open func(blob.Key) (Body, int64, error)) testNode {
+func startNodeWith(t testing.TB, ip netip.Addr, open func(context.Context, blob.Key, traffic.Class) (Body, int64, error)) testNode {
 	socket, err := datagram.Listen(netip.AddrPortFrom(ip, 0))
 	if err != nil {
 		t.Fatal(err)
@@ -184,5 +185,34 @@ func TestAWrongPieceAmongSeveralCostsOnlyItsSource(t *testing.T) {
 	}))
 	if err != nil || !bytes.Equal(got.Bytes(), body) || report.Shares[0].Fault != pull.Lied || report.Shares[1].Fault != pull.NoFault {
 		t.Errorf("got %d bytes, error %v, report %+v", got.Len(), err, report)
+	}
+}
+
+func TestAnOpeningIsCalledOffWhenItsReaderLeaves(t *testing.T) {
+	const size = 1 << 20
+	ctx, leave := context.WithCancel(t.Context())
+	calledOff := make(chan traffic.Class, 1)
+	source := startNodeWith(t, netip.MustParseAddr("127.0.0.1"), func(opening context.Context, _ blob.Key, class traffic.Class) (Body, int64, error) {
+		leave()
+		select {
+		case <-opening.Done():
+			calledOff <- class
+		case <-t.Context().Done():
+		}
+		return nil, 0, context.Canceled
+	})
+	reader := startNode(t, nil, 0)
+	r := request(size, source.offer(size, reader))
+	r.Class = traffic.ThirdCopy
+	if _, err := reader.Fetch(ctx, r, io.Discard); err == nil {
+		t.Fatal("the fetch has succeeded")
+	}
+	select {
+	case class := <-calledOff:
+		if class != r.Class {
+			t.Errorf("it was opened for class %d", class)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the source still waits for its disk")
 	}
 }

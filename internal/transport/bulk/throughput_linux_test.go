@@ -18,6 +18,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 const (
@@ -90,7 +91,7 @@ func measureServer(t *testing.T, name, dir string, get func(string, int, io.Writ
 }
 
 func serveBothWays(t *testing.T, dir string) {
-	node := startNodeWith(t, netip.MustParseAddr("127.0.0.1"), func(blob.Key) (Body, int64, error) {
+	node := startNodeWith(t, netip.MustParseAddr("127.0.0.1"), func(context.Context, blob.Key, traffic.Class) (Body, int64, error) {
 		file, err := os.Open(filepath.Join(dir, "body"))
 		return file, throughputSize, err
 	})

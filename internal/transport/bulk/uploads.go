@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"crypto/rand"
 	"net/netip"
 	"slices"
@@ -20,9 +21,15 @@ type uploads struct {
 	driver
 	config  Config
 	server  *pull.Server
-	batches map[*pull.Upload]chan pull.Batch
+	batches map[*pull.Upload]feed
 	closed  bool
 	workers sync.WaitGroup
+}
+
+// A feed leads to an upload's goroutine.
+type feed struct {
+	batches chan pull.Batch
+	cancel  context.CancelFunc
 }
 
 // batchBuffers are held only while a batch is sent, so that a waiting upload costs no memory.
@@ -34,7 +41,7 @@ type batchBuffers struct {
 var bufferPool pool.Of[batchBuffers]
 
 func newUploads(config Config) *uploads {
-	u := &uploads{config: config, batches: map[*pull.Upload]chan pull.Batch{}}
+	u := &uploads{config: config, batches: map[*pull.Upload]feed{}}
 	u.server = pull.NewServer(serverHost{u}, rand.Reader, config.UploadLimit)
 	u.server.Short, u.server.RunningOut = config.Short, config.RunningOut
 	u.server.Locate(config.Campus, config.Wired)
@@ -127,9 +134,9 @@ func (u *uploads) receive(waited time.Duration, datagrams []byte, size int) {
 	})
 }
 
-func (u *uploads) work(upload *pull.Upload, batches <-chan pull.Batch) {
+func (u *uploads) work(ctx context.Context, upload *pull.Upload, batches <-chan pull.Batch) {
 	defer u.do(func(peer.Time) { u.server.Fail(upload) }) // no failure, if the upload has ended
-	body, size, err := u.config.Open(upload.Key)
+	body, size, err := u.config.Open(ctx, upload.Key, upload.Class())
 	if err != nil {
 		return
 	}
@@ -159,18 +166,20 @@ type serverHost struct{ *uploads }
 func (h serverHost) Send(to netip.AddrPort, datagram []byte) { h.outbox.Add(to, datagram) }
 
 func (h serverHost) Transmit(upload *pull.Upload, batch pull.Batch) {
-	batches, ok := h.batches[upload]
+	f, ok := h.batches[upload]
 	if !ok {
-		batches = make(chan pull.Batch, 1)
-		h.batches[upload] = batches
-		h.workers.Go(func() { h.work(upload, batches) })
+		ctx, cancel := context.WithCancel(context.Background())
+		f = feed{make(chan pull.Batch, 1), cancel}
+		h.batches[upload] = f
+		h.workers.Go(func() { h.work(ctx, upload, f.batches) })
 	}
-	batches <- batch
+	f.batches <- batch
 }
 
 func (h serverHost) End(upload *pull.Upload) {
-	if batches, ok := h.batches[upload]; ok {
-		close(batches)
+	if f, ok := h.batches[upload]; ok {
+		f.cancel()
+		close(f.batches)
 		delete(h.batches, upload)
 	}
 }

@@ -51,6 +51,9 @@ func newUpload(g *grant, class traffic.Class) *Upload {
 	return &Upload{Key: g.key, Size: g.size, Reader: g.reader.Addr, stream: g.stream, opener: s, sealer: s, grant: g, layout: newLayout(g.size), class: class}
 }
 
+// Class is what its reader wants the body for.
+func (u *Upload) Class() traffic.Class { return u.class }
+
 func (u *Upload) ended() bool { return u.grant.upload != u }
 
 // enqueue takes the asks that it has not seen before. One that makes no sense or finds no room is
