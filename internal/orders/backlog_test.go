@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/sim/shift"
 )
 
 var backlog = sync.OnceValue(func() []member.Order { return takedowns(0, 3000) })
@@ -16,7 +17,7 @@ var backlog = sync.OnceValue(func() []member.Order { return takedowns(0, 3000) }
 // amidTakedowns returns a fleet whose first node was given thousands of takedowns in the last seconds.
 func amidTakedowns(seed uint64) *fleet {
 	f := newFleet(9)
-	*f.dice = *rand.New(rand.NewPCG(seed, 0))
+	*f.dice = *rand.New(rand.NewPCG(shift.Seed(seed), 0))
 	for i, order := range backlog() {
 		if f.nodes[0].Submit(f.now, order); i%8 == 0 {
 			f.step()

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/shift"
 	"driftwood/internal/upkeep"
 )
 
@@ -41,7 +42,7 @@ func TestAnyBooksBecomeOneUnderTheCeilingAndThenRest(t *testing.T) {
 		pool[i] = issuer.Order(order, time.UnixMilli(int64(i/200*200))) // many share a date
 	}
 	for seed := range uint64(30) {
-		dice := rand.New(rand.NewPCG(seed, 0))
+		dice := rand.New(rand.NewPCG(shift.Seed(seed), 0))
 		f, given := newFleet(2+dice.IntN(9)), map[member.Order]bool{}
 		f.loss = []float64{0, 0.02, 0.2}[dice.IntN(3)]
 		for range 1 + dice.IntN(12) {

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/shift"
 	"driftwood/internal/upkeep"
 )
 
@@ -55,7 +56,7 @@ type node struct {
 }
 
 func newFleet(size int) *fleet {
-	f := &fleet{dice: rand.New(rand.NewPCG(1, 2))}
+	f := &fleet{dice: rand.New(rand.NewPCG(shift.Seed(1), 2))}
 	for range size {
 		f.add()
 	}

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/shift"
 	"driftwood/internal/upkeep"
 )
 
@@ -223,7 +224,7 @@ func TestNodesThatReturnTogetherServeNothingThatWasTakenDown(t *testing.T) {
 func returnTogether(t *testing.T, seed uint64, size int) {
 	f := newFleet(size)
 	if seed > 0 {
-		*f.dice, f.loss = *rand.New(rand.NewPCG(seed, 0)), 0.01
+		*f.dice, f.loss = *rand.New(rand.NewPCG(shift.Seed(seed), 0)), 0.01
 	}
 	away := f.nodes[2:]
 	for _, n := range away {

@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
+	"driftwood/internal/sim/shift"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/upkeep"
@@ -74,7 +75,7 @@ func (h *host) start(boot Boot) {
 }
 
 func (h *host) load() {
-	random := rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now)))
+	random := rand.New(rand.NewPCG(shift.Seed(uint64(h.self.ID)), uint64(h.now)))
 	e := env.Env{Self: h.self, Overlay: h, Ceiling: new(upkeep.Ceiling), Peers: new(rpc.Peers), Bodies: h, Notary: h, Rand: random, Wall: fake.Wall}
 	h.Node = New(Config{Env: e, Sender: h, Journal: h})
 	for _, record := range h.journal {

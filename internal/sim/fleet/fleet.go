@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/engine"
 	"driftwood/internal/sim/network"
+	"driftwood/internal/sim/shift"
 )
 
 // Config describes a fleet.
@@ -43,7 +44,7 @@ type Fleet struct {
 // New makes a fleet with no nodes.
 func New(config Config) *Fleet {
 	config.Round = cmp.Or(config.Round, overlay.DefaultRound)
-	random := rand.New(rand.NewPCG(config.Seed, 0xd21f7))
+	random := rand.New(rand.NewPCG(shift.Seed(config.Seed), 0xd21f7))
 	return &Fleet{Config: config, Rand: random, Engine: engine.New(network.New(config.Network, random), config.Nodes, random.Uint64())}
 }
 

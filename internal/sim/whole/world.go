@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/shift"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/reconfig"
 )
@@ -79,7 +80,7 @@ type World struct {
 // New returns a world with no machines.
 func New(seed uint64) *World {
 	return &World{
-		Rand:     rand.New(rand.NewPCG(seed, 0)),
+		Rand:     rand.New(rand.NewPCG(shift.Seed(seed), 0)),
 		Verdict:  Verdict{Excused: map[Excuse]int{}},
 		crossed:  map[int]int64{},
 		byAddr:   map[netip.AddrPort]*Machine{},

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/shift"
 	"driftwood/internal/traffic"
 )
 
@@ -64,7 +65,7 @@ type network struct {
 }
 
 func newNetwork(seed uint64) *network {
-	return &network{random: rand.New(rand.NewPCG(seed, 0)), nodes: map[netip.AddrPort]*node{}, jitter: ms / 2}
+	return &network{random: rand.New(rand.NewPCG(shift.Seed(seed), 0)), nodes: map[netip.AddrPort]*node{}, jitter: ms / 2}
 }
 
 func (n *network) after(d time.Duration, do func()) {
