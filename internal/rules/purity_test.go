@@ -34,6 +34,8 @@ var partlyHarmless = map[string]*regexp.Regexp{
 	"time":           oneOf(`Duration|Time|Unix\w*|\w+second|Second|Minute|Hour`),
 	// Nor does the timer by which this pool lets go of them.
 	module + "internal/pool": oneOf(`Of`),
+	// Nor does a mark, which only tests watch.
+	module + "internal/mark": oneOf(`Hit`),
 	// The rest of member makes keys and ids, from the system's randomness.
 	module + "internal/member": oneOf(`Certificate|Credential|Expiry|Max\w+|Network|Order|OrderKind|PublicKey\w*|Read\w+|Sheet\w*|Signature|Takedown\w*|Terms|Writ|` +
 		`Abandon|Afresh|Replace|Summons|Found|LegacyWriteOff|Revoke|RollCall|StandingVouch|Vouch|Withdrawal|WriteOff|WriteOffCount`),

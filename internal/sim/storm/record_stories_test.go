@@ -99,7 +99,7 @@ func askForAKeyInItsFallback(t *testing.T, seed uint64) {
 func TestTheFounderMayDieAtTheFirstAcknowledgement(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(30) {
-		s := &storm{World: whole.New(seed + *shift), shape: shape{Campuses: 3}, counts: map[string]int{}}
+		s := &storm{World: whole.New(seed), shape: shape{Campuses: 3}, counts: map[string]int{}}
 		for range 7 {
 			s.newcomer()
 		}
@@ -132,7 +132,7 @@ func TestTheDeathOfTheOnlyKeeperOffACampusLeavesNoDoubt(t *testing.T) {
 func TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		s := &storm{World: whole.New(seed + *shift), shape: shape{Campuses: 3}, counts: map[string]int{}}
+		s := &storm{World: whole.New(seed), shape: shape{Campuses: 3}, counts: map[string]int{}}
 		s.newcomer()
 		s.Run(time.Second)
 		founder := s.Machines[0]

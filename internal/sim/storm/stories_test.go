@@ -3,12 +3,14 @@ package storm
 import (
 	"flag"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/sim/shift"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
 )
@@ -17,8 +19,11 @@ var (
 	// tell shows why a story fails; there is no gain to measure. It is off because it prints a great deal. See journal/decisions/switches.md.
 	tell  = flag.Bool("tell", false, "print all that happens in a story")
 	seeds = flag.Int("seeds", 1, "on how many seeds to play each story of a university")
-	shift = flag.Uint64("shift", 0, "add this to every story's seed, to show whether it passes by luck")
 )
+
+func init() {
+	flag.Func("shift", "add this to every story's seed, as "+shift.Variable+" does", func(by string) error { return os.Setenv(shift.Variable, by) })
+}
 
 // Any change to a protocol gives every seed another story. So each bug that a seed found is kept here as a
 // script, which sets its situation up on purpose.
@@ -42,7 +47,7 @@ func story(t *testing.T, fleet shape) *storm { return storyOf(t, 1, impatient, f
 func storyOf(t *testing.T, seed uint64, outAfter time.Duration, fleet shape) *storm {
 	skipIfShort(t)
 	t.Parallel()
-	s := &storm{World: whole.New(seed + *shift), shape: fleet, counts: map[string]int{}}
+	s := &storm{World: whole.New(seed), shape: fleet, counts: map[string]int{}}
 	s.OutAfter = outAfter
 	if *tell {
 		s.Trace = t.Output()
