@@ -183,6 +183,14 @@ func (s *bodies) Touch(key blob.Key, done func(peer.Time, bool)) {
 }
 
 func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) {
+	if b := s.p.m.w.byKey[key]; b != nil && s.p.m.Stores(b) {
+		s.readFile(b, func() { s.hash(key, done) })
+	} else {
+		s.hash(key, done)
+	}
+}
+
+func (s *bodies) hash(key blob.Key, done func(peer.Time, bool)) {
 	m := s.p.m
 	s.p.later(m.w.syncTime(), func(now peer.Time) {
 		content := m.disk.store[key]
@@ -253,7 +261,7 @@ func (s *bodies) deliverToStore(t *transfer, a *arrival, purpose env.Purpose) {
 	t.body = a
 	t.done = func(now peer.Time, result env.Fetched) {
 		if result.Err == nil {
-			s.commit(t.blob, a.content(t.blob), purpose, result, done)
+			s.writeFile(t.blob, func() { s.commit(t.blob, a.content(t.blob), purpose, result, done) })
 		} else {
 			done(now, result)
 		}

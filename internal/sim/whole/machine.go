@@ -26,6 +26,7 @@ type Spec struct {
 	Private     bool  // as by --private
 	StoreSize   int64 // zero is ample
 	CacheSize   int   // in blobs
+	Spinning    bool  // its copies lie on a disk with one arm. Any other reads them in no time
 	Conduct     Conduct
 }
 
@@ -55,11 +56,14 @@ type Machine struct {
 	WireBytes int64
 	// BodyBytesNear counts the bytes of bodies that it has sent within its campus.
 	BodyBytesNear int64
+	// DiskTime is how long its disk has been busy, if that is Spinning.
+	DiskTime time.Duration
 
 	w                *World
 	number           int
 	addr             netip.AddrPort
 	disk             disk
+	spindle          spindle
 	note             []byte // in its run folder
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe

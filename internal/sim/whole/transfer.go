@@ -181,7 +181,7 @@ func (s *stream) open() {
 	if s.reads != nil {
 		s.reads.readers++
 	}
-	s.pull()
+	s.awaitDisk()
 }
 
 func (s *stream) close() {
