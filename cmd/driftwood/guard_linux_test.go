@@ -89,7 +89,7 @@ func TestAnotherLoginMayOnlyRead(t *testing.T) {
 		{"GET /v1/blobs/" + key, "", "", 200},
 		{"GET /files/algebra/notes.txt", "", "", 200},
 		{"GET /v1/status", "", "", 200},
-		{"PROPFIND /dav/algebra/", "Depth: 1\r\n", "", 207},
+		{"PROPFIND /dav/algebra/@editions/", "Depth: 1\r\n", "", 207},
 		{"POST /lfs/objects/batch", "", `{"operation": "download", "objects": []}`, 200},
 		{"PUT /v1/blobs/" + forged, "", "forged", 403},
 		{"POST /v1/blobs", "", "forged", 403},

@@ -1,4 +1,4 @@
-# An `rclone mount` fails reads after a new edition (open)
+# An `rclone mount` fails reads after a new edition
 
 **How it shows.** In a mount that was used within the last minute, the first `ls` after an edition failed with an input/output error, by S3, WebDAV and HTTP. By HTTP six listings in a row failed, so that a glob saw an empty course. No wrong bytes were seen. Found by an independent test of the clients, on real processes. 83ccac27 does not have it.
 
@@ -9,3 +9,5 @@
 **What to do.** Try again, or mount the edition's key.
 
 **Test.** `TestAMountListsANewEditionAtItsFirstTry`, marked.
+
+**Mended since.** The refusal is gone, since [a listing names only paths whose bytes never change](../decisions/listings.md). The test passes unmarked.

@@ -1,4 +1,4 @@
-# An offline follower continues a newer edition's file with its own (partly open)
+# An offline follower continues a newer edition's file with its own
 
 **How it showed.** A download by name began at the public site, and `wget -c` resumed it at an offline follower that was one edition behind. It exited 0 with a file of neither. Found by an independent test of the clients. 83ccac27 has it too.
 
@@ -13,3 +13,5 @@
 **Still open.** A program that resumes under another name looks just like one that seeks. The node has the same state and gets the same request in both stories.
 
 **Tests.** `TestAnOfflineFollowerLetsNoKnownDownloaderResume`. `TestAnOfflineFollowerContinuesNoNewerEdition` is marked.
+
+**Mended since.** The two requests differ in what came before: one that seeks began at byte 0, and can be redirected to its edition then. So while an edition is unconfirmed every range that names no file is refused, [whoever asks](../decisions/listings.md). The test passes unmarked.

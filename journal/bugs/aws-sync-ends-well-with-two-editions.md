@@ -1,4 +1,4 @@
-# `aws s3 sync` ends well with two editions (open)
+# `aws s3 sync` ends well with two editions
 
 **How it shows.** An interrupted sync of 2,002 files was run again, with no proxy, and an edition came out after its first page. It exited 0 with one file of each edition, 3 times of 3. Found by an independent test of the clients, on real processes. Our changelog, manual and known issues said that this could not happen, and now say that it can.
 
@@ -9,3 +9,5 @@
 **What to do.** Sync the edition's key, or use `driftwood fetch`.
 
 **Test.** `TestTheAWSCommandDownloadsTheEditionThatItListed`, marked.
+
+**Mended since.** A download can say which listing it follows after all, by its path: [a listing names only paths whose bytes never change](../decisions/listings.md). The test passes unmarked.

@@ -14,3 +14,5 @@ Other clients are served as before, with `Driftwood-Confirmed: false`, since the
 **Test.** `TestRcloneDoesNotGoBackAnEditionInAGap`. Its marked version left no gap, so that its listing was complete and false, and no fix could have passed it. It now leaves one, and runs rclone in four ways.
 All four stop at the listing, so an independent review found that the refusal of a file had lost its assertion. That is back, and fails if files alone are let through.
 On real processes after a write-off, those four and `aws s3 sync` exited 1, and then 0 once the course was published again.
+
+**Since then.** [The refusal of a listing is the same for every client](../decisions/listings.md). That of one file by name is gone with the guess from `User-Agent`: rclone gets the unconfirmed edition's, as curl does, and `--update` keeps a newer copy.

@@ -1,4 +1,4 @@
-# `rclone cat` printed nothing behind nginx (partly open)
+# `rclone cat` printed nothing behind nginx
 
 **How it showed.** By WebDAV, `cat`, `md5sum` and `lsl` of one file printed nothing and exited 0. Found by an independent test of the clients, on real processes. 83ccac27 has it too.
 
@@ -12,3 +12,5 @@
 To call the file a folder that holds it would need no memory, but `rclone sync` of one file would then delete its neighbours.
 
 **Test.** `TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection`. `TestASyncBehindAProxyGetsNoFileTwice` is marked.
+
+**Mended since.** That memory is gone, since [a listing names only paths whose bytes never change](../decisions/listings.md). `rclone cat` works in an edition's folder. By a plain path it fails, and gives that folder. The test passes unmarked.

@@ -9,3 +9,5 @@
 **Cost.** Offline, rclone reads only by key. It is known by its `User-Agent`, so other programs that mirror `/files/` still get the edition in reach.
 
 **Test.** `TestRcloneIsGivenNothingOfAnEditionInDoubt`.
+
+**Since then.** [The refusal of a listing is the same for every client](../decisions/listings.md). That of one file by name is gone with the guess from `User-Agent`: rclone gets the unconfirmed edition's, as curl does, and `--update` keeps a newer copy.

@@ -1,4 +1,4 @@
-# Clients that sync can mix editions (partly open)
+# Clients that sync can mix editions
 
 **How it showed.** The pages of a `ListObjects` V1 could be of two editions, and so can files that are downloaded by name one after another. With no vendor flag, rclone keeps another key's file of the same size. Known from earlier tests of the connectors.
 On real processes, with an edition published amid 400 files, rclone by S3 exited 0 with 25 of the old one, and `aws s3 sync` with 24. We then found that `aws s3 sync` never replaced a file of the same size at all.
@@ -17,3 +17,12 @@ In listings by name, `aws` is given dates that go back as editions come.
 We built the first: a folder for the key, as a name has for its edition. The marked test then passed. But `--files-from` and `--include /week/**` copied nothing and exited 0, and a copy of one file still kept the other key's bytes. That is worse, so it was dropped.
 
 **Tests.** `TestAllPagesOfAListingByMarkerAreOfOneEdition` and `public/syncs_test.go`. `TestACopyByS3KeepsToOneEdition` and `TestRcloneWithItsDefaultsTellsTwoKeysApart` are marked as known.
+
+**Mended since.** The memory of connections and the dates that went back are gone, since [a listing names only paths whose bytes never change](../decisions/listings.md). `TestACopyByS3KeepsToOneEdition` passes unmarked, and now reads the keys that it was listed.
+
+## Two keys in one folder: no fix exists
+
+Under any layout, some listed folder holds the file itself. Take two keys whose files have the same path and size, and other bytes, and let a client sync the first key's such folder and then the second's into one place.
+The second listing shows a name and a size that the client already has. If it compares nothing else, it sends no further request, so no answer can reach it. The node could only lie about the size, which fails every copy; change the file's name, which is not a copy of the key;
+or refuse the listing, which it cannot tell from that of a first copy into an empty folder. So this is a limit in the manual, and the marked test has gone.
+What can be promised is tested: `TestRcloneSeesAChangeOfTheSameSize` for names, under any `User-Agent`, and `TestRcloneThatHeedsDatesTellsTwoKeysApart` for keys.

@@ -44,3 +44,5 @@ With the vendor it goes by dates to the second, so each edition is now dated a s
 A mount with no flags was tried on real nodes: a file that was open across a new edition read its old bytes after a seek.
 
 The WebDAV library always offered locks, and read no UTF-16. It was used for `PROPFIND` alone, through a pretended file system of 95 lines. The answer is now written directly, in about 140.
+
+**Since then.** The rules for rclone were [replaced by one for all clients](listings.md).

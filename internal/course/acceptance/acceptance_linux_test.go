@@ -103,7 +103,7 @@ func tree(lecturer, student user) {
 	first := lecturer.driftwood("publish", "course", "--name", "algebra")
 	student.driftwood("fetch", "algebra", "-o", "copy")
 	student.run("diff", "-r", "copy", lecturer.path("course"))
-	student.run("rclone", "check", "--download", "--webdav-vendor", "owncloud", "--webdav-url", student.node.Client.URL("/dav/algebra/"), ":webdav:", lecturer.path("course"))
+	student.run("rclone", "check", "--download", "--webdav-vendor", "owncloud", "--webdav-url", student.node.Client.URL("/dav/algebra/@editions/edition-1-"+first.Key[:12]), ":webdav:", lecturer.path("course"))
 
 	usurper := student.command(string(student.Program), "publish", "copy/week 1", "--name", "algebra")
 	if output, _ := usurper.CombinedOutput(); usurper.ProcessState.ExitCode() != 5 {

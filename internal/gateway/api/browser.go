@@ -19,12 +19,6 @@ func IsShown(r *http.Request) bool {
 	return r.Header.Get("Upgrade-Insecure-Requests") != ""
 }
 
-// IsRclone reports whether rclone asks, which overwrites and deletes files to match what it is told.
-func IsRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
-
-// IsAWSCommand reports whether the program `aws` asks, which does so too.
-func IsAWSCommand(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "aws-cli/") }
-
 // ForPeople returns a writer that turns a refusal in JSON into a page, if a person is going to see it.
 // Whoever opens a call of the API in a browser has asked for JSON.
 func ForPeople(w http.ResponseWriter, r *http.Request) http.ResponseWriter {

@@ -120,18 +120,7 @@ type connectionKey struct{}
 
 type connection struct {
 	net.Conn
-	isOwn atomic.Bool  // it is known to be the own user's
-	last  atomic.Value // see SwapOnConnection
-}
-
-// SwapOnConnection remembers a value, always of one type, for the client's connection, and returns the one before.
-// A proxy's connection is no one client's, and remembers nothing.
-func SwapOnConnection(r *http.Request, value any) (before any) {
-	conn, _ := r.Context().Value(connectionKey{}).(*connection)
-	if conn == nil || isForwarded(r) {
-		return nil
-	}
-	return conn.last.Swap(value)
+	isOwn atomic.Bool // it is known to be the own user's
 }
 
 // wasReset reports whether the client's port may be another socket's by now.

@@ -42,6 +42,8 @@ type impatientConn struct {
 
 	inHeader atomic.Bool
 	lines    int // of that header, so far
+
+	reason atomic.Pointer[string] // see SetReason
 }
 
 // enter is told of each http.ConnState.
@@ -94,7 +96,7 @@ func (c *impatientConn) extendOnce() bool {
 	return again && c.Conn.SetReadDeadline(time.Now().Add(secondLook)) == nil
 }
 
-func (c *impatientConn) Write(p []byte) (written int, err error) {
+func (c *impatientConn) write(p []byte) (written int, err error) {
 	for wait := downloadSilence; ; {
 		if err := c.SetWriteDeadline(time.Now().Add(wait)); err != nil {
 			return written, err

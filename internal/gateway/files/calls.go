@@ -38,7 +38,7 @@ func Describe(entry manifest.Entry) client.Item {
 }
 
 func (c *Courses) describe(w http.ResponseWriter, r *http.Request) error {
-	found, err := c.findAsked(r, r.PathValue("ref"), r.PathValue("path"))
+	found, err := c.findAsked(r, c.Find)
 	if err == nil {
 		err = c.Library.CheckTakedown(r.Context(), found.Entry)
 	}

@@ -68,9 +68,10 @@ type Found struct {
 	// DefaultType is served if its name gives no content type. Without it, its first bytes decide.
 	DefaultType string
 
-	asked names.Name
-	path  string
-	held  bool // its address names the edition too
+	asked  names.Name
+	path   string          // within the edition
+	held   bool            // its address names the edition too
+	newest *manifest.Entry // the one entry of Editions, and nil for all else
 }
 
 // FollowsName reports whether its address may lead elsewhere in another edition.
@@ -78,7 +79,12 @@ func (f Found) FollowsName() bool { return f.Edition != nil && !f.held }
 
 // Child returns an entry of a folder, as if it had been found in the same way.
 func (f Found) Child(entry manifest.Entry) Found {
-	f.Entry, f.path = entry, f.path+"/"+entry.Name
+	f.Entry = entry
+	if f.IsEditions() {
+		f.held, f.newest = true, nil
+	} else {
+		f.path += "/" + entry.Name
+	}
 	return f
 }
 
@@ -128,31 +134,35 @@ func (c *Courses) newest(ctx context.Context, name names.Name) (names.Resolved, 
 }
 
 // ErrNoPin is for the gateways whose clients could not carry ?edition= from a listing to its files.
-var ErrNoPin = fmt.Errorf("%w: ?edition= works only at /files/: put the edition's key in place of the course's name", client.ErrInvalid)
+var ErrNoPin = fmt.Errorf("%w: ?edition= works only at /files/: use NAME/@editions/edition-ID/", client.ErrInvalid)
 
-// findAsked is Find in the edition that a request pins by ?edition=, if it does.
-func (c *Courses) findAsked(r *http.Request, ref, path string) (Found, error) {
-	pins := r.URL.Query()["edition"]
-	if _, notKey := blob.ParseKey(ref); pins != nil && (len(pins) > 1 || !names.IsID(pins[0]) || notKey == nil) {
+func isKey(ref string) bool {
+	_, err := blob.ParseKey(ref)
+	return err == nil
+}
+
+// findAsked looks in the edition that a request pins by ?edition=. If it pins none, find does the work.
+func (c *Courses) findAsked(r *http.Request, find func(ctx context.Context, ref, path string) (Found, error)) (Found, error) {
+	ref, path, pins := r.PathValue("ref"), r.PathValue("path"), r.URL.Query()["edition"]
+	switch {
+	case pins == nil:
+		return find(r.Context(), ref, path)
+	case len(pins) > 1 || !names.IsID(pins[0]) || isKey(ref):
 		return Found{}, fmt.Errorf("%w: ?edition= goes with a course's name, and wants one ID: the edition's number, a hyphen, and the first 12 digits of its key", client.ErrInvalid)
 	}
-	if pins == nil {
-		return c.Find(r.Context(), ref, path)
-	}
+	return c.findInEdition(r.Context(), ref, pins[0], path)
+}
+
+// findInEdition returns what is at path in one edition of a course. An earlier one is never confirmed.
+func (c *Courses) findInEdition(ctx context.Context, ref, id, path string) (Found, error) {
 	name, err := names.Parse(ref)
 	if err != nil {
 		return Found{}, err
 	}
-	newest, err := c.newest(r.Context(), name)
+	edition, err := c.newest(ctx, name)
 	if err != nil {
 		return Found{}, err
 	}
-	return c.InEdition(r.Context(), Found{Edition: &newest}, pins[0], path)
-}
-
-// InEdition returns what is at path in one edition of the course that Find has led to. An earlier one is never confirmed.
-func (c *Courses) InEdition(ctx context.Context, newest Found, id, path string) (Found, error) {
-	edition := *newest.Edition
 	if edition.ID() != id {
 		earlier, err := c.registry.Edition(ctx, edition, id)
 		if err != nil {
@@ -161,7 +171,7 @@ func (c *Courses) InEdition(ctx context.Context, newest Found, id, path string) 
 		edition = names.Resolved{Edition: earlier, Terms: edition.Terms}
 	}
 	entry, err := c.entryAt(ctx, edition.Key, path)
-	return Found{Entry: entry, Edition: &edition, held: true}, err
+	return Found{Entry: entry, Edition: &edition, asked: name, path: path, held: true}, err
 }
 
 func (c *Courses) entryAt(ctx context.Context, key blob.Key, path string) (manifest.Entry, error) {
@@ -174,6 +184,9 @@ func (c *Courses) entryAt(ctx context.Context, key blob.Key, path string) (manif
 
 // List returns the entries of a folder, with room to write an answer about them.
 func (c *Courses) List(ctx context.Context, folder Found) (manifest.Folder, error) {
+	if folder.IsEditions() {
+		return manifest.Folder{*folder.newest}, nil
+	}
 	entries, _, err := room.Keep(ctx, roomPerEntry, func() (manifest.Folder, error) { return c.Library.List(ctx, folder.Entry) })
 	return entries, err
 }

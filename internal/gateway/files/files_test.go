@@ -156,9 +156,9 @@ func TestWhatIsServedWithoutAQuorumSaysSo(t *testing.T) {
 		if edition, err := g.Client.Course(t.Context(), "algebra"); err != nil || edition.Confirmed != confirmed {
 			t.Errorf("%+v, %v", edition, err)
 		}
-		for _, call := range []string{"GET /files/algebra/a.txt", "GET /files/algebra/", "GET /v1/files/algebra", "GET /dav/algebra/a.txt", "PROPFIND /dav/algebra/"} {
+		for _, call := range []string{"GET /files/algebra/a.txt", "GET /files/algebra/", "GET /v1/files/algebra", "GET /dav/algebra/a.txt", "PROPFIND /dav/algebra/@editions/"} {
 			method, path, _ := strings.Cut(call, " ")
-			if got := g.Do(method, path, "", "Depth", "1"); method == "PROPFIND" && !confirmed {
+			if got := g.Do(method, path, "", "Depth", "1", "Upgrade-Insecure-Requests", "1"); method == "PROPFIND" && !confirmed {
 				if got.StatusCode != http.StatusServiceUnavailable {
 					t.Errorf("%s: %d", call, got.StatusCode)
 				}

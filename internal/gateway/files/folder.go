@@ -32,18 +32,21 @@ func escapeName(name string) string { return alsoEscaped.Replace(url.PathEscape(
 
 var alsoEscaped = strings.NewReplacer(":", "%3A", "&", "%26", "+", "%2B")
 
-// serveFolder answers with a folder's own index.html, or else with a list of its entries.
+// serveFolder answers with a folder's own index.html, or else with a list of its entries. A person follows one link
+// at a time, so may browse by name. A program that copies a folder takes even an index.html for its listing.
 func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Found) {
-	if err := c.checkSyncable(r, folder); err != nil {
-		api.WriteError(w, err)
-		return
-	}
+	w.Header().Add("Vary", "Sec-Fetch-Dest, Upgrade-Insecure-Requests, Accept")
 	entries, err := c.List(r.Context(), folder)
+	index, hasIndex := entries.Find("index.html")
+	hasIndex = hasIndex && !index.IsFolder()
+	if err == nil && !api.IsShown(r) && !(hasIndex && wantsPage(r)) {
+		err = c.CheckListable(r, folder)
+	}
 	if err != nil {
 		api.WriteError(w, err)
 		return
 	}
-	if index, found := entries.Find("index.html"); found && !index.IsFolder() {
+	if hasIndex {
 		c.serveByAddress(w, r, folder.Child(index))
 		return
 	}
@@ -52,5 +55,11 @@ func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Fou
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
 	w.Header().Set("Cache-Control", "private, no-cache")
 	page := map[string]any{"Title": cmp.Or(folder.Name, r.PathValue("ref")), "Entries": entries, "ForPerson": api.IsShown(r), "Pin": r.URL.Query().Get("edition")}
+	if _, isShadowed := entries.Find(Editions); isShadowed && folder.FollowsName() && folder.path == "" {
+		page["Pin"] = folder.Edition.ID()
+	}
 	_ = indexPage.Execute(w, page) // it fails only if the client has left
 }
+
+// wantsPage knows a page's own scripts and prefetches, and the crawlers and link previews that ask for HTML.
+func wantsPage(r *http.Request) bool { return r.Header.Get("Sec-Fetch-Dest") != "" || api.IsLink(r) }

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,13 +59,6 @@ func isPlayer(r *http.Request) bool {
 	return dest == "video" || dest == "audio" || r.Header.Get("Icy-MetaData") != ""
 }
 
-// mayResume knows the downloaders that append a range to what they have. curl does so only with a range that has no end.
-func mayResume(r *http.Request) bool {
-	program, _, _ := strings.Cut(r.UserAgent(), "/")
-	_, fromStart := prefixAsked(r)
-	return !fromStart && (program == "Wget" || program == "aria2" || program == "curl" && strings.HasSuffix(r.Header.Get("Range"), "-"))
-}
-
 // serveByAddress is ServeUnjoined for /files/, which sends a client that will seek to an address that cannot change.
 func (c *Courses) serveByAddress(w http.ResponseWriter, r *http.Request, file Found) {
 	if c.serveView(w, r, file) {
@@ -87,10 +79,13 @@ func (c *Courses) needsEdition(r *http.Request, file Found) bool {
 	if r.Header.Get("Range") != "bytes=0-" {
 		return false
 	}
+	if !file.Edition.Confirmed {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), startPatience)
 	defer cancel()
-	others, err := c.OtherFiles(ctx, file)
-	return err != nil || len(others) > 0
+	changed, err := c.hasChanged(ctx, file)
+	return err != nil || changed
 }
 
 // sendToEdition redirects to the same address, held to the edition that it leads to now.
@@ -110,41 +105,47 @@ func (c *Courses) ServeUnjoined(w http.ResponseWriter, r *http.Request, file Fou
 		c.ServeFile(w, r, file)
 		return
 	}
-	if err := c.Library.CheckTakedown(r.Context(), file.Entry); err != nil {
+	err := c.Library.CheckTakedown(r.Context(), file.Entry)
+	if err == nil {
+		file, err = c.CheckUnchanged(r, file)
+	}
+	if err != nil {
 		api.WriteError(w, err)
 		return
 	}
-	advice := fmt.Sprintf("download it from its start, send If-Range, or put %s in place of the course's name", file.Edition.Key)
-	others, err := c.OtherFiles(r.Context(), file)
-	if err == nil && len(others) == 0 && mayResume(r) {
+	c.ServeFile(w, r, file)
+}
+
+// CheckUnchanged refuses a request for a file unless its address has never led to other bytes, at any node.
+// It returns the file with all that is then known of its edition. It never says "not found" or "gone", since the file itself is there.
+func (c *Courses) CheckUnchanged(r *http.Request, file Found) (Found, error) {
+	if !file.FollowsName() {
+		return file, nil
+	}
+	changed, err := c.hasChanged(r.Context(), file)
+	if err == nil && !changed {
 		file.Edition = c.lookAgain(r.Context(), file)
 	}
+	why := "another edition had other bytes here, which could be taken for these"
 	switch {
+	case errors.Is(err, client.ErrRetryLater) && !errors.Is(err, client.ErrGap):
+		return file, api.Errorf(client.ErrRetryLater, "another edition may have had other bytes here (%v): try again, or use %s/%s", err, file.asked, file.LastingPath())
 	case err != nil:
-		api.WriteError(w, Unproved(err, advice))
-	case len(others) > 0:
-		api.WriteError(w, api.Errorf(client.ErrNeedsCondition, "another edition had other bytes here, so a range could join the two: %s", advice))
-	case !file.Edition.Confirmed && mayResume(r): // a follower has every edition up to its own, but the download may have begun elsewhere
-		api.WriteError(w, Unproved(errors.New("a newer one may be out of reach"), advice))
+		why = fmt.Sprintf("another edition may have had other bytes here (%v)", err)
+	case changed:
+	case !file.Edition.Confirmed: // a follower has every edition up to its own, but a download may have begun elsewhere
+		why = "a newer edition may be out of reach, and have other bytes here"
 	default:
-		c.ServeFile(w, r, file)
+		return file, nil
 	}
+	return file, refuseFor(r, file.asked, file.LastingPath(), why)
 }
 
-// Unproved is the refusal for an error of OtherFiles. It is never "not found" or "gone", since the file itself is there.
-func Unproved(cause error, advice string) error {
-	kind := client.ErrNeedsCondition
-	if errors.Is(cause, client.ErrRetryLater) && !errors.Is(cause, client.ErrGap) {
-		kind = client.ErrRetryLater
-	}
-	return api.Errorf(kind, "another edition may have had other bytes here (%v): %s", cause, advice)
-}
-
-// OtherFiles returns what else a file's name and path have ever led to.
-func (c *Courses) OtherFiles(ctx context.Context, file Found) ([]manifest.Entry, error) {
+// hasChanged reports whether a file's name and path have ever led to another file.
+func (c *Courses) hasChanged(ctx context.Context, file Found) (bool, error) {
 	editions, err := c.registry.History(ctx, file.asked, file.Edition.Edition)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	files := make([]manifest.Entry, len(editions))
 	reads, ctx := errgroup.WithContext(ctx)
@@ -160,7 +161,7 @@ func (c *Courses) OtherFiles(ctx context.Context, file Found) ([]manifest.Entry,
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return nil, err
+		return false, err
 	}
-	return slices.DeleteFunc(files, func(e manifest.Entry) bool { return e.Key == file.Key && e.Sum == file.Sum }), nil
+	return slices.ContainsFunc(files, func(e manifest.Entry) bool { return e.Key != file.Key || e.Sum != file.Sum }), nil
 }

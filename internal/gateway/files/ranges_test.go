@@ -39,9 +39,9 @@ func TestAResumedDownloadIsOfOneEditionOrFails(t *testing.T) {
 func TestARangeByNameMustSayWhichFileOnceThereWasAnother(t *testing.T) {
 	g := filestest.Start(t)
 	g.Publish("c", g.Store.AddSmallFile("index.html", "Monday at 10"))
-	old := g.Do("HEAD", "/files/c/", "").Header
+	old := g.Do("HEAD", "/files/c/index.html", "").Header
 	g.Publish("c", g.Store.AddSmallFile("index.html", "Friday at 11"))
-	tag := g.Do("HEAD", "/files/c/", "").Header.Get("ETag")
+	tag := g.Do("HEAD", "/files/c/index.html", "").Header.Get("ETag")
 	for _, c := range []struct {
 		headers []string
 		want    int
@@ -53,7 +53,7 @@ func TestARangeByNameMustSayWhichFileOnceThereWasAnother(t *testing.T) {
 		{[]string{"Range", "bytes=0-3"}, 428}, {[]string{"Range", "bytes=0-11"}, 206}, {[]string{"Range", "bytes=0-"}, 206},
 	} {
 		for _, path := range []string{"/files/c/index.html", "/files/c/"} {
-			if got := g.Do("GET", path, "", c.headers...); got.StatusCode != c.want {
+			if got := g.Do("GET", path, "", append(c.headers, "Sec-Fetch-Dest", "empty")...); got.StatusCode != c.want {
 				t.Errorf("%s %+v: %d %s", path, c, got.StatusCode, got.Text)
 			}
 		}
@@ -67,7 +67,7 @@ func TestARangeByNameIsRefusedWhileAnEarlierEditionIsOutOfSight(t *testing.T) {
 	g.Store.LeaveGap()
 	second := g.Publish("c", g.Store.AddSmallFile("news", "Friday at 11"))
 	for _, name := range []string{"c", "c@" + first.Publisher} {
-		if got := g.Do("GET", "/files/"+name+"/news", "", "Range", "bytes=6-"); got.StatusCode != 428 || !strings.Contains(got.Text, second.Key) {
+		if got := g.Do("GET", "/files/"+name+"/news", "", "Range", "bytes=6-"); got.StatusCode != 428 || !strings.Contains(got.Text, second.Key[:12]+"/news") {
 			t.Errorf("%d %s", got.StatusCode, got.Text)
 		}
 	}

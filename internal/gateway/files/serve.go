@@ -23,7 +23,10 @@ import (
 )
 
 func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
-	found, err := c.findAsked(r, r.PathValue("ref"), r.PathValue("path"))
+	found, err := c.findAsked(r, c.FindAddress)
+	if r.URL.Query().Has("zip") {
+		found = found.Newest()
+	}
 	switch {
 	case err != nil:
 		api.WriteError(w, err)
@@ -40,7 +43,7 @@ func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
 
 // ServeFile answers a GET or HEAD with a file, as HTTP says for ranges and conditions.
 func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) {
-	if err := cmp.Or(c.Library.CheckTakedown(r.Context(), file.Entry), c.checkSyncable(r, file)); err != nil { // a HEAD or a 304 reads no part
+	if err := c.Library.CheckTakedown(r.Context(), file.Entry); err != nil { // a HEAD or a 304 reads no part
 		api.WriteError(w, err)
 		return
 	}

@@ -19,7 +19,6 @@ import (
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/known"
 )
 
 // onALaptop runs a story on a simulated clock.
@@ -77,6 +76,11 @@ func (l *laptop) isRefused(path string, status int, headers ...string) {
 	}
 }
 
+// seeksAt returns where a program is sent that begins to play a file.
+func (l *laptop) seeksAt(path string) string {
+	return strings.TrimPrefix(l.call("GET", "/files/"+path, "Range", "bytes=0-").Header().Get("Location"), "/files/")
+}
+
 func (l *laptop) goOffline() {
 	l.network.Before(func(coursetest.Call) error { return client.ErrRetryLater })
 }
@@ -122,13 +126,13 @@ func TestANewEditionCostsOnlyWhatChangedAndOutlastsAPowerCut(t *testing.T) {
 		l.restart(disk.Crash(rand.New(rand.NewPCG(1, 2))))
 		l.reads("algebra/lecture", long+"new", "false")
 		l.reads("algebra/week/empty", "", "false")
-		l.reads("algebra/week/notes", "changed", "false", "Range", "bytes=2-")
+		l.reads(l.seeksAt("algebra/week/notes"), "changed", "false", "Range", "bytes=2-")
 		l.isRefused("algebra/lecture", http.StatusPreconditionRequired, "Range", "bytes=2-") // it could continue the first edition's
 		l.after(2*time.Hour, client.FollowWhole, 2)
 	})
 }
 
-func TestAnOfflineFollowerLetsNoKnownDownloaderResume(t *testing.T) {
+func TestAnOfflineFollowerLetsNoDownloaderResume(t *testing.T) {
 	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
 		l.publish(l.lecture("one ", "old"))
 		l.follow("algebra")
@@ -138,9 +142,9 @@ func TestAnOfflineFollowerLetsNoKnownDownloaderResume(t *testing.T) {
 		l.goOffline()
 		for program, part := range map[string]string{"Wget/1.21.3": "bytes=4-", "curl/7.88.1": "bytes=4-", "aria2/1.36.0": "bytes=4-6"} {
 			l.isRefused("algebra/lecture", http.StatusPreconditionRequired, "Range", part, "User-Agent", program)
-			l.reads("algebra/lecture", "one old", "false", "Range", "bytes=0-", "User-Agent", program)
+			l.reads(l.seeksAt("algebra/lecture"), "one old", "false", "Range", "bytes=0-", "User-Agent", program)
 		}
-		l.reads("algebra/lecture", "old", "false", "Range", "bytes=4-6", "User-Agent", "curl/7.88.1")
+		l.reads(l.seeksAt("algebra/lecture"), "old", "false", "Range", "bytes=4-6", "User-Agent", "curl/7.88.1")
 	})
 }
 
@@ -166,7 +170,6 @@ func TestAFollowerOnASlowLinkResumesOnlyTheNewestEdition(t *testing.T) {
 }
 
 func TestAnOfflineFollowerContinuesNoNewerEdition(t *testing.T) {
-	known.Issue(t, "it continues the new file with the old")
 	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
 		l.publish(l.lecture("one ", "old"))
 		l.follow("algebra")
@@ -477,7 +480,7 @@ func TestAFollowedCourseIsListedOnASlowLinkButNotOffline(t *testing.T) {
 			return nil
 		})
 		for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} {
-			if got := l.call("GET", "/s3/algebra?list-type=2"); got.Code != want {
+			if got := l.call("GET", "/s3/algebra?list-type=2&prefix=@editions/"); got.Code != want {
 				t.Errorf("got %d %s, want %d", got.Code, got.Body, want)
 			}
 			l.goOffline()

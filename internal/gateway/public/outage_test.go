@@ -34,7 +34,7 @@ func TestBytesThatAreOutOfReachAreNeitherChangedNorAbsent(t *testing.T) {
 		t.Errorf("If-Match: %s", got.Status)
 	}
 	own.Store.TakeDown(blob.KeyOf([]byte("rows")))
-	if got := site.Do("GET", "/s3/data?prefix=b/", ""); got.StatusCode != 410 {
+	if got := site.Do("GET", "/s3/data?prefix="+listed(t, site, "data?prefix=@editions/")[1]+"/", ""); got.StatusCode != 410 {
 		t.Errorf("a file that was taken down, listed as a folder: %s", got.Status)
 	}
 }

@@ -146,28 +146,28 @@ func TestAnEditionInDoubtIsNotListedForProgramsThatSync(t *testing.T) {
 			own.Store.Outage()
 		}
 		for call, works := range map[string]bool{
-			"PROPFIND /dav/tides/": inGap, "PROPFIND /dav/tides/a.txt": inGap, "GET /s3/tides": inGap, "GET /s3/tides?list-type=2&prefix=week-2/": inGap,
-			"PROPFIND /dav/" + edition.Key: true, "PROPFIND /dav/tides/edition-" + id: true, "GET /s3/" + edition.Key: true,
-			"GET /files/tides/": true, "GET /v1/files/tides": true, "GET /dav/tides/a.txt": true, "GET /s3/tides/a.txt": true,
+			"PROPFIND /dav/tides/@editions/": false, "PROPFIND /dav/tides/a.txt": false, "GET /s3/tides?prefix=@editions/": false, "GET /files/tides/@editions/": false,
+			"PROPFIND /dav/" + edition.Key: true, "PROPFIND /dav/tides/@editions/edition-" + id: true, "GET /s3/tides?prefix=@editions/edition-" + id + "/": true, "GET /s3/" + edition.Key: true,
+			"GET /files/tides/a.txt": true, "GET /v1/files/tides": true, "GET /dav/tides/a.txt": true, "GET /s3/tides/a.txt": true,
 		} {
 			method, path, _ := strings.Cut(call, " ")
-			if got := site.Do(method, path, "", "Depth", "1"); works && got.StatusCode >= 300 || !works && got.StatusCode != 503 {
+			if got := site.Do(method, path, "", "Depth", "1"); works && got.StatusCode >= 300 || !works && got.StatusCode != map[bool]int{false: 503, true: 428}[inGap] {
 				t.Errorf("%s, in a gap %t: %s", call, inGap, got.Status)
 			}
 		}
 	}
 }
 
-func TestRcloneIsGivenNothingOfAnEditionInDoubt(t *testing.T) {
+func TestAProgramIsGivenNoFolderOfAnEditionInDoubt(t *testing.T) {
 	own, site := start(t, Config{})
 	key := own.Publish("site", own.Store.AddSmallFile("index.html", "<a href=a.txt>")).Key
 	own.Store.Outage()
 	for call, want := range map[string]int{
-		"GET /files/tides/": 503, "GET /files/site/": 503, "GET /files/tides/a.txt": 503, "GET /s3/tides/a.txt": 503,
+		"GET /files/tides/": 428, "GET /files/site/": 428, "GET /files/tides/@editions/": 503, "GET /files/site/@editions/": 503,
 		"HEAD /files/tides/a.txt": 200, "HEAD /s3/tides/a.txt": 200, "GET /files/" + key + "/": 200,
 	} {
 		method, path, _ := strings.Cut(call, " ")
-		if got := site.Do(method, path, "", "User-Agent", "rclone/v1.60.1"); got.StatusCode != want {
+		if got := site.Do(method, path, ""); got.StatusCode != want {
 			t.Errorf("%s: %s", call, got.Status)
 		}
 	}
@@ -203,13 +203,12 @@ func TestAnUnlistedSiteCannotEmbedForThoseAtItsAuthorsAddress(t *testing.T) {
 }
 
 func TestACopyByS3KeepsToOneEdition(t *testing.T) {
-	known.Issue(t, "the next object is of another edition")
 	own, site := start(t, Config{})
 	own.Publish("data", own.Store.AddSmallFile("a", "1"), own.Store.AddSmallFile("b", "1"))
-	site.Do("GET", "/s3/data", "")
-	first := site.Do("GET", "/s3/data/a", "").Text
+	keys := listed(t, site, "data?prefix=@editions/")
+	first := site.Do("GET", "/s3/data/"+keys[0], "").Text
 	own.Publish("data", own.Store.AddSmallFile("a", "2"), own.Store.AddSmallFile("b", "2"))
-	if site.Do("GET", "/s3/data/b", "").Text != first {
+	if first != "1" || site.Do("GET", "/s3/data/"+keys[1], "").Text != first {
 		t.Error("the next object is of another edition")
 	}
 }
@@ -218,11 +217,11 @@ func TestAllPagesOfAListingByMarkerAreOfOneEdition(t *testing.T) {
 	own, site := start(t, Config{})
 	own.Publish("data", own.Store.AddSmallFile("a", "1"), own.Store.AddSmallFile("b", "1"))
 	var page struct{ NextMarker string }
-	if err := xml.Unmarshal([]byte(site.Do("GET", "/s3/data?max-keys=1", "").Text), &page); err != nil {
+	if err := xml.Unmarshal([]byte(site.Do("GET", "/s3/data?prefix=@editions/&max-keys=1", "").Text), &page); err != nil {
 		t.Fatal(err)
 	}
 	own.Publish("data", own.Store.AddSmallFile("a", "2"), own.Store.AddSmallFile("c", "2"))
-	if !strings.Contains(site.Do("GET", "/s3/data?marker="+page.NextMarker, "").Text, "<Key>b</Key>") {
+	if !strings.Contains(site.Do("GET", "/s3/data?prefix=@editions/&marker="+page.NextMarker, "").Text, "/b</Key>") {
 		t.Error("the next page is of another edition")
 	}
 }
@@ -230,10 +229,10 @@ func TestAllPagesOfAListingByMarkerAreOfOneEdition(t *testing.T) {
 func TestAListingInXMLChangesNoName(t *testing.T) {
 	own, site := start(t, Config{})
 	own.Publish("data", own.Store.AddSmallFile("a\uFFFE", ""))
-	if got := site.Do("GET", "/s3/data", ""); got.StatusCode != 400 || !strings.Contains(got.Text, "encoding-type=url") {
+	if got := site.Do("GET", "/s3/data?prefix=@editions/", ""); got.StatusCode != 400 || !strings.Contains(got.Text, "encoding-type=url") {
 		t.Errorf("plainly: %d %s", got.StatusCode, got.Text)
 	}
-	if got := site.Do("GET", "/s3/data?encoding-type=url", "").Text; !strings.Contains(got, "a%EF%BF%BE") {
+	if got := site.Do("GET", "/s3/data?prefix=@editions/&encoding-type=url", "").Text; !strings.Contains(got, "a%EF%BF%BE") {
 		t.Errorf("encoded: %s", got)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
@@ -19,15 +18,14 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
-	"driftwood/internal/known"
 )
 
 // ways are rclone's arguments for the course "data" at a site.
 var ways = map[string]string{
-	"s3":       ":s3:data --s3-provider Other --s3-endpoint %s/s3 --s3-access-key-id any --s3-secret-access-key any",
-	"owncloud": ":webdav: --webdav-vendor owncloud --webdav-url %s/dav/data/",
-	"webdav":   ":webdav: --webdav-url %s/dav/data/",
-	"http":     ":http: --http-url %s/files/data/",
+	"s3":       ":s3:data/@editions --s3-provider Other --s3-endpoint %s/s3 --s3-access-key-id any --s3-secret-access-key any",
+	"owncloud": ":webdav: --webdav-vendor owncloud --webdav-url %s/dav/data/@editions/",
+	"webdav":   ":webdav: --webdav-url %s/dav/data/@editions/",
+	"http":     ":http: --http-url %s/files/data/@editions/",
 }
 
 // rcloneSync returns the texts of the files that are then in dest.
@@ -63,11 +61,8 @@ func TestRcloneDoesNotGoBackAnEditionInAGap(t *testing.T) {
 		if got, err := rcloneSync(t, way, site, dest); got != "second" || err == nil {
 			t.Errorf("by %s, rclone has %q, %v", way, got, err)
 		}
-		if got := site.Do("GET", "/s3/data", "", "User-Agent", "aws-cli/2.15.0"); got.StatusCode != 428 || !strings.Contains(got.Text, "gap") {
+		if got := site.Do("GET", "/s3/data?prefix=@editions/", ""); got.StatusCode != 428 || !strings.Contains(got.Text, "gap") {
 			t.Errorf("the AWS command gets %s: %s", got.Status, got.Text)
-		}
-		if got := site.Do("GET", "/files/data/a.txt", "", "User-Agent", "rclone/v1.60.1"); got.StatusCode != 428 || !strings.Contains(got.Text, "gap") {
-			t.Errorf("for a file, rclone gets %s: %s", got.Status, got.Text)
 		}
 		if got := site.Do("GET", "/files/data/a.txt", "").Text; got != "first" {
 			t.Errorf("a reader gets %q", got)
@@ -109,62 +104,35 @@ func TestRcloneEndsWellOnlyWithOneEdition(t *testing.T) {
 	}
 }
 
-func TestOnlyACopyOnItsOwnConnectionIsRefusedANewEdition(t *testing.T) {
-	for headers, want := range map[string]int{
-		"User-Agent aws-cli/2.15.0": 412, "User-Agent Boto3/1.34.0": 200, "User-Agent aws-cli/2.15.0 X-Forwarded-For 192.0.2.1": 200,
-	} {
-		own, site := start(t, Config{})
-		site.Do("GET", "/s3/tides", "", strings.Fields(headers)...)
-		own.Publish("tides", own.Store.AddSmallFile("a.txt", "second"))
-		for _, want := range []int{want, 200} {
-			if got := site.Do("GET", "/s3/tides/a.txt", "", strings.Fields(headers)...); got.StatusCode != want {
-				t.Errorf("with %s: %s", headers, got.Status)
-			}
-		}
-	}
-}
-
 // The AWS command lists on one connection and downloads on others. Of what is listed, it has the first file already.
 func TestTheAWSCommandDownloadsTheEditionThatItListed(t *testing.T) {
-	known.Issue(t, "the download is of another edition than the listing")
 	own, site := start(t, Config{})
 	own.Publish("data", own.Store.AddSmallFile("a", "1"), own.Store.AddSmallFile("b", "1"))
-	site.Do("GET", "/s3/data?list-type=2", "", "User-Agent", "aws-cli/2.15.0", "Connection", "close")
+	keys := listed(t, site, "data?list-type=2&prefix=@editions/", "Connection", "close")
 	own.Publish("data", own.Store.AddSmallFile("a", "2"), own.Store.AddSmallFile("b", "2"))
-	if site.Do("GET", "/s3/data/b", "", "User-Agent", "aws-cli/2.15.0").Text == "2" {
+	if site.Do("GET", "/s3/data/"+keys[1], "").Text != "1" {
 		t.Error("the download is of another edition than the listing")
 	}
 }
 
 // A mount keeps its connections from one edition to the next, and does not retry a listing.
 func TestAMountListsANewEditionAtItsFirstTry(t *testing.T) {
-	known.Issue(t, "the mount's listing fails")
 	own, site := start(t, Config{})
-	site.Do("GET", "/s3/tides", "", "User-Agent", "rclone/v1.60.1")
+	site.Do("GET", "/s3/tides?prefix=@editions/", "", "User-Agent", "rclone/v1.60.1")
 	own.Publish("tides", own.Store.AddSmallFile("a.txt", "second"))
-	if got := site.Do("GET", "/s3/tides", "", "User-Agent", "rclone/v1.60.1"); got.StatusCode != 200 {
+	if got := site.Do("GET", "/s3/tides?prefix=@editions/", "", "User-Agent", "rclone/v1.60.1"); got.StatusCode != 200 {
 		t.Errorf("the mount's listing fails: %s", got.Status)
 	}
 }
 
-func TestEachEditionIsListedAsOlderToTheAWSCommandAlone(t *testing.T) {
-	own, site := start(t, Config{})
-	dates := func() (aws, others time.Time) {
-		for program, date := range map[string]*time.Time{"aws-cli/2.15.0": &aws, "Boto3/1.34.0": &others} {
-			var page struct {
-				Contents struct{ LastModified time.Time }
-			}
-			answer := site.Do("GET", "/s3/tides", "", "User-Agent", program, "X-Forwarded-For", "192.0.2.1")
-			if err := xml.Unmarshal([]byte(answer.Text), &page); err != nil {
-				t.Fatal(err)
-			}
-			*date = page.Contents.LastModified
-		}
-		return aws, others
+// listed returns the keys on one page.
+func listed(t *testing.T, site filestest.Gateway, query string, headers ...string) []string {
+	var page struct {
+		Keys []string `xml:"Contents>Key"`
 	}
-	aws1, others1 := dates()
-	own.Publish("tides", own.Store.AddSmallFile("a.txt", "other"))
-	if aws2, others2 := dates(); !aws2.Before(aws1) || !others2.After(others1) {
-		t.Errorf("it is told %v and then %v, and others %v and then %v", aws1, aws2, others1, others2)
+	answer := site.Do("GET", "/s3/"+query, "", headers...)
+	if err := xml.Unmarshal([]byte(answer.Text), &page); err != nil || len(page.Keys) == 0 {
+		t.Fatal(err, answer.Text)
 	}
+	return page.Keys
 }

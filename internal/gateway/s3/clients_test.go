@@ -13,12 +13,12 @@ import (
 // Each script copies the course "data" to the folder $1. The large file makes both clients ask for ranges.
 var clients = map[string]string{
 	"rclone": `rclone copy --config /dev/null --s3-provider Other --s3-endpoint "$ENDPOINT" --s3-region us-east-1 --s3-list-chunk 2 \
-		--s3-access-key-id any --s3-secret-access-key any --multi-thread-cutoff 1M --retries 1 :s3:data "$1"`,
+		--s3-access-key-id any --s3-secret-access-key any --multi-thread-cutoff 1M --retries 1 :s3:data/@editions "$1/@editions"`,
 	"boto3": `/usr/bin/python3 - "$1" <<END
 import boto3, os, sys
 s3 = boto3.client("s3", endpoint_url="$ENDPOINT", region_name="us-east-1", aws_access_key_id="any", aws_secret_access_key="any")
 s3.head_bucket(Bucket="data")
-for item in s3.get_paginator("list_objects_v2").paginate(Bucket="data", MaxKeys=2).search("Contents"):
+for item in s3.get_paginator("list_objects_v2").paginate(Bucket="data", Prefix="@editions/", MaxKeys=2).search("Contents"):
     path = os.path.join(sys.argv[1], item["Key"])
     os.makedirs(os.path.dirname(path), exist_ok=True)
     s3.download_file("data", item["Key"], path)
@@ -44,7 +44,7 @@ func TestRealClientsCopyADataset(t *testing.T) {
 	}
 	for name, script := range clients {
 		for _, port := range []string{"http://" + reader.API, status.PublicURL} {
-			command := exec.CommandContext(localtest.Context(t), "sh", "-ec", script+"\n"+`diff -r "$1" "$2"`, "sh", t.TempDir(), dataset)
+			command := exec.CommandContext(localtest.Context(t), "sh", "-ec", script+"\n"+`diff -r "$1"/@editions/edition-1-* "$2"`, "sh", t.TempDir(), dataset)
 			command.Env = []string{"ENDPOINT=" + port + "/s3", "AWS_EC2_METADATA_DISABLED=true", "HOME=" + t.TempDir(), "PATH=" + os.Getenv("PATH")}
 			output, err := command.CombinedOutput()
 			if err != nil {

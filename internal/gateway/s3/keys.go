@@ -21,6 +21,7 @@ type object struct {
 // A seeker finds objects in the byte order of their keys. Each costs a search of the folders on its path, wherever in the tree it lies.
 type seeker struct {
 	library *course.Library
+	top     string // the key of the folder that it searches
 	// isClosed picks folders that need not be opened, by their keys. They are found as if they were empty.
 	isClosed func(key string) bool
 }
@@ -29,13 +30,13 @@ type seeker struct {
 func (s seeker) first(ctx context.Context, folder object, from string) (object, error) {
 	var entries manifest.Folder
 	var err error
-	if strings.Count(folder.key, "/") > manifest.MaxDepth {
+	if strings.Count(folder.key[len(s.top):], "/") > manifest.MaxDepth {
 		return object{}, manifest.Malformed("its folders are over %d deep", manifest.MaxDepth)
 	}
 	if folder.entry.Count > 0 && !s.isClosed(folder.key) {
 		entries, err = s.library.List(ctx, folder.entry)
 	}
-	isTakenDown := errors.Is(err, client.ErrGone) && folder.key != ""
+	isTakenDown := errors.Is(err, client.ErrGone) && folder.key != s.top
 	if err != nil && !isTakenDown {
 		return object{}, err
 	}

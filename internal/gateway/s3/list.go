@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/room"
@@ -26,13 +27,7 @@ const (
 	pageTime = 2 * time.Second
 	// Put after a key, these make the next one possible, and one beyond all that begin with it. No UTF-8 has the second.
 	justAfter, beyond = "\x00", "\xff"
-	// editionMark is in no key. In a marker it comes before the edition that the next page must be of.
-	editionMark = "//edition-"
 )
-
-// `aws s3 sync` replaces a file of the same size only if the listing's date is earlier than the copy's. So for it, editions
-// go back in time from this point, as far as they lie after it.
-var turningPoint = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // A page answers both versions of ListObjects.
 type page struct {
@@ -51,7 +46,6 @@ type page struct {
 
 	last         string // of its keys and prefixes, or the one that it starts after
 	needsEscapes bool
-	isBackdated  bool
 }
 
 type content struct {
@@ -62,7 +56,7 @@ type content struct {
 
 type commonPrefix struct{ Prefix string }
 
-func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found) error {
+func (g gateway) list(w *xmlErrors, r *http.Request) error {
 	query := r.URL.Query()
 	limit, err := strconv.Atoi(cmp.Or(query.Get("max-keys"), strconv.Itoa(maxKeys)))
 	if err != nil || limit < 0 {
@@ -72,20 +66,18 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 		Name: r.PathValue("bucket"), Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), MaxKeys: min(limit, maxKeys),
 		Marker: query.Get("marker"), StartAfter: query.Get("start-after"), ContinuationToken: query.Get("continuation-token"),
 	}
-	p.last, p.isBackdated = cmp.Or(p.StartAfter, p.Marker), api.IsAWSCommand(r) && bucket.Edition != nil
-	switch at := strings.LastIndex(p.Marker, editionMark); {
-	case p.ContinuationToken != "":
-		bucket, p.last, err = g.resume(r.Context(), bucket, p.ContinuationToken)
-	case at >= 0 && bucket.Edition != nil:
-		p.last = p.Marker[:at]
-		bucket, err = g.courses.InEdition(r.Context(), bucket, p.Marker[at+len(editionMark):], "")
-	default:
-		err = g.courses.CheckListable(r, bucket)
+	p.last = cmp.Or(p.StartAfter, p.Marker)
+	if p.ContinuationToken != "" {
+		last, err := base64.RawURLEncoding.DecodeString(p.ContinuationToken)
+		if p.last = string(last); err != nil {
+			return api.Errorf(client.ErrInvalid, "that is no continuation token: start the listing again")
+		}
 	}
+	bucket, top, err := g.topOf(w, r, p)
 	if err == nil {
-		err = g.fill(r.Context(), p, bucket)
+		err = g.fill(r.Context(), p, bucket, top)
 	}
-	if key, isFolder := strings.CutSuffix(p.Prefix, "/"); err == nil && isFolder && p.KeyCount == 0 {
+	if key, isFolder := strings.CutSuffix(strings.TrimPrefix(p.Prefix, top), "/"); err == nil && isFolder && p.KeyCount == 0 {
 		// rclone asks this of an object whose HEAD was refused, and takes an empty answer for a finished copy.
 		if object, absent := g.courses.Library.Descend(r.Context(), bucket.Entry, key); absent == nil {
 			err = g.courses.Library.CheckTakedown(r.Context(), object)
@@ -95,11 +87,9 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 		return err
 	}
 	if p.IsTruncated && query.Get("list-type") == "2" {
-		p.NextContinuationToken = tokenFor(bucket, p.last)
+		p.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(p.last))
 	} else if p.IsTruncated {
-		if p.NextMarker = p.last; bucket.Edition != nil {
-			p.NextMarker += editionMark + bucket.Edition.ID()
-		}
+		p.NextMarker = p.last
 	}
 	if query.Get("encoding-type") == "url" {
 		p.escape()
@@ -111,35 +101,42 @@ func (g gateway) list(w http.ResponseWriter, r *http.Request, bucket files.Found
 	return nil
 }
 
-// tokenFor names the edition too, so that all the pages of a listing are of one.
-func tokenFor(bucket files.Found, last string) string {
-	edition := ""
-	if bucket.Edition != nil {
-		edition = bucket.Edition.ID()
+// topOf returns the folder that holds all of a page's objects, and its key. Under a name that is an edition's folder.
+// Every key there names its edition, so the last key of one page holds the next to the same.
+func (g gateway) topOf(w *xmlErrors, r *http.Request, p *page) (folder files.Found, top string, err error) {
+	at := ""
+	if _, notKey := blob.ParseKey(p.Name); notKey != nil && (p.Prefix == files.Editions || strings.HasPrefix(p.Prefix, files.Editions+"/")) {
+		at = cmp.Or(editionOf(p.Prefix), editionOf(p.last), files.Editions)
 	}
-	return base64.RawURLEncoding.EncodeToString([]byte(edition + "/" + last))
+	if folder, err = g.findFolder(w, r, at); err == nil {
+		err = g.courses.CheckListable(r, folder)
+	}
+	if err != nil || folder.Edition == nil {
+		return folder, "", err
+	}
+	top = folder.LastingPath() + "/"
+	if !strings.HasPrefix(top, p.Prefix) && !strings.HasPrefix(p.Prefix, top) { // an empty list would have a client that syncs erase its copies
+		err = api.Errorf(client.ErrNotFound, "%s/ holds only editions: use %s/%s", files.Editions, p.Name, top)
+	}
+	return folder.Newest(), top, err
 }
 
-func (g gateway) resume(ctx context.Context, bucket files.Found, token string) (_ files.Found, last string, _ error) {
-	text, err := base64.RawURLEncoding.DecodeString(token)
-	edition, last, isToken := strings.Cut(string(text), "/")
-	if err != nil || !isToken {
-		return bucket, "", api.Errorf(client.ErrInvalid, "that is no continuation token: start the listing again")
+// editionOf returns the key of the edition's folder in which a key lies, or "".
+func editionOf(key string) string {
+	if _, rest, isInEdition := files.EditionIn(key); isInEdition {
+		return strings.TrimSuffix(key, rest)
 	}
-	if bucket.Edition != nil {
-		bucket, err = g.courses.InEdition(ctx, bucket, edition, "")
-	}
-	return bucket, last, err
+	return ""
 }
 
-func (g gateway) fill(ctx context.Context, p *page, bucket files.Found) error {
+func (g gateway) fill(ctx context.Context, p *page, bucket files.Found, top string) error {
 	free := min(int64(p.MaxKeys), bucket.Count) * roomPerKey
 	if err := room.Take(ctx, free); err != nil {
 		return err
 	}
-	keys := seeker{g.courses.Library, p.needsNothingIn}
-	for began := time.Now(); p.MaxKeys > 0; {
-		next, err := keys.first(ctx, object{entry: bucket.Entry}, p.from())
+	keys := seeker{g.courses.Library, top, p.needsNothingIn}
+	for began := time.Now(); p.MaxKeys > 0 && p.from() < top+beyond; {
+		next, err := keys.first(ctx, object{top, bucket.Entry}, p.from())
 		if err != nil || next.key == "" || !strings.HasPrefix(next.key, p.Prefix) {
 			return err
 		}
@@ -181,9 +178,6 @@ func (p *page) add(key string, found files.Found) {
 		return
 	}
 	date := found.Date().UTC().Truncate(time.Second) // as its Last-Modified has it
-	if p.isBackdated {
-		date = turningPoint.Add(-date.Sub(turningPoint))
-	}
 	item := content{Key: key, LastModified: date.Format("2006-01-02T15:04:05.000Z"), ETag: tagOf(found), StorageClass: "STANDARD"}
 	if !found.IsFolder() {
 		item.Size = found.Size

@@ -4,12 +4,14 @@ package s3
 
 import (
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
 
 	"driftwood/client"
 	"driftwood/internal/course"
+	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 )
@@ -50,23 +52,35 @@ func (g gateway) ServeHTTP(plain http.ResponseWriter, r *http.Request) {
 }
 
 func (g gateway) read(w *xmlErrors, r *http.Request) error {
-	bucket, err := g.courses.Find(r.Context(), r.PathValue("bucket"), "")
-	if err != nil {
-		return err
+	switch {
+	case r.PathValue("key") != "":
+		return g.get(w, r)
+	case r.Method == http.MethodGet && !r.URL.Query().Has("location"):
+		return g.list(w, r)
 	}
-	if !bucket.IsFolder() {
-		return api.Errorf(client.ErrInvalid, "that is one file, and a bucket is a folder: read it at /files/")
-	}
-	switch key := r.PathValue("key"); {
-	case key != "":
-		w.missing = "NoSuchKey"
-		return g.get(w, r, key)
-	case r.URL.Query().Has("location"):
+	_, err := g.findFolder(w, r, "")
+	if err == nil && r.Method == http.MethodGet {
 		writeXML(w, http.StatusOK, location{})
-	case r.Method == http.MethodGet:
-		return g.list(w, r, bucket)
 	}
-	return nil
+	return err
+}
+
+// find looks in the request's bucket. From the moment that the bucket is known to exist, a 404 is for a key.
+func (g gateway) find(w *xmlErrors, r *http.Request, at string) (files.Found, error) {
+	found, err := g.courses.FindAddress(r.Context(), r.PathValue("bucket"), at)
+	if err == nil || errors.Is(err, course.ErrNoSuchPath) || errors.Is(err, names.ErrNoSuchEdition) {
+		w.missing = "NoSuchKey"
+	}
+	return found, err
+}
+
+// findFolder is find for the top of a bucket or of an edition.
+func (g gateway) findFolder(w *xmlErrors, r *http.Request, at string) (files.Found, error) {
+	found, err := g.find(w, r, at)
+	if err == nil && !found.Newest().IsFolder() {
+		err = api.Errorf(client.ErrInvalid, "that is one file, and a bucket is a folder: read it at /files/")
+	}
+	return found, err
 }
 
 type location struct {
@@ -74,13 +88,14 @@ type location struct {
 }
 
 // get serves the objects that a listing has: the files, and each empty folder as an empty object whose key ends in a slash.
-func (g gateway) get(w http.ResponseWriter, r *http.Request, key string) error {
-	found, err := g.courses.Find(r.Context(), r.PathValue("bucket"), key)
+func (g gateway) get(w *xmlErrors, r *http.Request) error {
+	key := r.PathValue("key")
+	found, err := g.find(w, r, key)
 	if err != nil {
 		return err
 	}
 	if found.IsFolder() != strings.HasSuffix(key, "/") || found.Count > 0 {
-		if found.Edition != nil && !found.Edition.Confirmed {
+		if found.FollowsName() && !found.IsEditions() && !found.Edition.Confirmed {
 			return api.Errorf(client.ErrRetryLater, "this edition has no such object, but a newer one may be out of reach")
 		}
 		return course.ErrNoSuchPath

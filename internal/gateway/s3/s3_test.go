@@ -111,11 +111,11 @@ func TestAPageReadsOnlyItsOwnFolders(t *testing.T) {
 func TestNeitherAListingNorARangeJoinsTwoEditions(t *testing.T) {
 	g := filestest.Start(t, Register)
 	first := g.Publish("tides", g.Store.AddSmallFile("a", "first"), g.Store.AddSmallFile("b", ""))
-	query := url.Values{"list-type": {"2"}, "max-keys": {"1"}}
+	query := url.Values{"list-type": {"2"}, "max-keys": {"1"}, "prefix": {"@editions/"}}
 	listPage(t, g, "tides", query)
 	tag := g.Do("HEAD", "/s3/tides/a", "").Header.Get("ETag")
 	second := g.Publish("tides", g.Store.AddSmallFile("a", "other"), g.Store.AddSmallFile("c", ""))
-	if keys, _ := listPage(t, g, "tides", query); fmt.Sprint(keys) != "[b]" {
+	if keys, _ := listPage(t, g, "tides", query); fmt.Sprint(keys) != "[@editions/edition-1-"+first.Key[:12]+"/b]" {
 		t.Error(keys)
 	}
 	for _, c := range []struct{ bucket, tag, want string }{
@@ -152,7 +152,7 @@ func BenchmarkTheLastTenKeys(b *testing.B) {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
 			for b.Loop() {
 				p := &page{MaxKeys: maxKeys, last: fmt.Sprintf("%06d", count-11)}
-				if err := g.fill(b.Context(), p, bucket); err != nil || p.KeyCount != 10 {
+				if err := g.fill(b.Context(), p, bucket, ""); err != nil || p.KeyCount != 10 {
 					b.Fatal(err, p.KeyCount)
 				}
 			}
@@ -170,7 +170,7 @@ func TestAPageOfLongKeysEndsEarly(t *testing.T) {
 		entries = []manifest.Entry{g.Store.AddFolder(strings.Repeat("a", 250), entries...)}
 	}
 	g.Publish("c", entries...)
-	listed, query := 0, url.Values{"list-type": {"2"}}
+	listed, query := 0, url.Values{"list-type": {"2"}, "prefix": {"@editions/"}}
 	for more := true; more; {
 		var keys []string
 		keys, more = listPage(t, g, "c", query)
@@ -194,7 +194,7 @@ func TestAListingNeedsRoom(t *testing.T) {
 		var node room.Room
 		for range 100 {
 			unread, _ := node.Enter(t.Context())
-			if g.fill(unread, &page{MaxKeys: maxKeys}, bucket) != nil {
+			if g.fill(unread, &page{MaxKeys: maxKeys}, bucket, "") != nil {
 				return
 			}
 		}

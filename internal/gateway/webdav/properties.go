@@ -44,8 +44,8 @@ func readQuery(body io.Reader) (q query, _ error) {
 // A property has a name in the namespace "DAV:", and XML for its value.
 type property struct{ name, value string }
 
-func propertiesOf(item files.Found) []property {
-	common := []property{{"displayname", escape(item.Name)}, {"getlastmodified", item.Date().UTC().Format(http.TimeFormat)}}
+func propertiesOf(name string, item files.Found) []property {
+	common := []property{{"displayname", escape(name)}, {"getlastmodified", item.Date().UTC().Format(http.TimeFormat)}}
 	if item.IsFolder() {
 		return append(common, property{"resourcetype", "<D:collection/>"})
 	}
@@ -72,7 +72,7 @@ func (q query) describe(out *bufio.Writer, address string, item files.Found) err
 	if item.IsFolder() {
 		address += "/"
 	}
-	known, unknown := q.choose(propertiesOf(item))
+	known, unknown := q.choose(propertiesOf(path.Base(address), item))
 	fmt.Fprintf(out, "<D:response><D:href>%s</D:href><D:propstat><D:prop>", escape((&url.URL{Path: address}).EscapedPath()))
 	for _, p := range known {
 		if q.NamesOnly != nil {

@@ -17,7 +17,6 @@ import (
 
 	"driftwood/internal/gateway/files/filestest"
 	"driftwood/internal/gateway/webdav"
-	"driftwood/internal/known"
 )
 
 const asOwnCloud = "--webdav-vendor=owncloud"
@@ -42,9 +41,9 @@ func rclone(t *testing.T, command, from, dest string, flags ...string) string {
 
 func TestRcloneSeesAChangeOfTheSameSize(t *testing.T) {
 	for _, c := range []struct{ flag, from, want string }{
-		{"-q", "/dav/c/", "edition-2/week/news: exam at 11"},
-		{"-q", "/dav/c/week/", "edition-2/news: exam at 11"},
-		{asOwnCloud, "/dav/c/", "week/news: exam at 11"},
+		{"-q", "/dav/c/@editions/", "edition-2/week/news: exam at 11"},
+		{"--user-agent=mirror", "/dav/c/@editions/", "edition-2/week/news: exam at 11"},
+		{asOwnCloud, "/dav/c/@editions/", "edition-2/week/news: exam at 11"},
 	} {
 		g, dest, got := filestest.Start(t, webdav.Register), t.TempDir(), ""
 		for _, text := range []string{"exam at 10", "exam at 11"} {
@@ -73,7 +72,7 @@ func TestRcloneIsRefusedOneFileThatItCouldTakeForAnother(t *testing.T) {
 		g.Publish("c", g.Store.AddSmallFile("news", text))
 		output, err := exec.Command("rclone", "copy", "--webdav-url", g.Client.URL("/dav/c/"), ":webdav:news", dest).CombinedOutput()
 		got, _ := os.ReadFile(dest + "/news")
-		if i < 2 && string(got) != text || i == 2 && (err == nil || !strings.Contains(string(output), "copy its folder")) {
+		if i == 0 && string(got) != text || i > 0 && (err == nil || !strings.Contains(string(output), "c/@editions/edition-")) {
 			t.Errorf("rclone has %q of %q: %v\n%s", got, text, err, output)
 		}
 	}
@@ -83,8 +82,8 @@ func TestRcloneIsRefusedOneFileThatItCouldTakeForAnother(t *testing.T) {
 func TestRcloneThatResumesJoinsNoTwoEditions(t *testing.T) {
 	for flags, want := range map[string]string{
 		"-q":       "edition-1/news: Monday at 10",
-		asOwnCloud: "news: Friday at 11",
-		asOwnCloud + " --low-level-retries=1 --multi-thread-streams=0": "news: Friday at 11",
+		asOwnCloud: "edition-1/news: Monday at 10",
+		asOwnCloud + " --low-level-retries=1 --multi-thread-streams=0": "edition-2/news: Friday at 11",
 	} {
 		g := filestest.Start(t, webdav.Register)
 		g.Publish("c", g.Store.AddSmallFile("news", "Monday at 10"))
@@ -101,7 +100,7 @@ func TestRcloneThatResumesJoinsNoTwoEditions(t *testing.T) {
 			_, _ = io.WriteString(w, "Monday")
 		}))
 		defer link.Close()
-		if got := rclone(t, "copy", link.URL+"/dav/c/", t.TempDir(), strings.Fields(flags)...); got != want {
+		if got := rclone(t, "copy", link.URL+"/dav/c/@editions/", t.TempDir(), strings.Fields(flags)...); got != want {
 			t.Errorf("with %s, rclone made %q", flags, got)
 		}
 	}
@@ -111,31 +110,31 @@ func TestACopyThatRcloneMadeCanBePublishedInItsOwnCourse(t *testing.T) {
 	g := filestest.Start(t, webdav.Register)
 	folder := "edition-1-" + g.Publish("c", g.Store.AddSmallFile("news", "first")).Key[:12]
 	g.Publish("c", g.Store.AddFolder(folder, g.Store.AddSmallFile("news", "later")))
-	for flag, want := range map[string]string{"-q": "edition-2/edition-1/news: later", asOwnCloud: "edition-1/news: later"} {
-		if got := rclone(t, "copy", g.Client.URL("/dav/c/"), t.TempDir(), flag); got != want {
+	for flag, want := range map[string]string{"-q": "edition-2/edition-1/news: later", asOwnCloud: "edition-2/edition-1/news: later"} {
+		if got := rclone(t, "copy", g.Client.URL("/dav/c/@editions/"), t.TempDir(), flag); got != want {
 			t.Errorf("with %s, rclone has %q", flag, got)
 		}
 	}
 }
 
-func TestRclonePrintsOneFileByItsPlainPath(t *testing.T) {
+func TestRclonePrintsOneFileOfAnEdition(t *testing.T) {
 	g := filestest.Start(t, webdav.Register)
 	news := g.Store.AddSmallFile("news", "exam at 10")
-	g.Publish("c", news, g.Store.AddFolder("week 1", news))
+	edition := "/dav/c/@editions/edition-1-" + g.Publish("c", news, g.Store.AddFolder("week 1", news)).Key[:12]
 	for _, path := range []string{"news", "week 1/news"} {
-		got, err := exec.Command("rclone", "cat", "--webdav-url", g.Client.URL("/dav/c/"), ":webdav:"+path).Output()
+		got, err := exec.Command("rclone", "cat", "--webdav-url", g.Client.URL(edition), ":webdav:"+path).Output()
 		if err != nil || string(got) != "exam at 10" {
 			t.Errorf("of %s it prints %q, %v", path, got, err)
 		}
 	}
-	if got := rclone(t, "copy", g.Client.URL("/dav/c/week%201/"), t.TempDir()); got != "edition-1/news: exam at 10" {
+	if got := rclone(t, "copy", g.Client.URL(edition+"/week%201/"), t.TempDir()); got != "news: exam at 10" {
 		t.Errorf("a copy afterwards has %q", got)
 	}
 }
 
 func TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection(t *testing.T) {
 	g := filestest.Start(t, webdav.Register)
-	g.Publish("c", g.Store.AddSmallFile("a", "a"), g.Store.AddSmallFile("b", "b"))
+	edition := "/dav/c/@editions/edition-1-" + g.Publish("c", g.Store.AddSmallFile("a", "a"), g.Store.AddSmallFile("b", "b")).Key[:12]
 	node, _ := url.Parse(g.Client.URL(""))
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Transport: &http.Transport{DisableKeepAlives: true}, Rewrite: func(r *httputil.ProxyRequest) {
 		r.SetURL(node)
@@ -145,7 +144,7 @@ func TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection(t *testing.T) {
 	var all sync.WaitGroup
 	for _, name := range []string{"a", "b", "a", "b"} {
 		all.Go(func() {
-			if got, err := exec.Command("rclone", "cat", "--webdav-url", proxy.URL+"/dav/c/", ":webdav:"+name).Output(); string(got) != name {
+			if got, err := exec.Command("rclone", "cat", "--webdav-url", proxy.URL+edition, ":webdav:"+name).Output(); string(got) != name {
 				t.Errorf("of %s it prints %q, %v", name, got, err)
 			}
 		})
@@ -154,24 +153,12 @@ func TestRclonePrintsOneFileThroughAProxyThatKeepsNoConnection(t *testing.T) {
 }
 
 func TestASyncBehindAProxyGetsNoFileTwice(t *testing.T) {
-	known.Issue(t, "the listing has the file too")
 	g := filestest.Start(t, webdav.Register)
 	g.Publish("c", g.Store.AddSmallFile("news", ""))
 	header := []string{"User-Agent", "rclone/v1.60.1", "X-Forwarded-For", "127.0.0.1", "Depth", "1"}
 	g.Do("PROPFIND", "/dav/c/news", "", header...)
-	g.Do("PROPFIND", "/dav/c/", "", header...)
-	if strings.Contains(g.Do("PROPFIND", "/dav/c/", "", header...).Text, "/dav/c/news") {
+	g.Do("PROPFIND", "/dav/c/@editions/", "", header...)
+	if got := g.Do("PROPFIND", "/dav/c/@editions/", "", header...); got.StatusCode != 207 || strings.Contains(got.Text, "news") {
 		t.Error("the listing has the file too")
-	}
-}
-
-func TestRcloneWithItsDefaultsTellsTwoKeysApart(t *testing.T) {
-	known.Issue(t, `rclone has "news: exam at 10"`)
-	g, dest := filestest.Start(t, webdav.Register), t.TempDir()
-	for _, text := range []string{"exam at 10", "exam at 11"} {
-		from := g.Client.URL("/dav/" + g.Store.AddFolder("", g.Store.AddSmallFile("news", text)).Key.String())
-		if got := rclone(t, "sync", from, dest); !strings.HasSuffix(got, text) {
-			t.Fatalf("rclone has %q", got)
-		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 
 // Register adds /dav/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{courses, newLastFiles()}
+	g := gateway{courses}
 	server.Mount("OPTIONS /{$}", g) // Windows asks the parents of an address before it mounts it
 	server.Mount("/dav", g)
 	server.Mount("/dav/{$}", g)
@@ -28,9 +28,13 @@ func Register(server *api.Server, courses *files.Courses) {
 	server.Mount("/dav/{ref}/{path...}", g)
 }
 
-type gateway struct {
-	courses   *files.Courses
-	lastFiles lastFiles
+type gateway struct{ courses *files.Courses }
+
+func (g gateway) find(r *http.Request) (files.Found, error) {
+	if r.URL.Query().Has("edition") {
+		return files.Found{}, files.ErrNoPin
+	}
+	return g.courses.FindAddress(r.Context(), r.PathValue("ref"), r.PathValue("path"))
 }
 
 func (g gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -81,9 +85,6 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 	}
 	found, err := g.find(r)
 	if err == nil {
-		err = g.courses.CheckListable(r, found)
-	}
-	if err == nil {
 		err = g.courses.Library.CheckTakedown(r.Context(), found.Entry)
 	}
 	if err != nil {
@@ -91,21 +92,17 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 	}
 
 	var entries manifest.Folder
-	missesChanges := found.FollowsName() && goesBySizeAlone(r, q)
 	switch {
-	case !found.IsFolder() && missesChanges:
-		err = g.checkSizeTells(r.Context(), found)
-		if err == nil {
-			g.lastFiles.note(r, found.Entry)
-		}
-	case !found.IsFolder(), depth == "0":
+	case !found.IsFolder(): // rclone keeps its copy of a file that is described with the same size
+		found, err = g.courses.CheckUnchanged(r, found)
+	case depth == "0": // this names no file, and file managers ask it of each parent of what they mount
 	case depth != "1":
 		refuseDepth(w)
 		return nil
-	case missesChanges:
-		entries = append(editionFolder(found), g.lastFiles.take(r)...)
 	default:
-		entries, err = g.courses.List(r.Context(), found)
+		if err = g.courses.CheckListable(r, found); err == nil {
+			entries, err = g.courses.List(r.Context(), found)
+		}
 	}
 	if err != nil {
 		return err
@@ -118,7 +115,7 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 // describeTop does not list /dav/ as empty, since a client that syncs it would erase its own copies.
 func describeTop(w http.ResponseWriter, q query, depth string) error {
 	if depth != "0" {
-		return api.Errorf(client.ErrForbidden, "the courses cannot be listed here: use /dav/NAME/")
+		return api.Errorf(client.ErrForbidden, "the courses cannot be listed here: use /dav/NAME/@editions/")
 	}
 	q.answer(w, "/dav", files.Found{Entry: manifest.Entry{Kind: manifest.KindFolder}}, nil)
 	return nil
