@@ -7,8 +7,11 @@ NEEDS := gcc:build-essential rclone:rclone curl:curl wget:wget git:git git-lfs:g
 TOOL := go tool -modfile=tools/go.mod
 FUZZTIME ?= 10s
 STORMS ?= 3000
+# v0.3.1. What is older than this is not held to .golangci.yml.
+LINTED_SINCE := 51aabf68
+PACKAGES ?= ./...
 
-.PHONY: build test test-real test-simulated quick soak bench lint cross fuzz dist needs
+.PHONY: build test test-real test-simulated quick soak bench lint lint-new cross fuzz dist needs
 
 build: ## the program, as ./driftwood
 	CGO_ENABLED=0 go build -trimpath -o driftwood ./cmd/driftwood
@@ -52,7 +55,16 @@ soak: ## the sweeps, and STORMS storms: for a change of protocol
 bench: build ## what each call costs, on real processes; BENCHFLAGS may name another build to time in turn
 	go run ./cmd/driftwood-bench $(BENCHFLAGS) ./driftwood
 
-lint: ## gofmt, go.mod, vet and staticcheck
+# The linter's cache names files by their full paths, so each checkout has its own.
+lint-new: export GOLANGCI_LINT_CACHE := $(CURDIR)/bin/lint-cache
+lint-new: ## golangci-lint, with its limits on complexity, on new code in PACKAGES
+	@if git cat-file -e '$(LINTED_SINCE)^{commit}' 2>/dev/null; then \
+		go tool -modfile=tools/lint/go.mod golangci-lint run --new-from-rev=$(LINTED_SINCE) $(PACKAGES); \
+	else \
+		echo "lint-new: skipped, since without the history back to $(LINTED_SINCE) new code cannot be told from old"; \
+	fi
+
+lint: lint-new ## that, gofmt, go.mod, vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go mod tidy -diff
 	go vet ./...
