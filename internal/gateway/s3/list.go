@@ -86,11 +86,7 @@ func (g gateway) list(w *xmlErrors, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if p.IsTruncated && query.Get("list-type") == "2" {
-		p.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(p.last))
-	} else if p.IsTruncated {
-		p.NextMarker = p.last
-	}
+	p.pointToNext(query.Get("list-type"))
 	if query.Get("encoding-type") == "url" {
 		p.escape()
 	} else if p.needsEscapes {
@@ -99,6 +95,15 @@ func (g gateway) list(w *xmlErrors, r *http.Request) error {
 	bucket.MarkConfirmed(w)
 	writeXML(w, http.StatusOK, p)
 	return nil
+}
+
+// pointToNext says where a listing that was cut short goes on, as the request's version of the call expects.
+func (p *page) pointToNext(listType string) {
+	if p.IsTruncated && listType == "2" {
+		p.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(p.last))
+	} else if p.IsTruncated {
+		p.NextMarker = p.last
+	}
 }
 
 // topOf returns the folder that holds all of a page's objects, and its key. Under a name that is an edition's folder.
