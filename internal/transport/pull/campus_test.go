@@ -8,19 +8,25 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/known"
+	"driftwood/internal/peer"
 )
 
 // A campus has one link from the rest of the world. Its nodes are 2 ms apart.
 type campus struct {
 	*network
+	id    peer.Campus
 	trunk queue
+	out   *queue        // the other direction, or nil if that has no limit
+	rtt   time.Duration // to the middle of the star
 }
 
-func (n *network) campus(rate float64) *campus { return &campus{n, queue{rate: rate, depth: 50 * ms}} }
+func (n *network) campus(rate float64) *campus {
+	return &campus{network: n, id: onSite, trunk: queue{rate: rate, depth: 50 * ms}}
+}
 
 func (c *campus) add(rate float64) *node {
 	h := c.network.add(rate, ms)
-	h.site = c
+	h.site, h.server.campus = c, c.id
 	return h
 }
 
@@ -171,7 +177,7 @@ func (t *transfer) relay() func(reader *node) *transfer {
 	t.grew = func() { h.server.Grow(r, t.taken) }
 	return func(reader *node) *transfer {
 		next := reader.get(int(t.size))
-		source := Source{ID: h.contact().ID, Campus: onSite, Addr: h.addr, Ticket: h.server.GrantRelay(h.now, r, reader.contact()), RTT: 2 * ms, Near: true, Patience: 200 * ms}
+		source := Source{ID: h.contact().ID, Campus: h.campusID(), Addr: h.addr, Ticket: h.server.GrantRelay(h.now, r, reader.contact()), RTT: 2 * ms, Near: true, Patience: 200 * ms}
 		reader.reader.AddSource(h.now, next.Fetch, source)
 		next.add()
 		return next

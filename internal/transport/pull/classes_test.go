@@ -14,12 +14,16 @@ import (
 type flow struct{ all []*transfer }
 
 func (f *flow) add(reader, source *node, class traffic.Class) {
-	t := reader.start(twoMB, class, source)
+	f.addFrom(reader, class, func() *node { return source })
+}
+
+func (f *flow) addFrom(reader *node, class traffic.Class, source func() *node) {
+	t := reader.start(twoMB, class, source())
 	f.all = append(f.all, t)
 	var look func()
 	look = func() {
 		if t.over {
-			f.add(reader, source, class)
+			f.addFrom(reader, class, source)
 		} else {
 			reader.after(10*ms, look)
 		}

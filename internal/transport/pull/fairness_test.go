@@ -25,7 +25,7 @@ func (c *cubic) send() {
 		number := c.sent
 		c.from.carry(c.to, 1500, func() {
 			c.bytes += 1448
-			c.to.after((c.from.rtt+c.to.rtt)/2, func() { c.ack(number) })
+			c.to.after(c.from.distance(c.to)/2, func() { c.ack(number) })
 		})
 	}
 }

@@ -2,7 +2,6 @@ package pull
 
 import (
 	"bytes"
-	"container/heap"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -27,26 +26,6 @@ var content = func() []byte {
 	return b
 }()
 
-type event struct {
-	at    peer.Time
-	order int
-	do    func()
-}
-
-type events []event
-
-func (e events) Len() int      { return len(e) }
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
-}
-func (e *events) Push(x any) { *e = append(*e, x.(event)) }
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
-}
-
 // A network joins simulated nodes in a star, under a simulated clock.
 type network struct {
 	now    peer.Time
@@ -70,12 +49,12 @@ func newNetwork(seed uint64) *network {
 
 func (n *network) after(d time.Duration, do func()) {
 	n.order++
-	heap.Push(&n.events, event{n.now + max(d, 0), n.order, do})
+	n.events.push(event{n.now + max(d, 0), n.order, do})
 }
 
 func (n *network) runUntil(done func() bool) {
 	for len(n.events) > 0 && !done() {
-		e := heap.Pop(&n.events).(event)
+		e := n.events.pop()
 		n.now = e.at
 		e.do()
 	}
@@ -90,6 +69,7 @@ func (n *network) runFor(d time.Duration) {
 // A queue is a drop-tail buffer in front of a rate.
 type queue struct {
 	rate    float64
+	polices bool // it is a token bucket of that depth instead, and delays nothing
 	depth   time.Duration
 	emptyAt peer.Time
 	drops   int
@@ -105,7 +85,19 @@ func (q *queue) pass(n *network, size int, then func()) {
 	}
 	q.longest, q.passed = max(q.longest, wait), q.passed+size
 	q.emptyAt = n.now + wait + wireTime(size, q.rate)
-	n.after(q.emptyAt-n.now, then)
+	if q.polices {
+		n.after(0, then)
+	} else {
+		n.after(q.emptyAt-n.now, then)
+	}
+}
+
+// wait is how long a packet would queue.
+func (q *queue) wait(now peer.Time) time.Duration {
+	if q.polices {
+		return 0
+	}
+	return max(q.emptyAt-now, 0)
 }
 
 func wireTime(size int, rate float64) time.Duration {
@@ -161,16 +153,25 @@ const onSite = 1000
 // campusID puts all nodes of one distance on one campus, but for those behind a trunk.
 func (h *node) campusID() peer.Campus {
 	if h.site != nil {
-		return onSite
+		return h.site.id
 	}
 	return peer.Campus(h.rtt / ms)
 }
 
+// distance is the round trip to another node, without queues.
+func (h *node) distance(to *node) time.Duration {
+	rtt := h.rtt + to.rtt
+	if h.site != nil && to.site != nil && h.site != to.site {
+		rtt += h.site.rtt + to.site.rtt
+	}
+	return rtt
+}
+
 // offerTime is the round trip of a call to another node.
 func (h *node) offerTime(from *node) time.Duration {
-	rtt := h.rtt + from.rtt + ms + max(h.down.emptyAt-h.now, 0)
+	rtt := h.distance(from) + ms + h.down.wait(h.now)
 	if h.site != nil && h.site != from.site {
-		rtt += max(h.site.trunk.emptyAt-h.now, 0)
+		rtt += h.site.trunk.wait(h.now)
 	}
 	return rtt
 }
@@ -179,7 +180,7 @@ func (h *node) usualTime(from *node) time.Duration {
 	if !h.gossips {
 		return 0
 	}
-	return h.rtt + from.rtt + 2*ms
+	return h.distance(from) + 2*ms
 }
 
 func (h *node) contact() peer.Identity {
@@ -197,19 +198,19 @@ func (h *node) Send(addr netip.AddrPort, datagram []byte) {
 	}
 }
 
-// carry takes a packet through both ends' queues, with a little jitter.
+// carry takes a packet through the queues of both ends and of their campuses, with a little jitter.
 func (h *node) carry(to *node, size int, deliver func()) {
 	if h.gone {
 		return
 	}
-	h.up.pass(h.network, size, func() {
+	travel := func() {
 		if h.bytes += size; h.random.Float64() < h.loss {
 			return
 		}
 		if h.reorders {
 			delete(h.arrival, to)
 		}
-		h.arrival[to] = max(h.arrival[to], h.now+(h.rtt+to.rtt)/2+time.Duration(h.random.Int64N(int64(h.jitter))))
+		h.arrival[to] = max(h.arrival[to], h.now+h.distance(to)/2+time.Duration(h.random.Int64N(int64(h.jitter))))
 		h.after(h.arrival[to]-h.now, func() {
 			enter := func() { to.down.pass(h.network, size, deliver) }
 			if to.site != nil && to.site != h.site {
@@ -218,7 +219,12 @@ func (h *node) carry(to *node, size int, deliver func()) {
 				enter()
 			}
 		})
-	})
+	}
+	if h.site != nil && h.site != to.site && h.site.out != nil {
+		h.up.pass(h.network, size, func() { h.site.out.pass(h.network, size, travel) })
+	} else {
+		h.up.pass(h.network, size, travel)
+	}
 }
 
 func (h *node) receive(datagram []byte) {
@@ -287,6 +293,7 @@ type transfer struct {
 	got    int
 	paused bool
 	grew   func() // may be nil
+	ended  func() // and so may this
 	over   bool
 	took   time.Duration
 }
@@ -305,11 +312,17 @@ func (h *node) start(size int, class traffic.Class, sources ...*node) *transfer 
 func (t *transfer) add(sources ...*node) {
 	h := t.at
 	for _, s := range sources {
-		h.reader.AddSource(h.now, t.Fetch, Source{ID: s.contact().ID, Addr: s.addr, Ticket: s.server.Grant(h.now, blob.Key{}, t.size, h.contact()), RTT: h.offerTime(s), UsualRTT: h.usualTime(s),
-			Campus: s.campusID(), Near: h.site != nil && h.site == s.site})
+		h.reader.AddSource(h.now, t.Fetch, h.offerOf(s, t.size, h.offerTime(s)))
 	}
 	h.reader.Tick(h.now)
 	h.arm()
+}
+
+func (h *node) offerOf(s *node, size int64, rtt time.Duration) Source {
+	return Source{
+		ID: s.contact().ID, Addr: s.addr, Ticket: s.server.Grant(h.now, blob.Key{}, size, h.contact()),
+		RTT: rtt, UsualRTT: h.usualTime(s), Campus: s.campusID(), Near: h.site != nil && h.site == s.site,
+	}
 }
 
 func (t *transfer) drain() {
@@ -329,6 +342,9 @@ func (t *transfer) drain() {
 	if t.whole() || t.Stalled() {
 		t.over, t.took = true, t.at.now-t.began
 		t.at.reader.Stop(t.at.now, t.Fetch)
+		if t.ended != nil {
+			t.ended()
+		}
 	}
 }
 
