@@ -108,7 +108,9 @@ func (n *Node) addStorage(self peer.Identity, c storage.Config) {
 	c.Self, c.Overlay, c.Wall = self, n.Overlay, n.Link.Wall
 	c.Rand, c.Ceiling, c.Peers = n.config.NewRand(), n.Mux.Ceiling, n.peers
 	c.Sender = n.sender(mux.Storage)
-	c.InformedOf = func(now peer.Time, key blob.Key) bool { return n.Orders.MayOffer(now, key) }
+	c.InformedOf = func(now peer.Time, key blob.Key) bool {
+		return n.Orders.MayOffer(now, key, n.Storage.Inventory.Has(key))
+	}
 	c.Briefed = func(now peer.Time) bool { return n.Orders != nil && n.Orders.Briefed(now) }
 	n.Storage, n.searches = storage.New(c), map[blob.Key]*search{}
 	n.Storage.Health.Warranted = func(now peer.Time, id ring.ID, warrant []byte) bool {

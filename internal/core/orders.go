@@ -32,8 +32,13 @@ const (
 	putsPatience = 200 * time.Millisecond
 )
 
-// ErrCatchingUp ends a call that has waited for the orders in vain.
-var ErrCatchingUp = errors.New("this node is still fetching the authority's orders: retry in a moment")
+var (
+	// ErrCatchingUp ends a call that has waited for the orders in vain.
+	ErrCatchingUp = errors.New("this node is still fetching the authority's orders: retry in a moment")
+	// ErrOffline is the answer for a cached copy at a node that has compared orders with nobody since it started or woke.
+	ErrOffline = errors.New("this node has reached no other since it started or woke, so it cannot tell whether this was taken down: " +
+		"connect it, and follow a course to read it with no network")
+)
 
 func (n *Node) obey(now peer.Time, order member.Order) {
 	switch order.Kind {
@@ -99,6 +104,16 @@ func (n *Node) CatchUp(now peer.Time, done func(peer.Time, error)) {
 // CatchUpOn also waits while the node may be missing the takedown of one key.
 func (n *Node) CatchUpOn(now peer.Time, key blob.Key, done func(peer.Time, error)) {
 	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.InformedOf(now, key) }, done)
+}
+
+// CatchUpOnCached is CatchUpOn for a key of which the node has only a cached copy. That is not served for want of a network.
+func (n *Node) CatchUpOnCached(now peer.Time, key blob.Key, done func(peer.Time, error)) {
+	n.CatchUpOn(now, key, func(now peer.Time, err error) {
+		if err == nil && !n.Orders.MayServeCached(now, key) {
+			err = ErrOffline
+		}
+		done(now, err)
+	})
 }
 
 // awaitOrders counts no gap between two polls as over longestPoll, so that a sleep does not use its patience up.

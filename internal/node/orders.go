@@ -105,10 +105,25 @@ func (n *Node) catchUp(ctx context.Context) error {
 	return err
 }
 
-// catchUpOn also waits while the node may be missing the takedown of one key.
+// catchUpOn also waits while the node may be missing the takedown of one key. Whatever serves a blob from this machine,
+// or from what it remembers of one, comes through here.
 func (n *Node) catchUpOn(ctx context.Context, key blob.Key) error {
-	_, err := await(ctx, n, func(now peer.Time, done func(peer.Time, error)) { n.core.CatchUpOn(now, key, done) })
+	catchUp := n.core.CatchUpOn
+	if n.isOnlyCached(key) {
+		catchUp = n.core.CatchUpOnCached
+	}
+	_, err := await(ctx, n, func(now peer.Time, done func(peer.Time, error)) { catchUp(now, key, done) })
 	return err
+}
+
+// isOnlyCached reports whether the node holds a body that is neither a durable copy nor part of a followed course.
+func (n *Node) isOnlyCached(key blob.Key) bool {
+	_, isHeld := n.shelf.Holds(key)
+	_, isKept := n.shelf.Store.Size(key)
+	if folder := n.followed.Load(); isHeld && !isKept && folder != nil {
+		_, isKept = folder.Size(key)
+	}
+	return isHeld && !isKept
 }
 
 // pollUntil calls isMet inside the loop until it is true.

@@ -10,6 +10,9 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/core"
+	"driftwood/internal/disk/pinned"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -195,6 +198,45 @@ func TestAHolderThatWasOffServesNoOwnCopyThatWasTakenDown(t *testing.T) {
 		body.Close()
 		t.Error("it serves its copy")
 	}
+}
+
+func TestANodeThatStartsWithNoNetworkServesOnlyWhatItFollowsOrStores(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(1000)
+	f.put(f.nodes[0], data)
+	config := f.config()
+	config.Credential = f.issuer.Issue(member.Terms{Campus: "north"})
+	laptop, key := f.start(config), blob.KeyOf(data)
+	f.eventually(func() error {
+		if f.get(laptop, data); laptop.Status().Cache.Blobs == 0 {
+			return errors.New("it has not cached the blob")
+		}
+		return nil
+	})
+	laptop.Close()
+	keeper := f.cutPower(f.nodes[0])
+	f.cutPower(f.nodes[0])
+	f.cutPower(f.nodes[0])
+
+	laptop = f.start(config)
+	if err := getOnce(laptop, key); !errors.Is(err, core.ErrOffline) || !isRetryLater(err) {
+		t.Errorf("a get of a cached blob ends with %v", err)
+	}
+	if _, err := laptop.TakenDown(t.Context(), key); !errors.Is(err, core.ErrOffline) { // which those ask that remember a folder
+		t.Errorf("the question whether it is down ends with %v", err)
+	}
+	folder, _, err := pinned.Open(vfs.NewMem(1 << 30))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if course, err := folder.Create("algebra"); err != nil || course.Put(key, data) != nil {
+		t.Fatal("it cannot follow the blob:", err)
+	}
+	laptop.Follows(folder, func([]blob.Key) {}, nil)
+	if err := getOnce(laptop, key); err != nil {
+		t.Errorf("a get of a followed blob ends with %v", err)
+	}
+	laptop.Close()
+	f.get(f.start(keeper), data)
 }
 
 func TestALocalReadWaitsForNoOrders(t *testing.T) {

@@ -120,6 +120,7 @@ type Gossip struct {
 
 	alone      bool // a founder that has never had a partner
 	informed   bool
+	hadAll     bool // it has been informed, with every list, at some time since awakeSince
 	briefed    bool
 	briefers   tally     // the informed partners that had nothing more but takedowns, while it was behind
 	briefAt    peer.Time // when to make do without them
@@ -239,6 +240,7 @@ func (g *Gossip) notice(now peer.Time) {
 		settled = now >= g.settleAt && !g.expects(bottom) && (len(g.witnessed) > 0 || now >= g.slowUntil && !owed)
 		g.informed = !g.hasLeads(now) && !g.downloading() && (len(g.witnessed) == witnesses || settled)
 	}
+	g.hadAll = g.hadAll || g.informed && !g.lists.isBehind(now)
 }
 
 // believes reports whether a partner's mere word that it has more takedowns still holds the node up.

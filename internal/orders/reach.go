@@ -70,7 +70,7 @@ func (g *Gossip) wake(now peer.Time) {
 		g.giveUpOn(0)
 	}
 	g.nextPulse, g.awakeSince, g.calledAt, g.hasCalled = now, now, now, false
-	g.oldPongs = g.pongs()
+	g.oldPongs, g.hadAll = g.pongs(), false
 	g.fallBehind(now)
 }
 
@@ -82,8 +82,15 @@ func (g *Gossip) keepsUp(now peer.Time) bool {
 }
 
 // MayOffer is InformedOf for a blob that goes to another node, which checks the key against its own orders too.
-func (g *Gossip) MayOffer(now peer.Time, key blob.Key) bool {
-	return g.InformedOf(now, key) || g.keepsUp(now)
+// Only a durable copy, which may be the last, leaves a node that has not compared orders since it woke.
+func (g *Gossip) MayOffer(now peer.Time, key blob.Key, isDurable bool) bool {
+	return g.InformedOf(now, key) || isDurable && g.keepsUp(now)
+}
+
+// MayServeCached reports whether the node's own user may have a copy that is only cached. Silence and delay look alike,
+// so that takes a comparison since the node started or woke, however long it is Offline. A cut that comes later does not undo it.
+func (g *Gossip) MayServeCached(now peer.Time, key blob.Key) bool {
+	return g.InformedOf(now, key) || g.hadAll
 }
 
 // Guard returns a layer that hears nothing until the node is briefed, unless it keeps up. To others it is still asleep,
@@ -114,7 +121,7 @@ func (g *Gossip) SeemsAlone(now peer.Time) bool {
 }
 
 // Offline reports that the node has tried for some seconds to catch up, and nobody is in reach. Its own user may
-// then as well read what it has. One that gets answers by TCP is still finding its way, for as long as one that is challenged.
+// then read its followed courses and its durable copies. One that gets answers by TCP is still finding its way, for as long as one that is challenged.
 func (g *Gossip) Offline(now peer.Time) bool {
 	return g.hearsNobody(now) && (g.pongs() == g.oldPongs || now-g.awakeSince > staleAfter)
 }

@@ -82,6 +82,9 @@ func TestANodeThatKeepsFreezingHearsOthersAndStillLearnsOrders(t *testing.T) {
 		if n.InformedOf(f.now, blob.Key{}) {
 			t.Error("it serves its own user before it has asked anybody")
 		}
+		if n.MayOffer(f.now, blob.Key{}, false) || n.MayOffer(f.now, blob.Key{}, true) != (layer.heard > 0) {
+			t.Error("it should offer its durable copies to those that it hears, and no cached one")
+		}
 		f.run(4 * step)
 		return layer.heard > 0
 	}
@@ -155,20 +158,55 @@ func TestANodeThatWakesWithItsSessionsOnASlowLinkServesNothingThatWasTakenDown(t
 	}
 }
 
-func TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown(t *testing.T) {
-	known.Issue(t, "it would serve the blob")
-	f := newFleet(6)
-	f.restoreEverywhere(takedowns(0, 1))
-	n := f.add()
-	n.delay, n.calling = 3250*time.Millisecond, true
-	f.await(t, time.Minute, func(m *node) bool { return m.Offline(f.now) || m.Len() == 1 })
-	if n.Len() == 0 {
-		t.Error("it would serve the blob")
+// The node's answers come late, or never. It starts, or it wakes, after a takedown.
+func TestANodeServesNoCachedCopyThatWasTakenDownAtAnyDelay(t *testing.T) {
+	order := takedowns(0, 1)[0]
+	delays := []time.Duration{time.Hour}
+	for delay := time.Duration(0); delay <= 20*time.Second; delay += 250 * time.Millisecond {
+		delays = append(delays, delay)
+	}
+	for _, delay := range delays {
+		for _, starts := range []bool{true, false} {
+			f := newFleet(6)
+			n := f.nodes[0]
+			n.asleep = true
+			f.nodes[1].Submit(f.now, order)
+			f.run(20 * time.Second)
+			if n.asleep, n.delay, n.calling = false, delay, starts; starts {
+				n.start(false)
+			}
+			for range time.Minute / step {
+				if n.MayServeCached(f.now, order.Key()) && n.Len() == 0 {
+					t.Fatalf("at %v each way it would serve the blob (it has started: %t)", delay, starts)
+				}
+				f.step()
+			}
+			if delay == time.Hour && !n.Offline(f.now) {
+				t.Error("with no network its followed courses stay shut")
+			}
+			n.delay = 0
+			f.await(t, 15*time.Second, func(n *node) bool { return n.MayServeCached(f.now, blob.Key{9}) })
+		}
 	}
 }
 
-// turnsToTCP adds a node that gets pongs from its fourth second, and whose messages pass after a while. It reports whether it would serve a blob that is down.
-func turnsToTCP(t *testing.T, after time.Duration) bool {
+func TestANodeThatIsCutOffKeepsServingItsCacheUntilItSleeps(t *testing.T) {
+	f := newFleet(6)
+	n := f.nodes[0]
+	n.cutOff = true
+	if f.run(time.Minute); !n.Offline(f.now) || !n.MayServeCached(f.now, blob.Key{}) {
+		t.Error("it has compared orders, and serves no cached copy")
+	}
+	n.asleep = true
+	f.run(time.Minute)
+	n.asleep = false
+	if f.run(time.Minute); n.MayServeCached(f.now, blob.Key{}) {
+		t.Error("it serves a cached copy after a sleep")
+	}
+}
+
+// turnsToTCP adds a node that gets pongs from its fourth second, and whose messages pass after a while. It returns once that has the takedown, or is offline.
+func turnsToTCP(t *testing.T, after time.Duration) *node {
 	f := newFleet(6)
 	f.restoreEverywhere(takedowns(0, 1))
 	n, began := f.add(), f.now
@@ -181,19 +219,15 @@ func turnsToTCP(t *testing.T, after time.Duration) bool {
 		other.config.Partner = func() (peer.Info, bool) { p, ok := partner(); return p, ok && p.ID != 6 }
 	}
 	f.await(t, time.Minute, func(m *node) bool { return m.Offline(f.now) || m.Len() == 1 })
-	return n.Len() == 0
+	return n
 }
 
 func TestANodeThatTurnsToTCPServesNothingThatWasTakenDown(t *testing.T) {
-	if turnsToTCP(t, 14*time.Second) {
+	if turnsToTCP(t, 14*time.Second).Len() == 0 {
 		t.Error("it would serve the blob")
 	}
-}
-
-func TestANodeWhoseTunnelsNeverOpenServesNothingThatWasTakenDown(t *testing.T) {
-	known.Issue(t, "it would serve the blob")
-	if turnsToTCP(t, time.Hour) {
-		t.Error("it would serve the blob")
+	if n := turnsToTCP(t, time.Hour); n.MayServeCached(n.fleet.now, takedowns(0, 1)[0].Key()) {
+		t.Error("its tunnels never open, and it would serve a cached copy")
 	}
 }
 

@@ -68,7 +68,7 @@
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
 - [A laptop with only IPv6 asked its campus for bodies by IPv4](a-laptop-with-only-ipv6-borrowed-by-ipv4.md)
-- [A laptop without UDP served a taken-down blob (open on slow links)](a-laptop-without-udp-served-a-taken-down-blob.md)
+- [A laptop without UDP served a taken-down blob](a-laptop-without-udp-served-a-taken-down-blob.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes (open for separate orders)](a-large-takedown.md)
 - [A late disk that took no copy hid those beneath it](a-late-disk-without-room.md)
@@ -136,7 +136,7 @@
 - [A restored keeper counted as restarted if it had synced no record since the backup](a-restored-keeper-counted-as-restarted.md)
 - [A restored lab was drained without its store's disk](a-restored-lab-drained-without-its-disk.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
-- [A returning node served a taken-down blob (partly open)](a-returning-node-served-a-taken-down-blob.md)
+- [A returning node served a taken-down blob](a-returning-node-served-a-taken-down-blob.md)
 - [A revoked keeper and a restored campus took puts that the others denied](a-revoked-keeper-and-a-restored-campus.md)
 - [A revoked lab advised a write-off](a-revoked-lab-advised-a-write-off.md)
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)

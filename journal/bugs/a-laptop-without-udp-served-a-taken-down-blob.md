@@ -1,4 +1,4 @@
-# A laptop without UDP served a taken-down blob (open on slow links)
+# A laptop without UDP served a taken-down blob
 
 **Found by** an independent test on real processes.
 
@@ -14,10 +14,13 @@ A pong does not count as a challenge, since after a power cut that would keep la
 
 **Tests.** `TestANodeThatTurnsToTCPServesNothingThatWasTakenDown` and `TestPongsFromBeforeASleepDoNotHoldAnOfflineNodesUserBack`.
 
-## Still open
+## On slow links
 
-At 1.2 s the file is served from the thirtieth second, as no tunnel opens. Above about 1.4 s even the first pong should come too late. `TestANodeWhoseTunnelsNeverOpenServesNothingThatWasTakenDown` is marked.
+At 1.2 s the file is served from the thirtieth second, as no tunnel opens. Above about 1.4 s even the first pong should come too late.
 With the eight seconds running from the last pong (`trial.Reset(trialTime)` in `dial`), two starts of two held at 1.2 s. That changes what nodes send, and came too late for the release.
 
 The same test saw two more cases, which were not traced. A laptop that woke with a changed NAT mapping served the file for four to seven seconds, at round trips of 2.8 s and more.
 Eight laptops of one LAN that started together served it for up to four seconds, in four starts of ten, with the labs 2.4 to 4.4 s away.
+
+**Since then.** The eight seconds run from the last pong (`TestATunnelOpensOverASlowLink`). And a cached file is [not served without a comparison](a-returning-node-served-a-taken-down-blob.md#what-need-not-be-served), whatever the delay.
+Laptops that compare only with each other remain a limit.

@@ -1,4 +1,4 @@
-# A returning node served a taken-down blob (partly open)
+# A returning node served a taken-down blob
 
 **Found by** an independent test on real processes.
 
@@ -28,7 +28,27 @@ So an offline node's first file takes up to a second longer after a start, and s
 
 A node that is alone must serve its user what it has, after some time T. Take two runs in which it sends the same datagrams. In one they are all dropped, as behind a captive portal. In the other they are all delayed by more than T, and a takedown was given.
 Until T the node sees the same in both, so it serves the file in both. A longer T only moves the limit, and a call must be answered within ten seconds.
-T is the six seconds after which the link gives a hello up, so this node could not open a session over a slower link either. `TestANodeWhoseFirstAnswerTakesOverSixSecondsServesNothingThatWasTakenDown` is marked.
+T is the six seconds after which the link gives a hello up, so this node could not open a session over a slower link either.
 
 The kernel does tell of one case: with no route, a send fails at once. That cannot lengthen the wait where there is a route, since both runs above have one. It could shorten it where there is none, to the two seconds that a followed file is promised.
 But a laptop that wakes has no route until its Wi-Fi is back, seconds later, and would then serve taken-down files on the best of networks. So that was not built, and `TestANodeWithNoNetworkServesItsUserWithinTwoSeconds` is marked.
+
+## What need not be served
+
+The proof starts from "a node that is alone must serve its user what it has". That is true only of followed courses, and of durable copies, since the last holder of three may hear nobody. The cache was never promised.
+
+**Fix.** A copy that is only cached gets 503 until the node has compared orders since it started or woke, however long that takes (`Gossip.MayServeCached`). The rule sits in `Node.catchUpOn`, which both gets and the question "is this down?" pass.
+So it also covers folders that the gateways remember. A node that keeps freezing offers other nodes its durable copies as before, and no longer its cache.
+
+| Option | Why not |
+|---|---|
+| Gate gets alone, and exempt notes | A remembered folder was still listed, and an edition's record can be taken down too. A followed course keeps its own notes, so the exemption was not needed. |
+| Refuse the cache whenever the node is offline | A laptop that loses its Wi-Fi amid a lecture would lose the cached rest after 30 s. It has compared orders, so it keeps serving until it sleeps. |
+| Refuse the question "is this down?" for every key that is not kept | A followed file's sum is no blob's key, so large followed files would not open. |
+
+**A wrong guess.** The first form asked the shelf what is followed. The shelf knows that only on a lab machine that lends its courses, so a laptop refused its own followed course (real processes).
+
+**What stays.** Followed courses and durable copies are served offline though they were taken down, by the proof above. Two laptops that hear only each other have compared orders, and serve their caches.
+A node with no cache on disk can list a folder that it read in the minute before its sleep. A network of one node takes no puts, so it has nothing cached, and its founder never waits.
+
+**Tests.** `TestANodeServesNoCachedCopyThatWasTakenDownAtAnyDelay` (82 delays, after a start and after a sleep), `TestANodeThatIsCutOffKeepsServingItsCacheUntilItSleeps`, and `TestANodeThatStartsWithNoNetworkServesOnlyWhatItFollowsOrStores` in `internal/node`.

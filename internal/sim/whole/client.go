@@ -127,7 +127,11 @@ func (m *Machine) Get(b *Blob, done func(Answer)) {
 		answer(a)
 	}
 	p.Do(func(began peer.Time) {
-		p.CatchUpOn(began, b.Key, func(_ peer.Time, err error) {
+		catchUp := p.CatchUpOn
+		if m.Has(b) && !m.Stores(b) {
+			catchUp = p.CatchUpOnCached
+		}
+		catchUp(began, b.Key, func(_ peer.Time, err error) {
 			if err != nil || m.Has(b) {
 				judge(Answer{Err: err})
 			} else {

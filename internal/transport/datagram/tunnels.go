@@ -28,7 +28,7 @@ const (
 
 	// suspectAfter is how long nothing may come by UDP, after something was sent, before a tunnel is tried.
 	suspectAfter = 3 * time.Second
-	// A trial is so many pings, so far apart, within trialTime. No address that took the call has a second within retryAfter.
+	// A trial is so many pings, so far apart, each returned within trialTime. No address that took the call has a second within retryAfter.
 	trialPings, pingGap, trialTime, retryAfter = 8, 100 * time.Millisecond, 8 * time.Second, 20 * time.Second
 	// A tunnel in use looks every echoEvery whether UDP has come back. It is pinged only if nothing has come through it for suspectAfter
 	// since something was sent, for no ceiling counts pings, and is dialled anew if that takes over pingTime.
@@ -278,6 +278,7 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 				return
 			}
 			ts.socket.system.send(to, request)
+			trial.Reset(trialTime)
 			ts.notePong(t)
 		})
 	})

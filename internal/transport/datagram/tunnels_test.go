@@ -112,6 +112,33 @@ func TestDatagramsGoByTCPOnlyWhileNoUDPPasses(t *testing.T) {
 	sendUntil(t, guest, front, memberLog, func(got heard) bool { return got.from == front })
 }
 
+// The pings of a trial take longer, all together, than any one of them may.
+func TestATunnelOpensOverASlowLink(t *testing.T) {
+	t.Parallel()
+	guest, _ := withTunnels(t)
+	far, err := net.Listen("tcp", "127.92.0.9:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	arrived := make(chan heard, 1)
+	go func() {
+		conn, err := far.Accept()
+		if err != nil {
+			return
+		}
+		way := newTunnel(t.Context(), netip.AddrPort{}, netip.Addr{})
+		way.run(conn, func(datagram []byte) {
+			if len(datagram) == 0 {
+				time.AfterFunc(1200*time.Millisecond, func() { way.send(nil) })
+			} else if string(datagram) == "hello" && len(arrived) == 0 {
+				arrived <- heard{}
+			}
+		})
+	}()
+	sendUntil(t, guest, far.Addr().(*net.TCPAddr).AddrPort(), arrived, func(heard) bool { return true })
+}
+
 func TestAPeerThatOnlyKeepsSilentIsNotTunnelledTo(t *testing.T) {
 	t.Parallel()
 	caller, _ := withTunnels(t)
