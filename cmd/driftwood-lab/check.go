@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ type checkCommand struct {
 	Paths     []string      `arg:"" help:"Records (or their digests) and marks, or folders that hold them."`
 	SVG       string        `help:"Write a plot of the waits and faults to this file."`
 	JSON      string        `help:"Write the report to this file as well."`
+	Timing    bool          `help:"First show where the time went: the hosts' processors, the stages of a get, the tails and the causes of upkeep."`
 	ClockSkew time.Duration `default:"100ms" help:"How far two hosts' clocks may differ."`
 }
 
@@ -25,6 +25,9 @@ func (c *checkCommand) Run() error {
 		return err
 	}
 	report := run.Judge(c.ClockSkew)
+	if c.Timing {
+		fmt.Println(report.Timing())
+	}
 	fmt.Print(report)
 	text, err := json.MarshalIndent(report, "", "  ")
 	if err := errors.Join(err, writeIfNamed(c.JSON, text), writeIfNamed(c.SVG, []byte(report.SVG()))); err != nil {
@@ -44,17 +47,11 @@ func writeIfNamed(path string, content []byte) error {
 }
 
 type digestCommand struct {
-	Record *os.File `arg:"" help:"A host's record."`
-	Digest string   `arg:"" help:"The file to write. Its name should end in .lab too."`
+	Record string `arg:"" help:"A host's record."`
+	Digest string `arg:"" help:"The file to write. Its name should end in .lab too."`
 }
 
-func (c *digestCommand) Run() error {
-	var digest bytes.Buffer
-	if err := check.Digest(&digest, c.Record); err != nil {
-		return err
-	}
-	return os.WriteFile(c.Digest, digest.Bytes(), 0o644)
-}
+func (c *digestCommand) Run() error { return writeDigest(c.Record, c.Digest) }
 
 type markCommand struct {
 	What  string        `arg:"" enum:"${marks}" help:"One of: ${enum}. A power cut needs no mark."`

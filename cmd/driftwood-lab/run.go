@@ -37,6 +37,11 @@ type runCommand struct {
 	// It is off because real nodes do not run so. Turn it on when the nodes will fill the machine.
 	Nice bool `help:"Run the nodes under nice, so that a busy machine still sends and times their load."`
 
+	// Dense lets a host carry hundreds of nodes, since idle threads and separate wake-ups would take most of it (journal/decisions/cost.md).
+	// It is off because real nodes do not run so. Turn it on for more than about 20 nodes a core.
+	Dense bool `help:"For hundreds of nodes on a host: --nice, one thread for each node, and timers that may be a millisecond late."`
+
+	Gather    string   `group:"Many hosts" help:"At the end leave this host's digest in this folder, and on every twentieth host the profiles. A file named done comes last."`
 	Hosts     []string `group:"Many hosts" default:"127.0.0.1" help:"Every host, as NAME or NAME:FIRST-PORT. Each node that ever starts takes two ports."`
 	Host      int      `group:"Many hosts" help:"Which of them this is, from 0."`
 	Start     int64    `group:"Many hosts" help:"When the run starts, in Unix seconds. Default: now."`
@@ -50,7 +55,11 @@ func (c *runCommand) Run() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	return drive.Run(ctx, config)
+	err = drive.Run(ctx, config)
+	if c.Gather != "" { // a run that was cut short has something to show too
+		err = errors.Join(err, gather(c.Out, c.Gather, c.Host))
+	}
+	return err
 }
 
 func (c *runCommand) config() (config drive.Config, err error) {
@@ -60,6 +69,8 @@ func (c *runCommand) config() (config drive.Config, err error) {
 		return config, fmt.Errorf("--host is from 0 to %d", len(c.Hosts)-1)
 	case len(c.Hosts) > 1 && (c.Start == 0 || c.Authority == ""):
 		return config, errors.New("many hosts need the same --start, and copies of one --authority")
+	case c.Gather != "" && filepath.Clean(c.Gather) == filepath.Clean(c.Out):
+		return config, errors.New("--gather needs another folder than --out, or the digest would replace the record")
 	case c.Start == 0:
 		config.Start = time.Now().Add(time.Second).Truncate(time.Second)
 	}
@@ -69,7 +80,7 @@ func (c *runCommand) config() (config drive.Config, err error) {
 	if config.Hosts, err = resolve(c.Hosts); err != nil {
 		return config, err
 	}
-	config.Fleet = fleet.Config{Program: c.Driftwood, Dir: c.Data, Args: c.NodeArg, Env: c.NodeEnv, Nice: c.Nice}
+	config.Fleet = fleet.Config{Program: c.Driftwood, Dir: c.Data, Args: c.NodeArg, Env: c.NodeEnv, Nice: c.Nice || c.Dense, Dense: c.Dense}
 	config.Fleet.Authority, err = c.authority()
 	return config, err
 }

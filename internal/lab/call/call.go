@@ -128,7 +128,7 @@ func verify(r *http.Response, key Key) Answer {
 	return Answer{}
 }
 
-// Get reads a blob through the network. N is the hops.
+// Get reads a blob through the network. N is the hops, and IDs the stages.
 func (c *Client) Get(ctx context.Context, key Key) Answer {
 	return c.do(ctx, http.MethodGet, fmt.Sprintf("/v1/blobs/%x", key), nil, func(r *http.Response) Answer {
 		if a := verify(r, key); a.Outcome != record.OK {
@@ -138,7 +138,7 @@ func (c *Client) Get(ctx context.Context, key Key) Answer {
 		if err != nil {
 			return malformed("Driftwood-Hops: %v", err)
 		}
-		return Answer{N: int64(hops)}
+		return Answer{N: int64(hops), IDs: parseTiming(r.Header.Values("Server-Timing"))}
 	})
 }
 

@@ -17,7 +17,9 @@ const (
 	bucket = 5 * time.Second
 	// binsPerDoubling rounds a wait up by 9% at most.
 	binsPerDoubling = 8
-	leastWait       = time.Millisecond
+	// stageBinsPerDoubling is coarser, since each of its bins takes six entries.
+	stageBinsPerDoubling = 2
+	leastWait            = time.Millisecond
 )
 
 // A folding shrinks one host's record by counting the gets that no other host's
@@ -71,6 +73,10 @@ func (f *folding) add(e record.Entry) {
 	if f.last = max(f.last, e.At); e.Kind.IsRequest() {
 		f.last = max(f.last, e.Done())
 	}
+	if e.Kind == record.Get && e.Outcome == record.OK {
+		f.addStages(e)
+		e.IDs = [3]record.ID{}
+	}
 	inTime := e.Kind == record.Get && e.Wait <= record.Deadline
 	at := bucketOf(f.s, e.At)
 	switch {
@@ -87,6 +93,17 @@ func (f *folding) add(e record.Entry) {
 	}
 }
 
+func (f *folding) addStages(get record.Entry) {
+	from, _ := f.s.Span(f.s.PhaseAt(get.At))
+	tally := record.Entry{Kind: record.Staged, At: from, Wait: roundUpTo(get.Wait, stageBinsPerDoubling), Flags: get.Flags & record.Large}
+	for stage, spent := range get.Stages() {
+		tally.Node = stage
+		f.tallies[tally] += spent
+	}
+	tally.Node = int(record.Stages)
+	f.tallies[tally]++
+}
+
 // bucketOf counts from the phase's start, so that no bucket lies in two phases.
 func bucketOf(s *scenario.Scenario, t time.Duration) time.Duration {
 	from, _ := s.Span(s.PhaseAt(t))
@@ -94,9 +111,11 @@ func bucketOf(s *scenario.Scenario, t time.Duration) time.Duration {
 }
 
 // roundUp returns the upper edge of a wait's bin. The deadline is an edge.
-func roundUp(wait time.Duration) time.Duration {
+func roundUp(wait time.Duration) time.Duration { return roundUpTo(wait, binsPerDoubling) }
+
+func roundUpTo(wait time.Duration, bins float64) time.Duration {
 	doublings := math.Log2(float64(max(wait, leastWait)) / float64(record.Deadline))
-	return time.Duration(float64(record.Deadline) * math.Exp2(math.Ceil(doublings*binsPerDoubling)/binsPerDoubling))
+	return time.Duration(float64(record.Deadline) * math.Exp2(math.Ceil(doublings*bins)/bins))
 }
 
 // Digest writes a record that is small enough to gather from hundreds of hosts.

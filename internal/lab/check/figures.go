@@ -119,6 +119,9 @@ type Figures struct {
 	PutsForgone  int64 `json:"puts_forgone"`
 	// Troubles counts the failed requests by kind and outcome.
 	Troubles map[string]int64 `json:"troubles"`
+	// WrongSuccessors counts a node only if its true successor, and the one that it names, are on these hosts too.
+	WrongSuccessors int   `json:"wrong_successors_at_end"`
+	Spent           Spent `json:"spent"`
 }
 
 func (f *Figures) addGets(wait time.Duration, flags record.Flags, n int64) {
@@ -148,13 +151,27 @@ func (f *Figures) trouble(what string, e record.Entry) {
 	f.Troubles[what+": "+e.Outcome.String()+" "+e.Text]++
 }
 
+// measureUndisturbed measures again without the disturbed hosts, if there are both kinds.
+func (j *judge) measureUndisturbed() {
+	run := *j.Run
+	run.hosts = slices.DeleteFunc(slices.Clone(j.hosts), func(h *host) bool { return h.disturbed })
+	if len(run.hosts) == 0 || len(run.hosts) == len(j.hosts) {
+		return
+	}
+	some := *j
+	some.Run, some.report, some.steps = &run, new(Report), map[time.Duration]*Figures{}
+	some.measure(func(s ringState) ringCount { return s.undisturbed })
+	j.report.Undisturbed, j.report.UndisturbedHosts = some.report.Phases, len(run.hosts)
+}
+
 // measure fills in the figures of each phase and each step.
-func (j *judge) measure() {
+func (j *judge) measure(ring func(ringState) ringCount) {
 	for i, p := range j.Phases {
 		_, end := j.Span(i)
-		j.report.Phases = append(j.report.Phases, &Figures{Name: p.Name, Nodes: j.rings[end/time.Second].live})
+		last := ring(j.rings[end/time.Second])
+		j.report.Phases = append(j.report.Phases, &Figures{Name: p.Name, Nodes: last.live, WrongSuccessors: last.wrong})
 	}
-	j.locateCopies()
+	j.measureSpent()
 	j.measureDatagrams()
 	j.measureCrossings()
 	for _, h := range j.hosts {
@@ -171,7 +188,13 @@ func (j *judge) measure() {
 			j.countHeldBack(i)
 		}
 	}
-	for _, n := range j.ring {
+	for _, h := range j.hosts {
+		j.measureStarts(h)
+	}
+}
+
+func (j *judge) measureStarts(h *host) {
+	for _, n := range h.nodes {
 		for _, l := range n.lives {
 			if f := j.report.Phases[j.PhaseAt(l.from)]; l.ready != forever {
 				f.UntilReady.add(roundUp(l.ready-l.from), 1)

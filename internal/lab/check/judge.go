@@ -61,6 +61,10 @@ type Report struct {
 	Start    time.Time  `json:"start"`
 	Phases   []*Figures `json:"phases"`
 	Verdicts []*Verdict `json:"verdicts"`
+	// Undisturbed is Phases again, for the hosts that lost under a tenth of their processors' time to other tenants.
+	// It is nil if that is all of them, or none. No verdict rests on it.
+	Undisturbed      []*Figures `json:"undisturbed_phases,omitempty"`
+	UndisturbedHosts int        `json:"undisturbed_hosts,omitempty"`
 
 	judge *judge // for the plot
 }
@@ -94,7 +98,9 @@ func (r *Run) Judge(clockSkew time.Duration) *Report {
 	j := &judge{Run: r, clockSkew: clockSkew, steps: map[time.Duration]*Figures{}}
 	j.report = &Report{Scenario: r.Name, Seed: r.Seed, Start: r.header.Start, judge: j}
 	j.surveyRing()
-	j.measure()
+	j.locateCopies()
+	j.measure(func(s ringState) ringCount { return s.ringCount })
+	j.measureUndisturbed()
 	j.wholeRun()
 	j.answers()
 	j.acknowledgements()

@@ -20,9 +20,12 @@ const (
 
 // A ringState is the whole ring at one second of the run, by the nodes' own word.
 type ringState struct {
-	live, wrong int
-	example     *node // one whose successor is wrong
+	ringCount
+	undisturbed ringCount // a wrong successor counts only if no disturbed host has a part in it
+	example     *node     // one whose successor is wrong
 }
+
+type ringCount struct{ live, wrong int }
 
 // surveyRing replays the status entries against the truth of who ran. A node
 // counts from its start, so one that never joins keeps the ring wrong.
@@ -54,19 +57,27 @@ func (j *judge) surveyRing() {
 			changes[0].node.successor = changes[0].successor
 		}
 		live := slices.DeleteFunc(slices.Clone(j.ring), func(n *node) bool { return !n.liveIn(span{t, t}) })
-		j.rings = append(j.rings, ringOf(live))
+		j.rings = append(j.rings, j.ringOf(live))
 		for i := range j.splits {
-			j.splits[i].look(t, live)
+			j.splits[i].look(j.Run, t, live)
 		}
 	}
 }
 
-func ringOf(live []*node) ringState {
-	state := ringState{live: len(live)}
+func (r *Run) ringOf(live []*node) ringState {
+	state := ringState{ringCount: ringCount{live: len(live)}}
 	for i, n := range live {
-		if n.id == 0 || n.successor != live[(i+1)%len(live)].id {
-			state.wrong++
-			state.example = n
+		next := live[(i+1)%len(live)]
+		if !n.host.disturbed {
+			state.undisturbed.live++
+		}
+		if n.id != 0 && n.successor == next.id {
+			continue
+		}
+		state.wrong++
+		state.example = n
+		if named := cmp.Or(r.byID[n.successor], n); !n.host.disturbed && !next.host.disturbed && !named.host.disturbed {
+			state.undisturbed.wrong++
 		}
 	}
 	return state
@@ -80,12 +91,12 @@ type split struct {
 	sides  [2]ringState  // then, or else at the end
 }
 
-func (s *split) look(t time.Duration, live []*node) {
+func (s *split) look(r *Run, t time.Duration, live []*node) {
 	if s.formed != forever || !s.overlaps(span{t, t}) {
 		return
 	}
 	for i := range s.sides {
-		s.sides[i] = ringOf(slices.DeleteFunc(slices.Clone(live), func(n *node) bool { return slices.Contains(s.Hosts, n.host.number) == (i == 1) }))
+		s.sides[i] = r.ringOf(slices.DeleteFunc(slices.Clone(live), func(n *node) bool { return slices.Contains(s.Hosts, n.host.number) == (i == 1) }))
 	}
 	if s.sides[0].wrong+s.sides[1].wrong == 0 {
 		s.formed = t

@@ -56,6 +56,7 @@ type host struct {
 	deaths    []time.Duration // when it lost power
 	finished  bool
 	destroyed bool
+	disturbed bool // by other tenants
 }
 
 // excuses says whether the host was out at some moment of s.
@@ -165,6 +166,7 @@ func (r *Run) merge() {
 	r.acks, r.byID, r.ring = map[scenario.Blob]ack{}, map[record.ID]*node{}, nil
 	for _, h := range r.hosts {
 		r.replay(h)
+		h.disturbed = h.isDisturbed()
 		for _, n := range h.nodes {
 			r.ring = append(r.ring, n)
 			if n.id != 0 {

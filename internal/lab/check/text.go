@@ -18,19 +18,7 @@ const shownTroubles = 3
 // String lays the report out for a terminal. Its last line is the verdict.
 func (r *Report) String() string {
 	var b strings.Builder
-	r.table(&b, "phase\tnodes\tgets\tin 2 s\tp50/p99/p99.9 ms\tfirst reads\tlarge\tin 2 s\tp50/p99/p99.9 ms\thops\texcluded\tout of reach\tMB crossed\tcrossings", func(f *Figures) []any {
-		return []any{
-			f.Nodes, f.Gets.Succeeded().Of, f.Gets.Within(record.Deadline), f.Gets, f.FirstReads,
-			f.LargeGets.Succeeded().Of, f.LargeGets.Within(record.Deadline), f.LargeGets, f.GetHops.text(2), f.Excluded, f.OutOfReach,
-			f.CrossedBytes / 1e6, fmt.Sprintf("%.2f", f.Crossings()),
-		}
-	})
-	r.table(&b, "phase\tputs\ttaken\tp50/p99/p99.9 ms\tabsent: 404\towners right\thops\tms until ready\tupkeep B/s\tof --join nodes\tdatagrams/s\tcpu %\tmemory %", func(f *Figures) []any {
-		return []any{
-			f.Puts.Succeeded().Of, f.Puts.Succeeded(), f.Puts, f.Absent, f.Lookups,
-			f.LookupHops.text(2), f.UntilReady, f.Maintenance.text(0), f.Named.text(0), f.Datagrams.text(0), f.CPU.text(0), f.Memory.text(0),
-		}
-	})
+	r.forBothSets(&b, writeFigures)
 	b.WriteString("Waits are rounded up, by 9% at most. A mean has its largest term in brackets.\n\n")
 	for i, f := range r.Phases {
 		if r.judge.Phases[i].Load.PutsInFlight > 0 {
@@ -55,10 +43,34 @@ func (r *Report) String() string {
 	return b.String()
 }
 
-func (r *Report) table(b *strings.Builder, head string, row func(*Figures) []any) {
+// forBothSets writes the phases of all hosts, and then those of the undisturbed ones.
+func (r *Report) forBothSets(b *strings.Builder, write func(*strings.Builder, []*Figures)) {
+	if write(b, r.Phases); r.Undisturbed != nil {
+		fmt.Fprintf(b, "\nOn the %d hosts that lost under a tenth of their processors' time to other tenants:\n\n", r.UndisturbedHosts)
+		write(b, r.Undisturbed)
+	}
+}
+
+func writeFigures(b *strings.Builder, phases []*Figures) {
+	table(b, phases, "phase\tnodes\tgets\tin 2 s\tp50/p99/p99.9 ms\tfirst reads\tlarge\tin 2 s\tp50/p99/p99.9 ms\thops\texcluded\tout of reach\tMB crossed\tcrossings", func(f *Figures) []any {
+		return []any{
+			f.Nodes, f.Gets.Succeeded().Of, f.Gets.Within(record.Deadline), f.Gets, f.FirstReads,
+			f.LargeGets.Succeeded().Of, f.LargeGets.Within(record.Deadline), f.LargeGets, f.GetHops.text(2), f.Excluded, f.OutOfReach,
+			f.CrossedBytes / 1e6, fmt.Sprintf("%.2f", f.Crossings()),
+		}
+	})
+	table(b, phases, "phase\tputs\ttaken\tp50/p99/p99.9 ms\tabsent: 404\towners right\thops\tms until ready\tupkeep B/s\tof --join nodes\tdatagrams/s\tcpu %\tmemory %", func(f *Figures) []any {
+		return []any{
+			f.Puts.Succeeded().Of, f.Puts.Succeeded(), f.Puts, f.Absent, f.Lookups,
+			f.LookupHops.text(2), f.UntilReady, f.Maintenance.text(0), f.Named.text(0), f.Datagrams.text(0), f.CPU.text(0), f.Memory.text(0),
+		}
+	})
+}
+
+func table(b *strings.Builder, phases []*Figures, head string, row func(*Figures) []any) {
 	w := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, head)
-	for _, f := range r.Phases {
+	for _, f := range phases {
 		fmt.Fprint(w, f.Name)
 		for _, cell := range row(f) {
 			fmt.Fprint(w, "\t", cell)
@@ -89,14 +101,18 @@ func (s Share) String() string {
 }
 
 func (w Waits) String() string {
+	return w.quantiles(func(wait time.Duration) string { return fmt.Sprint(wait.Round(time.Millisecond).Milliseconds()) }, 0.5, 0.99, 0.999)
+}
+
+func (w Waits) quantiles(format func(time.Duration) string, shares ...float64) string {
 	if len(w.bins) == 0 {
 		return "-"
 	}
 	var parts []string
-	for _, q := range []float64{0.5, 0.99, 0.999} {
+	for _, q := range shares {
 		text := "miss"
 		if wait := w.Quantile(q); wait != forever {
-			text = fmt.Sprint(wait.Round(time.Millisecond).Milliseconds())
+			text = format(wait)
 		}
 		parts = append(parts, text)
 	}

@@ -120,6 +120,7 @@ func newDriver(ctx context.Context, c Config, log *record.Log) *driver {
 func (d *driver) play() {
 	d.tasks.Go(d.survey)
 	d.tasks.Go(d.takeStock)
+	d.tasks.Go(d.keepAccounts)
 	d.tasks.Go(d.logProgress)
 	d.try(d.sampleCounters)
 	for _, e := range d.Events() {

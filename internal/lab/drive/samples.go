@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"driftwood/internal/lab/call"
 	"driftwood/internal/lab/fleet"
+	"driftwood/internal/lab/record"
 )
 
 // profileTime is shorter than a call's patience.
@@ -34,7 +36,7 @@ func kindOf(t fleet.Target) string {
 	return "laptop"
 }
 
-// sampleCounters appends the sampled nodes' metrics to a file, as lines of JSON. They are evidence for people, and are not judged.
+// sampleCounters appends the sampled nodes' metrics to a file, as lines of JSON, and records their sums. They are evidence for people, and are not judged.
 // It takes every lab machine, since a few would seldom include the busiest.
 func (d *driver) sampleCounters() error {
 	if d.samples == 0 {
@@ -45,12 +47,20 @@ func (d *driver) sampleCounters() error {
 		return err
 	}
 	defer file.Close()
+	book := counterBook{histories: map[*call.Client]*counterHistory{}, tallies: map[record.Flags]*tally{}}
+	phaseStart := d.begun
+	defer func() { book.close(phaseStart, d.log.Add) }()
 	for due := d.begun + meterGap/2; d.sleepUntil(due); due = max(due+meterGap, d.now()) {
+		if from, _ := d.Span(d.PhaseAt(due)); from > phaseStart {
+			book.close(phaseStart, d.log.Add)
+			phaseStart = from
+		}
 		for _, t := range d.sampled(math.MaxInt, d.samples) {
 			counters, err := t.Counters(d.ctx)
 			if err != nil { // the meters' readings put that on the record
 				continue
 			}
+			book.note(d.now(), t, counters)
 			line := map[string]any{"at_s": d.now().Round(time.Millisecond).Seconds(), "node": t.Index, "kind": kindOf(t), "counters": counters}
 			if err := json.NewEncoder(file).Encode(line); err != nil {
 				return err

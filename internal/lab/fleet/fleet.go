@@ -26,6 +26,7 @@ type Config struct {
 	Base      netip.AddrPort     // this host's address and first port
 	Args, Env []string           // added to each node's
 	Nice      bool               // nodes yield the processors to the lab
+	Dense     bool               // nodes share the host with hundreds of others, so each has one thread and lazy timers
 	OpenHours func(*Node) string // a node's --open-hours, or "" if it never closes
 	Now       func() time.Duration
 	Record    func(record.Entry)
@@ -56,6 +57,7 @@ type Target struct {
 	*Node
 	*call.Client
 	Since time.Duration // when the process started
+	PID   int
 }
 
 // A Fleet is this host's nodes. Any goroutine may use it.
@@ -175,7 +177,7 @@ func (f *Fleet) HitSince(n *Node, t time.Duration) (time.Duration, bool) {
 }
 
 func (n *Node) awake() bool    { return n.process != nil && !n.process.frozen }
-func (n *Node) target() Target { return Target{n, n.process.client, n.process.since} }
+func (n *Node) target() Target { return Target{n, n.process.client, n.process.since, n.process.os.Pid} }
 
 func (f *Fleet) path(n *Node, name string) string {
 	return filepath.Join(f.Dir, fmt.Sprintf("node-%d", n.Index), name)

@@ -42,7 +42,11 @@ func (f *Fleet) Start(ctx context.Context, n *Node, join []netip.AddrPort) error
 	cmd, api := f.command(n, Address(f.Base, slot), join)
 	cmd.Stdout, cmd.Stderr = log, log
 	p := &process{client: call.New(api.String()), since: f.Now(), gone: make(chan struct{})}
-	if err := cmd.Start(); err != nil {
+	start := cmd.Start
+	if f.Dense {
+		cmd.Env, start = append(cmd.Env, "GOMAXPROCS=1"), func() error { return startWithLazyTimers(cmd) }
+	}
+	if err := start(); err != nil {
 		return err
 	}
 	p.os = cmd.Process

@@ -49,7 +49,7 @@ type Kind uint8
 
 // The kinds. Those up to Probe are requests.
 const (
-	Get      Kind = iota // N: hops
+	Get      Kind = iota // N: hops; IDs: microseconds, as Stages tells
 	Put                  // N: distinct holders named; IDs: the first three
 	Lookup               // N: hops; IDs[0]: the owner named
 	ReadBack             // a get that looks for lost blobs, and is retried
@@ -80,6 +80,10 @@ const (
 
 	Holds  // Node has had a durable copy of Blob since At
 	Opened // a node of campus N has read Blob, which is large, as the first on this host
+
+	Used    // N of the Use numbered Node went in the Wait before At
+	Counted // the counter Text of this host's sampled nodes rose by N in Wait of their time, in the phase that began At
+	Staged  // only in digests: gets from At on, of up to Wait each, spent N microseconds in the Stage numbered Node. For Stages, N counts them
 )
 
 // IsRequest says whether entries of this kind are calls with an Outcome.
@@ -121,6 +125,7 @@ const (
 	ForGood                       // Killed never to return
 	Guest                         // Status says so
 	Named                         // Upkeep of a node through which a crowd joins
+	Worst                         // Counted in the minute in which one node had the most upkeep
 )
 
 // Has says whether all of g are set.
