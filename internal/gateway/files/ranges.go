@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,11 +22,7 @@ import (
 // continue. Nor can such a request be given the whole file: wget would skip what it has, and append the rest.
 // So it is answered only if that address has never led to another file, and players are sent to one that never will.
 
-const (
-	editionsAtOnce = 16
-	// startPatience is how long a range from the first byte waits for earlier editions, before it is sent on without them.
-	startPatience = time.Second
-)
+const editionsAtOnce = 16
 
 var rangeFromStart = regexp.MustCompile(`^bytes=0-([0-9]*)$`)
 
@@ -53,49 +48,11 @@ func isBlindRange(r *http.Request, file Found) bool {
 	return tag == "" || tag == "*"
 }
 
-// isPlayer knows a browser's <video> and <audio>, and the players that could also tune in to a radio: ffmpeg, mpv and VLC.
-func isPlayer(r *http.Request) bool {
-	dest := r.Header.Get("Sec-Fetch-Dest")
-	return dest == "video" || dest == "audio" || r.Header.Get("Icy-MetaData") != ""
-}
-
-// serveByAddress is ServeUnjoined for /files/, which sends a client that will seek to an address that cannot change.
+// serveByAddress is ServeUnjoined for /files/, which has views for people and holds players to an edition.
 func (c *Courses) serveByAddress(w http.ResponseWriter, r *http.Request, file Found) {
-	if c.serveView(w, r, file) {
-		return
+	if !c.serveView(w, r, file) && !c.holdToEdition(w, r, file) {
+		c.ServeUnjoined(w, r, file)
 	}
-	if _, fromStart := prefixAsked(r); fromStart && isBlindRange(r, file) && c.needsEdition(r, file) {
-		sendToEdition(w, r, file)
-		return
-	}
-	c.ServeUnjoined(w, r, file)
-}
-
-// needsEdition reports whether a client that begins a file is likely to seek in it, and could then be refused.
-func (c *Courses) needsEdition(r *http.Request, file Found) bool {
-	if isPlayer(r) {
-		return true
-	}
-	if r.Header.Get("Range") != "bytes=0-" {
-		return false
-	}
-	if !file.Edition.Confirmed {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), startPatience)
-	defer cancel()
-	changed, err := c.hasChanged(ctx, file)
-	return err != nil || changed
-}
-
-// sendToEdition redirects to the same address, held to the edition that it leads to now.
-func sendToEdition(w http.ResponseWriter, r *http.Request, file Found) {
-	query := r.URL.Query()
-	query.Set("edition", file.Edition.ID())
-	file.MarkConfirmed(w)
-	// ffmpeg seeks at the new address only if the first age here is long. No cache may keep the answer all the same.
-	w.Header().Set("Cache-Control", "s-maxage=86400, max-age=0, private")
-	http.Redirect(w, r, r.URL.EscapedPath()+"?"+query.Encode(), http.StatusFound)
 }
 
 // ServeUnjoined is ServeFile, but refuses a range that could be taken for part of another edition's file.

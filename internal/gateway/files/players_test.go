@@ -1,0 +1,43 @@
+package files_test
+
+import (
+	"net/http"
+	"net/http/cookiejar"
+	"testing"
+
+	"driftwood/internal/gateway/files/filestest"
+)
+
+// These are GStreamer's requests.
+func TestAPlayerThatSeeksAtItsFirstAddressKeepsToOneEdition(t *testing.T) {
+	g := filestest.Start(t)
+	publish := func(text string) {
+		g.Publish("c", g.Store.AddSmallFile("a;1.mp4", text), g.Store.AddSmallFile("b.mp4", text))
+	}
+	start := func() {
+		jar, _ := cookiejar.New(nil)
+		g.Client.HTTP = &http.Client{Jar: jar}
+	}
+	plays := func(name, part, want string) {
+		t.Helper()
+		if got := g.Do("GET", "/files/c/"+name, "", "Icy-MetaData", "1", "Range", part); got.Text != want {
+			t.Errorf("%s %s: %s %s", name, part, got.Status, got.Text)
+		}
+	}
+	publish("take one")
+	publish("take two")
+	start()
+	plays("a;1.mp4", "", "take two")
+	publish("take six")
+	plays("a;1.mp4", "bytes=5-", "two")
+	plays("a;1.mp4", "", "take two") // a seek to the start
+	plays("b.mp4", "", "take six")
+	if got := g.Do("GET", "/files/c/a;1.mp4", "").Text; got != "take six" {
+		t.Errorf("a download with the same cookies has %q", got)
+	}
+	start()
+	if got := g.Do("GET", "/files/c/a;1.mp4", "", "Icy-MetaData", "1", "Range", "bytes=5-"); got.StatusCode != 428 {
+		t.Errorf("a seek in no known edition: %s", got.Status)
+	}
+	plays("a;1.mp4", "", "take six")
+}
