@@ -43,6 +43,7 @@ type Server struct {
 	subdomains *http.ServeMux  // or nil
 	pages      map[string]bool // patterns
 	wordings   []wording
+	claims     []claim
 	room       room.Room
 	crowd      crowd
 
@@ -123,6 +124,7 @@ func (s *Server) MountPages(path string, gateway http.Handler) {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	r = s.underClaim(r)
 	w = ForPeople(w, r)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if !s.isPublic() {

@@ -67,6 +67,8 @@ type Found struct {
 	Local   io.ReaderAt // as in course.Reader
 	// DefaultType is served if its name gives no content type. Without it, its first bytes decide.
 	DefaultType string
+	// TagSuffix follows the key in its ETag.
+	TagSuffix string
 
 	asked  names.Name
 	path   string          // within the edition

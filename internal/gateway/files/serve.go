@@ -67,7 +67,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 	}
 	header := w.Header()
 	header.Set("Content-Type", contentType)
-	header.Set("ETag", `"`+file.Key.String()+`"`) // not Sum, which is only the manifest's word
+	header.Set("ETag", `"`+file.Key.String()+file.TagSuffix+`"`) // not Sum, which is only the manifest's word
 	if isText {
 		header.Set("ETag", `"`+file.Key.String()+`-text"`)
 	}

@@ -109,9 +109,10 @@ func (p *page) pointToNext(listType string) {
 // topOf returns the folder that holds all of a page's objects, and its key. Under a name that is an edition's folder.
 // Every key there names its edition, so the last key of one page holds the next to the same.
 func (g gateway) topOf(w *xmlErrors, r *http.Request, p *page) (folder files.Found, top string, err error) {
-	at := ""
-	if _, notKey := blob.ParseKey(p.Name); notKey != nil && (p.Prefix == files.Editions || strings.HasPrefix(p.Prefix, files.Editions+"/")) {
-		at = cmp.Or(editionOf(p.Prefix), editionOf(p.last), files.Editions)
+	ref, base := bucketOf(r)
+	at, prefix := base, base+p.Prefix
+	if _, notKey := blob.ParseKey(ref); notKey != nil && strings.HasPrefix(prefix+"/", files.Editions+"/") {
+		at = cmp.Or(editionOf(prefix), editionOf(base+p.last), files.Editions)
 	}
 	if folder, err = g.findFolder(w, r, at); err == nil {
 		err = g.courses.CheckListable(r, folder)
@@ -119,7 +120,7 @@ func (g gateway) topOf(w *xmlErrors, r *http.Request, p *page) (folder files.Fou
 	if err != nil || folder.Edition == nil {
 		return folder, "", err
 	}
-	top = folder.LastingPath() + "/"
+	top = strings.TrimPrefix(folder.LastingPath(), base) + "/"
 	if !strings.HasPrefix(top, p.Prefix) && !strings.HasPrefix(p.Prefix, top) { // an empty list would have a client that syncs erase its copies
 		err = api.Errorf(client.ErrNotFound, "%s/ holds only editions: use %s/%s", files.Editions, p.Name, top)
 	}

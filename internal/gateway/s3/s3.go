@@ -3,6 +3,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 // Register adds /s3/ to server.
 func Register(server *api.Server, courses *files.Courses) {
 	server.WordRefusals("/s3/", func(w http.ResponseWriter, err error) { api.WriteError(&xmlErrors{ResponseWriter: w}, err) })
+	server.Claim("/s3/", isSigned)
 	for _, pattern := range []string{"/s3", "/s3/{$}", "/s3/{bucket}", "/s3/{bucket}/{key...}"} {
 		server.Query(pattern, api.AsFunc(gateway{courses}))
 	}
@@ -28,7 +30,7 @@ type gateway struct{ courses *files.Courses }
 
 // otherCalls are the words of a query that make a GET another call than a listing or a download.
 var otherCalls = strings.Fields(`accelerate acl analytics attributes cors encryption intelligent-tiering inventory legal-hold lifecycle logging
-	metrics notification object-lock ownershipControls partNumber policy policyStatus publicAccessBlock replication requestPayment retention
+	metrics notification object-lock ownershipControls policy policyStatus publicAccessBlock replication requestPayment retention
 	tagging torrent uploadId uploads versionId versioning versions website`)
 
 func (g gateway) ServeHTTP(plain http.ResponseWriter, r *http.Request) {
@@ -41,7 +43,7 @@ func (g gateway) ServeHTTP(plain http.ResponseWriter, r *http.Request) {
 		err = api.Errorf(client.ErrForbidden, "the courses cannot be listed: give a course's name or key as the bucket")
 	case r.URL.Query().Has("edition"):
 		err = files.ErrNoPin
-	case slices.ContainsFunc(otherCalls, r.URL.Query().Has):
+	case slices.ContainsFunc(otherCalls, r.URL.Query().Has), cmp.Or(r.URL.Query().Get("partNumber"), "1") != "1":
 		writeXML(plain, http.StatusNotImplemented, refusal{Code: "NotImplemented", Message: "objects can only be listed, described and read"})
 	default:
 		err = g.read(w, r)
@@ -65,9 +67,10 @@ func (g gateway) read(w *xmlErrors, r *http.Request) error {
 	return err
 }
 
-// find looks in the request's bucket. From the moment that the bucket is known to exist, a 404 is for a key.
+// find looks under the bucket's name or key. From the moment that the bucket is known to exist, a 404 is for a key.
 func (g gateway) find(w *xmlErrors, r *http.Request, at string) (files.Found, error) {
-	found, err := g.courses.FindAddress(r.Context(), r.PathValue("bucket"), at)
+	ref, _ := bucketOf(r)
+	found, err := g.courses.FindAddress(r.Context(), ref, at)
 	if err == nil || errors.Is(err, course.ErrNoSuchPath) || errors.Is(err, names.ErrNoSuchEdition) {
 		w.missing = "NoSuchKey"
 	}
@@ -89,7 +92,8 @@ type location struct {
 
 // get serves the objects that a listing has: the files, and each empty folder as an empty object whose key ends in a slash.
 func (g gateway) get(w *xmlErrors, r *http.Request) error {
-	key := r.PathValue("key")
+	_, base := bucketOf(r)
+	key := base + r.PathValue("key")
 	found, err := g.find(w, r, key)
 	if err != nil {
 		return err
@@ -103,14 +107,19 @@ func (g gateway) get(w *xmlErrors, r *http.Request) error {
 	w.Header().Set("Last-Modified", found.Date().UTC().Format(http.TimeFormat))
 	if found.IsFolder() {
 		w.Header().Set("ETag", tagOf(found))
+		w.Header().Set("Content-Type", "application/x-directory") // or s3fs shows it as a file
 		w.Header().Set("Content-Length", "0")
 		return nil
 	}
 	if r.Method == http.MethodHead { // it must not need the bytes: rclone takes an object whose HEAD fails for an empty folder
 		found.DefaultType = "application/octet-stream"
 	}
+	found.TagSuffix = onePart
 	g.courses.ServeUnjoined(w, r, found)
 	return nil
 }
 
-func tagOf(object files.Found) string { return `"` + object.Key.String() + `"` }
+// onePart ends the ETag of an object that was uploaded in parts. Clients take any other for its MD5.
+const onePart = "-1"
+
+func tagOf(object files.Found) string { return `"` + object.Key.String() + onePart + `"` }
