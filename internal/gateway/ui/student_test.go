@@ -39,6 +39,8 @@ func TestAStudentFindsACourseAndPlaysALecture(t *testing.T) {
 	page.awaitText("Start with the first lecture.")
 	page.press("Open it in other programs")
 	page.await("(([, s3, bucket]) => fetch(`${s3}/${bucket}/README.txt`))($$('.programs code').map(e => e.innerText)).then(answer => answer.ok)")
+	page.await("fetch($('.programs code').innerText, { method: 'PROPFIND', headers: { Depth: '1' } }).then(answer => answer.text()).then(xml => xml.includes('/edition-'))")
+	page.await("fetch($$('.programs code')[3].innerText.replace(/s3:..([^/]*)./, '/s3/$1?prefix=')).then(answer => answer.text()).then(xml => xml.includes('/README.txt<'))")
 	page.await("fetch($('.listing a[download]').href).then(answer => answer.text()).then(zip => zip.startsWith('PK'))")
 	page.see("course")
 
