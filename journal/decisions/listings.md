@@ -30,3 +30,30 @@ Offline, a program that reads ranges with no validator and no first range from b
 - **A prefix such as `@editions/week-1/`** is the likeliest slip in an upgrade. S3 would list it as empty, and a sync would erase its copy. It gets 404.
 - **A course's own `@editions`.** To forbid the name would make published courses invalid. It is shadowed under the name, and whole inside the edition's folder, under a key and at `/v1/files/`.
 - **Dates by key stay.** A key has no date, and one that is made from the key lets a client that heeds dates tell two keys apart. It is the same for every client.
+- **A link to an edition's folder** pins that edition for `fetch` and the page's search box, as `?edition=` does. The page shows such links, so people will paste them.
+
+## Real clients
+
+Measured once each, at a laptop beside four labs, on a course with two editions. Copies were compared with the source. Each mount was read, and read again after a third edition.
+No Windows or macOS client was run, nor DuckDB or AWS's Java SDK.
+
+| Client | At `@editions/` | At the old address |
+|---|---|---|
+| rclone 1.60 and 1.73: copy, by S3, WebDAV and HTTP | Whole | A sync fails, keeps its copy, and prints the new address |
+| rclone 1.60: mount, the same three ways | Follows the edition. An open file keeps its bytes. | I/O error, and the address in its log |
+| aws 1.45, s3cmd 2.3, mc, wget, lftp | Whole, but `aws` makes no empty folder | Fails, and prints the new address |
+| gio 1.50, cadaver | Lists, and gio reads | Fails, and prints the new address |
+| davfs2 1.6 | Follows the edition. A read of an open file fails once its folder has left the listing. | Does not mount, and prints the new address |
+| s3fs 1.90 | Follows the edition, with the bucket `NAME-AT-editions` | Does not mount, and does not say why unless asked to log |
+| boto3, Python's s3fs 2026.9, fsspec by HTTP, pyarrow 25, Polars 1.44 | Lists, and reads files that have changed | Raises an error that has the new address |
+| ffmpeg, mpv, VLC, GStreamer 1.22 | Plays and seeks | The same, by a redirect |
+
+What they taught us:
+
+- **s3fs lists the top of its bucket before it mounts,** even a folder beneath. That request is just that of an old `s3cmd sync`, which must fail. So `NAME/@editions/` is a bucket too. Python's s3fs 0.4, of 2020, also lists parents.
+- **A redirect does not mend GStreamer.** We were told that it lacked only that, since it begins with no range. With the redirect it still failed: it sends each seek to the first address. To redirect seeks to the newest edition would join two.
+  It keeps cookies while it plays, so the redirect sets one that names the edition. Only a client that sends `Icy-MetaData` gets it or is held by it, so no browser or script is kept on an old edition.
+- **botocore refuses an `@` in a bucket before it sends anything,** so no server can make a full name work as it is printed. Every character that it allows is legal in a title, but for capitals. Hence `-AT-`, which nobody can claim.
+- **`mc` takes no endpoint with a path.** A second port would need a setting. S3's signature marks its requests well enough, and they pass the same guard.
+- **An ETag that ends in `-1`** stops s3cmd from taking it for an MD5. It used to download every file at each sync, which by accident told two keys apart. Now it compares sizes, like `aws`.
+- davfs2 1.6 needed `buf_size 64` to list any folder on our kernel.
