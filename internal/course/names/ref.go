@@ -26,7 +26,8 @@ func (r Ref) HasName() bool { return r.Name != Name{} }
 
 // ParseRef honours all of a text, or refuses it.
 func ParseRef(text string) (r Ref, err error) {
-	address, query, isLink := inLink(text)
+	address, query, place := inLink(text)
+	isLink := address != text
 	top, path, _ := strings.Cut(address, "/")
 	if isLink { // a browser's address has a pass after the key or name
 		top, _, _ = strings.Cut(top, "~")
@@ -46,30 +47,33 @@ func ParseRef(text string) (r Ref, err error) {
 	if r.Edition = query.Get("edition"); query.Has("edition") && !IsID(r.Edition) {
 		return Ref{}, fmt.Errorf("%w: %.40q in that link is no edition's ID: want its number, '-' and the first 12 digits of its key", client.ErrInvalid, r.Edition)
 	}
+	if r.Edition == "" && slices.Contains([]string{"files", "dav", "s3"}, place) {
+		return r.throughEditions(), nil
+	}
 	return r, nil
 }
 
 // linkPattern matches the addresses of a course at a node or a public site: in the page, and under each gateway.
-var linkPattern = regexp.MustCompile(`^(?:[^#\s]*#/course|\W?(?i:https?://[^/]+|[^/]+:\d+)/(?:v1/)?(?:courses|files|dav|s3))/([^?#>]+)(?:\?([^#>]*))?`)
+var linkPattern = regexp.MustCompile(`^(?:[^#\s]*#/course|\W?(?i:https?://[^/]+|[^/]+:\d+)/((?:v1/)?(?:courses|files|dav|s3)))/([^?#>]+)(?:\?([^#>]*))?`)
 
 // afterLink is what a sentence may put right after a link. No key ends so, and hardly a name.
 const afterLink = `.,;:!)]"'”’»`
 
-// inLink returns the KEY-OR-NAME[/PATH] that a pasted link leads to, and its query. Any other text is returned as it is.
-func inLink(text string) (address string, query url.Values, isLink bool) {
+// inLink returns the KEY-OR-NAME[/PATH] that a pasted link leads to, its query, and the path before that address. Any other text is returned as it is.
+func inLink(text string) (address string, query url.Values, place string) {
 	match := linkPattern.FindStringSubmatch(unwrapped(strings.TrimSpace(text)))
 	if match == nil {
-		return text, nil, false
+		return text, nil, ""
 	}
-	address = match[1]
+	address = match[2]
 	if !strings.Contains(strings.TrimSuffix(strings.TrimRight(address, afterLink), "/"), "/") { // a file's name may end in anything
 		address = strings.TrimRight(address, afterLink)
 	}
 	if plain, err := url.PathUnescape(address); err == nil {
 		address = plain
 	}
-	query, _ = url.ParseQuery(strings.TrimRight(match[2], afterLink)) // a node, too, reads the fields that it can
-	return address, query, true
+	query, _ = url.ParseQuery(strings.TrimRight(match[3], afterLink)) // a node, too, reads the fields that it can
+	return address, query, match[1]
 }
 
 // unwrapped returns the link in the query of one that a mail filter has put in its place.

@@ -73,7 +73,7 @@ type Found struct {
 	asked  names.Name
 	path   string          // within the edition
 	held   bool            // its address names the edition too
-	newest *manifest.Entry // the one entry of Editions, and nil for all else
+	newest *manifest.Entry // the one entry of @editions, and nil for all else
 }
 
 // FollowsName reports whether its address may lead elsewhere in another edition.

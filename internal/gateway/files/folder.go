@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 )
 
@@ -55,7 +56,7 @@ func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Fou
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
 	w.Header().Set("Cache-Control", "private, no-cache")
 	page := map[string]any{"Title": cmp.Or(folder.Name, r.PathValue("ref")), "Entries": entries, "ForPerson": api.IsShown(r), "Pin": r.URL.Query().Get("edition")}
-	if _, isShadowed := entries.Find(Editions); isShadowed && folder.FollowsName() && folder.path == "" {
+	if _, isShadowed := entries.Find(names.EditionsFolder); isShadowed && folder.FollowsName() && folder.path == "" {
 		page["Pin"] = folder.Edition.ID()
 	}
 	_ = indexPage.Execute(w, page) // it fails only if the client has left

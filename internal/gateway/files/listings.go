@@ -20,25 +20,14 @@ import (
 //	NAME/@editions/edition-ID/PATH   a file or folder of that edition, for ever
 //
 // The last two shadow what a course itself has at such a path. That is found inside the edition's folder, like all else.
-const (
-	Editions      = "@editions"
-	editionPrefix = Editions + "/edition-"
-)
 
-// EditionIn splits a path that lies in an edition's folder into the edition's ID and the rest.
-func EditionIn(at string) (id, rest string, isInEdition bool) {
-	at, isInEdition = strings.CutPrefix(at, editionPrefix)
-	id, rest, _ = strings.Cut(at, "/")
-	return id, rest, isInEdition && names.IsID(id)
-}
-
-// LastingPath is the path under the course's name at which f will always be. For Editions it is that of the one entry.
-func (f Found) LastingPath() string { return path.Join(editionPrefix+f.Edition.ID(), f.path) }
+// LastingPath is the path under the course's name at which f will always be. For @editions it is that of the one entry.
+func (f Found) LastingPath() string { return path.Join(names.EditionPrefix+f.Edition.ID(), f.path) }
 
 // IsEditions reports whether f is NAME/@editions/.
 func (f Found) IsEditions() bool { return f.newest != nil }
 
-// Newest returns the one entry of Editions, and any other f as it is.
+// Newest returns the one entry of @editions, and any other f as it is.
 func (f Found) Newest() Found {
 	if f.IsEditions() {
 		return f.Child(*f.newest)
@@ -46,15 +35,15 @@ func (f Found) Newest() Found {
 	return f
 }
 
-// FindAddress is Find for the paths of /files/, /dav/ and /s3/, which may lead through Editions.
+// FindAddress is Find for the paths of /files/, /dav/ and /s3/, which may lead through @editions.
 func (c *Courses) FindAddress(ctx context.Context, ref, at string) (Found, error) {
-	id, rest, isInEdition := EditionIn(at)
+	id, rest, isInEdition := names.EditionIn(at)
 	switch {
 	case isKey(ref):
 		return c.Find(ctx, ref, at)
 	case isInEdition:
 		return c.findInEdition(ctx, ref, id, rest)
-	case strings.TrimSuffix(at, "/") != Editions:
+	case strings.TrimSuffix(at, "/") != names.EditionsFolder:
 		return c.Find(ctx, ref, at)
 	}
 	found, err := c.Find(ctx, ref, "")
@@ -63,7 +52,7 @@ func (c *Courses) FindAddress(ctx context.Context, ref, at string) (Found, error
 	}
 	newest := found.Entry
 	newest.Name = path.Base(found.LastingPath())
-	found.Entry = manifest.Entry{Name: Editions, Kind: manifest.KindFolder, Key: newest.Key, Size: newest.Size, Count: newest.Count + 1}
+	found.Entry = manifest.Entry{Name: names.EditionsFolder, Kind: manifest.KindFolder, Key: newest.Key, Size: newest.Size, Count: newest.Count + 1}
 	found.newest = &newest
 	return found, nil
 }
@@ -75,7 +64,7 @@ func (c *Courses) CheckListable(r *http.Request, folder Found) error {
 		return nil
 	}
 	if !folder.IsEditions() {
-		return refuseFor(r, folder.asked, Editions+"/", "this folder changes with each edition, so a copy of it could mix two")
+		return refuseFor(r, folder.asked, names.EditionsFolder+"/", "this folder changes with each edition, so a copy of it could mix two")
 	}
 	switch edition := c.lookAgain(r.Context(), folder); {
 	case edition.InDoubt:

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"driftwood/internal/course/names"
-	"driftwood/internal/gateway/files"
 )
 
 // atSign stands for an "@", which most clients refuse in a bucket. Names have no capitals, so it is in none.
@@ -16,7 +15,7 @@ const atSign = "-AT-"
 func bucketOf(r *http.Request) (ref, base string) {
 	ref, isEditions := strings.CutSuffix(r.PathValue("bucket"), atSign+"editions")
 	if isEditions {
-		base = files.Editions + "/"
+		base = names.EditionsFolder + "/"
 	}
 	if name, err := names.Parse(strings.Replace(ref, atSign, "@", 1)); err == nil && name.Qualified {
 		ref = name.String()

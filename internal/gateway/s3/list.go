@@ -13,6 +13,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/room"
@@ -111,8 +112,8 @@ func (p *page) pointToNext(listType string) {
 func (g gateway) topOf(w *xmlErrors, r *http.Request, p *page) (folder files.Found, top string, err error) {
 	ref, base := bucketOf(r)
 	at, prefix := base, base+p.Prefix
-	if _, notKey := blob.ParseKey(ref); notKey != nil && strings.HasPrefix(prefix+"/", files.Editions+"/") {
-		at = cmp.Or(editionOf(prefix), editionOf(base+p.last), files.Editions)
+	if _, notKey := blob.ParseKey(ref); notKey != nil && strings.HasPrefix(prefix+"/", names.EditionsFolder+"/") {
+		at = cmp.Or(editionOf(prefix), editionOf(base+p.last), names.EditionsFolder)
 	}
 	if folder, err = g.findFolder(w, r, at); err == nil {
 		err = g.courses.CheckListable(r, folder)
@@ -122,14 +123,14 @@ func (g gateway) topOf(w *xmlErrors, r *http.Request, p *page) (folder files.Fou
 	}
 	top = strings.TrimPrefix(folder.LastingPath(), base) + "/"
 	if !strings.HasPrefix(top, p.Prefix) && !strings.HasPrefix(p.Prefix, top) { // an empty list would have a client that syncs erase its copies
-		err = api.Errorf(client.ErrNotFound, "%s/ holds only editions: use %s/%s", files.Editions, p.Name, top)
+		err = api.Errorf(client.ErrNotFound, "%s/ holds only editions: use %s/%s", names.EditionsFolder, p.Name, top)
 	}
 	return folder.Newest(), top, err
 }
 
 // editionOf returns the key of the edition's folder in which a key lies, or "".
 func editionOf(key string) string {
-	if _, rest, isInEdition := files.EditionIn(key); isInEdition {
+	if _, rest, isInEdition := names.EditionIn(key); isInEdition {
 		return strings.TrimSuffix(key, rest)
 	}
 	return ""
