@@ -54,6 +54,11 @@ func IsHello(datagram []byte) bool {
 	return len(datagram) > 0 && (datagram[0] == kindHello || datagram[0] == kindResponse)
 }
 
+// IsHandshake picks out the datagrams that an open session would have spared. A hello and a welcome may also carry a message.
+func IsHandshake(datagram []byte) bool {
+	return len(datagram) > 0 && datagram[0] >= kindHello && datagram[0] <= kindResponse && datagram[0] != kindData
+}
+
 // Cost is the size of a datagram with its UDP and IP headers. By TCP it has a length, and is acknowledged by a segment of its own.
 func Cost(addr netip.AddrPort, datagram []byte) int {
 	if peer.StandIns.Contains(addr.Addr()) {

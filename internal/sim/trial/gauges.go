@@ -32,6 +32,9 @@ type phase struct {
 	sum           float64
 	unlimited     bool
 	keepers       means
+	labs          peaks
+
+	counted, claimed float64 // the worst minute by the world's count, and by any node's own
 
 	dropped, drafted int
 }

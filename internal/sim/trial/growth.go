@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"time"
 
 	"driftwood/internal/ring"
@@ -49,7 +50,7 @@ func (f *fleet) startInWaves(started func(*whole.Machine)) {
 			door, own := f.Rand.IntN(len(hosts)), hosts[host]
 			join = []*whole.Machine{hosts[door][0], hosts[(door+1)%len(hosts)][0], own[f.Rand.IntN(len(own))]}
 		}
-		m := f.Add(whole.Spec{Campus: host * campuses / len(hosts), AlwaysOn: wave%labEvery == 0}, join...)
+		m := f.Add(whole.Spec{Campus: host * cmp.Or(f.Campuses, campuses) / len(hosts), AlwaysOn: wave%labEvery == 0}, join...)
 		m.Start()
 		started(m)
 		hosts[host] = append(hosts[host], m)

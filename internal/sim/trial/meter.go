@@ -20,7 +20,7 @@ const (
 
 // begin starts a phase, which has every minute that ends in it.
 func (f *fleet) begin(name string) *phase {
-	f.phases = append(f.phases, &phase{name: name})
+	f.phases = append(f.phases, &phase{name: name, labs: peaks{}})
 	return f.phases[len(f.phases)-1]
 }
 
@@ -31,6 +31,10 @@ func (f *fleet) noteMinute(m *whole.Minute) {
 	}
 	if m.Rate() > p.busiest.Rate() {
 		p.busiest = *m
+	}
+	p.counted, p.claimed = max(p.counted, m.Counted), max(p.claimed, m.Claimed)
+	if m.Machine.AlwaysOn {
+		p.labs.note(m)
 	}
 	const sampleGap = 10 * time.Second
 	if m.Keeper && m.Ends%sampleGap == 0 {
@@ -78,9 +82,10 @@ func (f *fleet) judgeUpkeep() {
 		if p.unlimited || m.Machine == nil {
 			continue
 		}
-		f.say("  %s: mean %.0f, and %s over. The busiest was %v (keeper: %v) until %.0f s: %.0f on the wire, less %.0f forgiven; %.0f by its own count\n    %s",
-			p.name, p.sum/float64(p.minutes), percentOf(p.over, p.minutes), m.Machine, m.Keeper, m.Ends.Seconds(), m.Counted+m.Forgiven, m.Forgiven, m.Claimed, largest(m.Shares(), 1))
+		f.say("  %s: mean %.0f, and %s over. The busiest was %v (keeper: %v) until %.0f s: %.0f on the wire, less %.0f forgiven\n    %s",
+			p.name, p.sum/float64(p.minutes), percentOf(p.over, p.minutes), m.Machine, m.Keeper, m.Ends.Seconds(), m.Counted+m.Forgiven, m.Forgiven, largest(m.Shares(), 1))
 		f.say("    a keeper's mean is %.0f: %s", p.keepers.rate(), largest(p.keepers.shares, p.keepers.minutes))
+		f.breakDown(p)
 		f.measure(p.over == 0, figure{upkeepRate, p.name, m.Rate()}, "no node passes %d B/s in any minute: %s, %.0f", budget, p.name, m.Rate())
 	}
 }

@@ -215,7 +215,7 @@ func (f *fleet) strain() *strained {
 	const leastJoins, growth, settling = 10, 0.05, 30 * time.Second
 	s := &strained{fleet: f}
 	s.blobSize = 1000 // or bodies would hide all else
-	s.Uplinks = make([]whole.Uplinks, min(campuses, max(sites, s.Nodes/15)))
+	s.Uplinks = make([]whole.Uplinks, max(sites, s.campuses()))
 	for site := range s.hosts {
 		for range max(1, s.Nodes/sites/nodesPerHost) {
 			s.hosts[site] = append(s.hosts[site], new(whole.Host))
@@ -228,9 +228,7 @@ func (f *fleet) strain() *strained {
 	s.awaitRing()
 	s.Run(settling)
 	s.awaitKeepers()
-	s.begin("the keepers restart with full stores")
-	s.stored = s.Stock(s.Config.Blobs, s.blobSize)
-	s.Run(settling)
+	s.furnish()
 	s.say(" assembled after %.0f s: %d keepers", s.Now().Seconds(), len(s.Keepers()))
 	return s
 }

@@ -14,6 +14,7 @@ import (
 
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/placement"
 )
 
 // Config sizes a trial.
@@ -23,8 +24,16 @@ type Config struct {
 	Blobs    int     // put before the trial begins
 	Crowd    float64 // how many newcomers a crowd has, as a share of the nodes
 	Lost     float64 // share of the datagrams; zero is 1%
-	Seed     uint64
+	// Campuses is how many there are, from LeastCampuses to MostCampuses. Zero gives one to every fifteen nodes.
+	Campuses int
+	// Copies, unless it is zero, takes the place of Blobs: each keeper then starts with about so many copies of 2 MB.
+	// Without it the stores are nearly empty, and a repair or a vouch costs far less than it would.
+	Copies int
+	Seed   uint64
 }
+
+// LeastCampuses is one for each site, and MostCampuses as many as the consortium has.
+const LeastCampuses, MostCampuses = sites, campuses
 
 // A Trial is a situation, and what must hold in it.
 type Trial struct {
@@ -89,6 +98,7 @@ type fleet struct {
 	prepare  func(*whole.Machine) // if set, is called before a newcomer starts
 
 	leastCampuses int
+	furnished     bool // the keepers have been given their Copies
 }
 
 // Run plays the trial and prints its figures and its verdicts. It fails if one of those does.
@@ -100,7 +110,11 @@ func (t Trial) Run(config Config, out io.Writer) error {
 func (t Trial) run(config Config, out io.Writer) ([]verdict, error) {
 	f := &fleet{World: whole.New(config.Seed), Config: config, out: out, blobSize: usualBlobSize, leastCampuses: 3}
 	f.Weather = whole.Weather{Loss: cmp.Or(config.Lost, 0.01), Jitter: 2 * time.Millisecond}
-	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
+	stores := fmt.Sprint(config.Blobs, " blobs")
+	if config.Copies > 0 {
+		stores = fmt.Sprint(config.Copies, " copies on each keeper")
+	}
+	f.say("%s: %d nodes, %g%% always on, %s, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, stores, f.Seed)
 	f.begin("cold start")
 	f.WatchUpkeep(f.noteMinute)
 	if f.Nodes <= mostWatched {
@@ -108,6 +122,9 @@ func (t Trial) run(config Config, out io.Writer) ([]verdict, error) {
 	}
 	t.play(f)
 	f.judgeUpkeep()
+	if f.Copies > 0 {
+		f.require(f.furnished, "it was played with full stores")
+	}
 	for _, excuse := range slices.Sorted(maps.Keys(f.Excused)) {
 		f.say("  %d excused, %s", f.Excused[excuse], excuse)
 		f.require(excuse == whole.AllCopiesDestroyed, "no false 404 is excusable here")
@@ -190,8 +207,25 @@ func (f *fleet) grow() {
 	}
 }
 
+// furnish restarts the keepers with full stores.
+func (f *fleet) furnish() {
+	const settling = 30 * time.Second
+	f.begin("the keepers restart with full stores")
+	if f.Copies > 0 {
+		f.stored, f.furnished = f.StockAsRepaired(f.Copies*len(f.Keepers())/placement.Copies, usualBlobSize), true
+	} else {
+		f.stored = f.Stock(f.Config.Blobs, f.blobSize)
+	}
+	f.Run(settling)
+}
+
 // fill puts the blobs, within a minute.
 func (f *fleet) fill() {
+	if f.Copies > 0 {
+		f.furnish()
+		f.Run(time.Minute) // so that no later phase's minute holds the restart
+		return
+	}
 	gap := time.Minute / time.Duration(max(f.Config.Blobs, 600))
 	for range f.Config.Blobs {
 		f.putAndKeep()
@@ -215,7 +249,9 @@ func (f *fleet) isLab(i int) bool {
 	return math.Floor(float64(i+1)*f.AlwaysOn) > math.Floor(float64(i)*f.AlwaysOn)
 }
 
-func (f *fleet) campuses() int { return min(campuses, max(f.leastCampuses, f.Nodes/15)) }
+func (f *fleet) campuses() int {
+	return cmp.Or(f.Campuses, min(campuses, max(f.leastCampuses, f.Nodes/15)))
+}
 
 func (f *fleet) newcomer(alwaysOn bool) {
 	spec := whole.Spec{Campus: f.Rand.IntN(f.campuses()), AlwaysOn: alwaysOn}

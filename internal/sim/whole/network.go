@@ -117,7 +117,7 @@ func delayBetween(a, b int) time.Duration {
 
 func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	size, cause := int64(link.Cost(addr, datagram)), w.cause
-	from.noteWire(size)
+	from.noteWire(datagram, size)
 	from.charge(datagramCost)
 	w.Profile[cause.Cause].Datagrams++
 	w.Profile[cause.Cause].Bytes += size
@@ -129,10 +129,15 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		source, addr = asIPv6(source), asIPv4(addr)
 	}
 	to := w.byAddr[addr]
-	if to == nil || to.addr != addr || from.lacks(source) || to.lacks(source) {
+	unreachable := to == nil || to.addr != addr || from.lacks(source) || to.lacks(source)
+	severed := !unreachable && w.severed(from, to)
+	if unreachable || severed || to.Process == nil {
+		from.noteInVain(size)
+	}
+	if unreachable {
 		return
 	}
-	wait, passes := time.Duration(0), !w.severed(from, to) && !w.Chance(w.Loss) && fits(size, from, to)
+	wait, passes := time.Duration(0), !severed && !w.Chance(w.Loss) && fits(size, from, to)
 	if passes {
 		wait, passes = w.queue(from, to, size)
 	}
@@ -176,7 +181,7 @@ func (m *Machine) receive(from netip.AddrPort, datagram []byte) {
 		}
 	}
 	if m.Process != nil {
-		m.noteWire(int64(link.Cost(from, datagram)))
+		m.noteWire(datagram, int64(link.Cost(from, datagram)))
 		m.Process.deliver(from, datagram)
 	}
 }

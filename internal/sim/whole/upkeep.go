@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"driftwood/internal/mux"
+	"driftwood/internal/link"
 )
 
 // The world counts each machine's maintenance by the contract's definition, from what crosses the wire.
@@ -13,7 +13,8 @@ import (
 // Every IP byte counts, handshakes included, with two exceptions. While clients are calling, the kinds of message
 // that serve them are left out; where nobody calls, those count too. And the kinds that arrange repair are forgiven
 // as much as was delivered: keys that the receiver lacked plus a quarter, and for a body a quarter of it plus 2 KB.
-// The wire cannot tell a node's own lookups from its clients', so a node's own count stands where it is the greater.
+// The wire cannot tell a node's own lookups from its clients', nor which of repair's calls delivered nothing.
+// So a node's own count stands where it is the greater. See journal/decisions/trials-with-full-stores.md.
 
 const (
 	minuteSeconds = 60
@@ -31,7 +32,9 @@ type traffic struct {
 	keys, bodies int64           // what deliveries forgive
 	again        int64           // of bodies that were delivered to a machine that had them
 	allowed      int64           // the contract's exception for a crowd's three addresses
-	claimed      int64           // by the node itself
+	claimed      [Works]int32    // by the node itself
+
+	handshakes, inVain int32 // parts of kinds: see Breakdown
 }
 
 func (t *traffic) add(times int32, other *traffic) {
@@ -40,14 +43,17 @@ func (t *traffic) add(times int32, other *traffic) {
 	}
 	n := int64(times)
 	t.keys, t.bodies, t.again = t.keys+n*other.keys, t.bodies+n*other.bodies, t.again+n*other.again
-	t.allowed, t.claimed = t.allowed+n*other.allowed, t.claimed+n*other.claimed
+	t.allowed, t.handshakes, t.inVain = t.allowed+n*other.allowed, t.handshakes+times*other.handshakes, t.inVain+times*other.inVain
+	for work, bytes := range other.claimed {
+		t.claimed[work] += times * bytes
+	}
 }
 
 type meter struct {
 	now, minute traffic // the second that has begun, and the sixty before it
 	seconds     [minuteSeconds]traffic
 	claimer     *Process
-	claim       int64
+	claim       [Works]int64
 }
 
 // A Minute is one machine's maintenance, in bytes a second.
@@ -105,12 +111,11 @@ func (m *Machine) endSecond(second int, minute *Minute) {
 	claims := second%claimEvery == 0
 	if claims && p != nil && p.Node != nil {
 		if p != g.claimer {
-			g.claimer, g.claim = p, 0
+			g.claimer, g.claim = p, [Works]int64{}
 		}
-		overlay, storage := p.Maintenance()
-		orders := p.Mux.Meter(mux.Orders)
-		claim := overlay + storage + int64(orders.Sent+orders.Received)
-		g.now.claimed, g.claim = claim-g.claim, claim
+		for work, claim := range p.claims() {
+			g.now.claimed[work], g.claim[work] = int32(claim-g.claim[work]), claim
+		}
 	}
 	oldest := &g.seconds[second%minuteSeconds]
 	g.minute.add(-1, oldest)
@@ -118,20 +123,34 @@ func (m *Machine) endSecond(second int, minute *Minute) {
 	*oldest, g.now = g.now, traffic{}
 
 	t := &g.minute
-	all, repair := t.again, int64(0)
-	for i, kind := range m.w.kinds {
-		if all += int64(t.kinds[i]); kind.repairs {
-			repair += int64(t.kinds[i])
-		}
-	}
-	forgiven := min(all, t.keys+min(t.bodies, max(0, repair-t.keys))+t.allowed)
+	all, forgiven := t.total(m.w.kinds)
 	*minute = Minute{
 		Machine: m, Ends: m.w.now, Counted: float64(all-forgiven) / minuteSeconds, Forgiven: float64(forgiven) / minuteSeconds,
 		Keeper: p != nil && p.Overlay.Self().Keeper, traffic: *t,
 	}
 	if claims {
-		minute.Claimed = float64(t.claimed-t.allowed) / minuteSeconds
+		claimed := -t.allowed
+		for _, bytes := range t.claimed {
+			claimed += int64(bytes)
+		}
+		minute.Claimed = float64(claimed) / minuteSeconds
 	}
+}
+
+// total returns all the bytes, and those of them that are forgiven. A pull of records is forgiven only for the keys that
+// it brought. Otherwise one body of 2 MB would excuse a whole minute of pulls that brought nothing.
+func (t *traffic) total(kinds []label) (all, forgiven int64) {
+	var pulls, repair int64
+	for i, kind := range kinds {
+		bytes := int64(t.kinds[i])
+		if all += bytes; kind.repairs && kind.work() == OnPulls {
+			pulls += bytes
+		} else if kind.repairs {
+			repair += bytes
+		}
+	}
+	all, repair = all+t.again, repair+min(pulls, t.keys)
+	return all, min(all, t.keys+min(t.bodies, max(0, repair-t.keys))+t.allowed)
 }
 
 // second is the traffic of the second that has begun, or nil in a world without meters.
@@ -148,8 +167,8 @@ func (m *Machine) second() *traffic {
 // forClients reports whether what is being done now is taken to be for a client.
 func (w *World) forClients() bool { return w.cause.serves() && w.now < w.clientsUntil }
 
-// noteWire is told of each datagram that the machine sends or receives.
-func (m *Machine) noteWire(size int64) {
+// noteWire is told of each datagram that the machine sends or receives, with its IP bytes.
+func (m *Machine) noteWire(datagram []byte, size int64) {
 	w := m.w
 	m.WireBytes += size
 	if t := m.second(); t != nil && !w.forClients() {
@@ -161,6 +180,16 @@ func (m *Machine) noteWire(size int64) {
 			i = len(w.kinds) - 1
 		}
 		t.kinds[i] += int32(size)
+		if link.IsHandshake(datagram) {
+			t.handshakes += int32(size)
+		}
+	}
+}
+
+// noteInVain is told of a datagram that the machine has sent to one that is down, gone or cut off.
+func (m *Machine) noteInVain(size int64) {
+	if t := m.second(); t != nil && !m.w.forClients() {
+		t.inVain += int32(size)
 	}
 }
 

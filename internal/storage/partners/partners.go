@@ -362,6 +362,11 @@ func (t *Table) WriteOff(id ring.ID, issued time.Time) {
 	}
 }
 
+// Entry is what the log holds of a partner that is there.
+func Entry(info peer.Info, heardAt time.Time) wire.Writer {
+	return (&partner{Info: info, heardAt: heardAt}).entry(0)
+}
+
 // entry has how long this node has waited for the partner. Only its own running time counts, so that the first
 // machine to be switched on after a weekend does not give all the others up.
 func (p *partner) entry(now peer.Time) wire.Writer {
