@@ -218,6 +218,17 @@ func TestThePageLeadsAStudentToWhatWasAskedFor(t *testing.T) {
 		newTab(p)
 		p.await("fetch($('a[target=_blank]').href).then(answer => answer.ok)")
 	})
+	t.Run("a file of the next edition", func(t *testing.T) {
+		s.publish(t, "grown", "README.txt", "The first week.")
+		p := s.open(t, "course/grown")
+		p.awaitText("The first week.")
+		s.publish(t, "grown", "README.txt", "Two weeks.", "week-2/notes.txt", "The added notes.")
+		p.goTo("course/grown/week-2/notes.txt")
+		p.awaitText("The added notes.")
+		p.awaitText("Edition 2")
+		p.goTo("course/grown/week-3")
+		p.awaitText("Nothing is published there")
+	})
 	t.Run("a key that is mistyped", func(t *testing.T) {
 		edition, err := node.Client.Course(t.Context(), "tides")
 		if err != nil {

@@ -37,7 +37,12 @@ export async function showCourse(view, path, signal) {
       isDue = false;
     } catch (refusal) {
       if (signal.aborted) return;
+      const wasOpen = open && !isKey(path[0]);
       leaveCourse();
+      if (wasOpen && !refusal.willPass) { // only the edition that was open has refused, and a newer one may have the file
+        clearTimeout(slow);
+        return showCourse(view, path, signal);
+      }
       show(view, refused(path, refusal));
       isDue = refusal.willPass;
     }
