@@ -14,6 +14,8 @@ const (
 	FollowFetching FollowState = "fetching" // or checking what it has
 	FollowWhole    FollowState = "whole"    // the newest edition that the node has heard of is all here
 	FollowStalled  FollowState = "stalled"  // the last try failed, and the node will try again
+	// FollowDisplaced is a course that is all here, but opens only by its full name: the operator has freed the short one.
+	FollowDisplaced FollowState = "displaced"
 )
 
 // Follow is a course that a node keeps whole on its machine.
@@ -23,6 +25,8 @@ type Follow struct {
 	State FollowState `json:"state"`
 	// Confirmed says that the node's last look proved that there is no newer edition, or that a key is followed.
 	Confirmed bool `json:"confirmed"`
+	// Successor is the full name of another owner's course, to which the short name has passed.
+	Successor string `json:"successor,omitempty"`
 
 	Whole  *FollowedEdition `json:"whole,omitempty"`  // the last that was all here, and is kept
 	Coming *FollowedEdition `json:"coming,omitempty"` // the one that is to take its place
@@ -42,6 +46,9 @@ type FollowedEdition struct {
 	Key    string `json:"key"`
 	Number uint32 `json:"number,omitempty"` // none if a key is followed
 }
+
+// IsHere reports whether the newest edition that the node has heard of is all on its machine.
+func (f Follow) IsHere() bool { return f.State == FollowWhole || f.State == FollowDisplaced }
 
 // Err returns the reason why it has stalled, or nil.
 func (f Follow) Err() error {

@@ -75,7 +75,7 @@ func (c followCommand) awaitWhole(ctx context.Context, node *client.Client, cour
 	bar := newProgressBar("Fetching")
 	defer bar.End()
 	var shown client.Follow
-	for advanced := time.Now(); course.State != client.FollowWhole; {
+	for advanced := time.Now(); !course.IsHere(); {
 		if course.Size != shown.Size || course.Have < shown.Have {
 			bar.Begin(course.Size)
 			bar.Advance(course.Have, true)
@@ -151,7 +151,7 @@ func printFollow(course client.Follow, asJSON bool) error {
 		return printJSON(course)
 	}
 	facts := []string{string(course.State)}
-	if course.State != client.FollowWhole && course.Size > 0 {
+	if !course.IsHere() && course.Size > 0 {
 		facts[0] += " at " + describeProgress(course.Have, course.Size, 0)
 	}
 	switch whole := course.Whole; {
@@ -161,7 +161,7 @@ func printFollow(course client.Follow, asJSON bool) error {
 	default:
 		facts = append(facts, fmt.Sprintf("edition %d; edition %d is whole as %s", course.Coming.Number, whole.Number, whole.Key))
 	}
-	if !course.Confirmed && course.State == client.FollowWhole {
+	if !course.Confirmed && course.IsHere() {
 		facts = append(facts, "unconfirmed")
 	}
 	facts = append(facts, humanize.Bytes(uint64(course.Disk))+" on disk")
@@ -170,6 +170,12 @@ func printFollow(course client.Follow, asJSON bool) error {
 	}
 	if course.Problem != "" {
 		facts = append(facts, explain(course.Err()))
+	}
+	switch title, _, _ := strings.Cut(course.Ref, "@"); {
+	case course.Successor != "":
+		facts = append(facts, fmt.Sprintf("but %s now opens another owner's course: keep that with `driftwood follow %s`", title, course.Successor))
+	case course.State == client.FollowDisplaced:
+		facts = append(facts, fmt.Sprintf("but it no longer opens as %s, since the operator has freed that name", title))
 	}
 	_, err := fmt.Printf("%s  %s\n", course.Ref, strings.Join(facts, ", "))
 	return err

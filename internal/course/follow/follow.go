@@ -94,6 +94,7 @@ func (f *Follower) Follow(ctx context.Context, ref string) (client.Follow, error
 		return client.Follow{}, fmt.Errorf("%w: a node follows %d courses at most: stop following one", client.ErrTooLarge, maxCourses)
 	}
 	state := newSaved(wanted)
+	state.Hold.Had = !wanted.isKey() && !strings.Contains(ref, "@")
 	shelf, err := f.config.NewShelf(name)
 	if err != nil {
 		return client.Follow{}, diskError(err)

@@ -40,6 +40,7 @@ type saved struct {
 	Asked         time.Time // when the user last asked to follow it
 	Replaced      time.Time // when Whole took an older edition's place
 	Scrubbed      time.Time // when every byte was last checked
+	Hold          titleHold
 }
 
 func newSaved(wanted edition) saved {
@@ -135,7 +136,10 @@ func (c *followed) describe() client.Follow {
 	f := client.Follow{
 		Ref: c.shelf.Name(), Title: c.saved.Wanted.Title, State: c.state, Whole: c.saved.Whole.describe(),
 		Size: c.size, Have: c.have, Disk: c.shelf.Used(), TakenDown: c.takenDown,
-		Confirmed: c.confirmed || c.saved.Wanted.isKey(),
+		Confirmed: c.confirmed || c.saved.Wanted.isKey(), Successor: c.saved.Hold.Successor,
+	}
+	if c.saved.Hold.Lost && c.state == client.FollowWhole {
+		f.State = client.FollowDisplaced
 	}
 	if !c.saved.Wanted.is(c.saved.Whole) {
 		f.Coming = c.saved.Wanted.describe()

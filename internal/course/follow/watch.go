@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"driftwood/client"
@@ -31,6 +32,7 @@ func (c *followed) watch(ctx context.Context) {
 		c.sight(c.Names.Remembered(ctx, name))
 	}
 	var recounted, failingSince time.Time
+	savedHold := c.snapshot().Hold
 	for ctx.Err() == nil {
 		work := c.nextChore(recounted)
 		if work >= recount {
@@ -38,6 +40,9 @@ func (c *followed) watch(ctx context.Context) {
 		}
 		err := c.round(ctx, work)
 		c.finish(err)
+		if state := c.snapshot(); state.Hold != savedHold && state.Wanted.exists() && state.saveTo(c.shelf) == nil {
+			savedHold = state.Hold
+		}
 		if err == nil {
 			failingSince = time.Time{}
 		} else if failingSince.IsZero() {
@@ -85,7 +90,10 @@ func (c *followed) round(ctx context.Context, work chore) error {
 			c.change(func() { c.saved = state })
 		}
 	}
+	var beside sync.WaitGroup // with no network each takes all its time
+	beside.Go(func() { c.lookUpTitle(ctx, work) })
 	unfound := c.lookUp(ctx)
+	beside.Wait()
 	if unfound != nil && !c.snapshot().Wanted.exists() { // with no network, what is whole stays so
 		return unfound
 	}

@@ -40,6 +40,8 @@ type Follower interface {
 	Heard(Edition)
 	// Sighted tells of the newest record that any lookup has found, which says what is withdrawn.
 	Sighted(Resolved)
+	// Titled tells of the course to which a lookup of its bare title has led.
+	Titled(Name)
 }
 
 type noFollower struct{}
@@ -47,6 +49,7 @@ type noFollower struct{}
 func (noFollower) Kept(Name) Kept   { return Kept{} }
 func (noFollower) Sighted(Resolved) {}
 func (noFollower) Heard(Edition)    {}
+func (noFollower) Titled(Name)      {}
 
 // Peek is Resolve for a Follower, and also returns the signed record. The edition does not count as served,
 // so the name may go on leading to an older one while this one is fetched.

@@ -255,6 +255,7 @@ func (g *Registry) rememberOwner(ctx context.Context, asked Name, r record) erro
 	if asked.Qualified {
 		return nil
 	}
+	g.Follower.Titled(r.Name)
 	_, err := g.memory.update(ctx, ownerSlot(asked.Title), func(held []byte) []byte {
 		if parseRecord(g.Self.Network, held).Name == r.Name {
 			return held

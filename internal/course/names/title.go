@@ -109,3 +109,24 @@ func (g *Registry) standing(ctx context.Context, listing course.Listing) (keys [
 	}
 	return keys
 }
+
+// TitleRuling is what the operator's orders say of a course's hold on its bare title.
+type TitleRuling int
+
+// The rulings.
+const (
+	TitleStands TitleRuling = iota
+	TitleAtRisk             // its owner is revoked, so another member's claim would count for more
+	TitleFreed              // its claim is taken down
+)
+
+// RulingOn takes a full name, and asks no other node.
+func (g *Registry) RulingOn(ctx context.Context, name Name) TitleRuling {
+	switch {
+	case g.hasLostClaim(ctx, name.Title, course.Listing{}, name.Publisher):
+		return TitleFreed
+	case !g.isMember(name.Publisher):
+		return TitleAtRisk
+	}
+	return TitleStands
+}

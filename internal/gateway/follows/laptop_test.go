@@ -30,6 +30,7 @@ const token = "the user's"
 type laptop struct {
 	t        testing.TB
 	network  *coursetest.Store
+	issuer   member.Issuer
 	lecturer *names.Registry
 	editions names.Disk
 
@@ -41,8 +42,9 @@ type laptop struct {
 }
 
 func newLaptop(t testing.TB, disk vfs.FS) *laptop {
-	self := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
-	l := &laptop{t: t, network: coursetest.NewStore().As(self.ID), editions: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}, stop: func() {}}
+	issuer := member.NewIssuer()
+	self := issuer.Issue(member.Terms{Campus: "north", MayPublish: true})
+	l := &laptop{t: t, issuer: issuer, network: coursetest.NewStore().As(self.ID), editions: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}, stop: func() {}}
 	l.lecturer = names.New(names.Config{Store: l.network, Node: l.network, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}})
 	l.restart(disk)
 	t.Cleanup(func() { l.stop() })

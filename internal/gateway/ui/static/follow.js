@@ -23,6 +23,9 @@ function summary(course) {
   const what = course.coming?.number ? `edition ${whichEdition(course.coming)}` : 'this course';
   const progress = course.size > 0 ? `: ${bytes(course.have)} of ${bytes(course.size)}` : '';
   if (course.state === 'fetching') return `Fetching ${what}${progress}`;
+  if (course.state === 'displaced') {
+    return `Kept on this machine, but the name ${titleOf(course)} ${course.successor ? 'has passed to another lecturer' : 'no longer opens it'} · ${bytes(course.disk)}`;
+  }
   if (course.state === 'whole') {
     const but = course.taken_down ? `, but for ${plural(course.taken_down, 'item')} taken down` : '';
     const doubt = course.confirmed ? '' : ', though a newer edition may be out of reach';
@@ -37,13 +40,15 @@ function summary(course) {
   return reasons[course.problem_status] ?? 'This cannot be kept. Ask its lecturer to publish it again';
 }
 
-const meter = course => course.state !== 'whole' && course.size > 0 && html('progress', { max: course.size, value: course.have, 'aria-label': 'Fetched so far' });
+const meter = course => !['whole', 'displaced'].includes(course.state) && course.size > 0 && html('progress', { max: course.size, value: course.have, 'aria-label': 'Fetched so far' });
 
 const hasEnded = course => course.problem_status === 410;
 
 // oldEdition leads to the edition that is whole, for the name may lead to one that is not here yet, or to none.
 const oldEdition = course => course?.whole?.number && (course.coming || hasEnded(course)) &&
   html('a', { href: courseLink([course.whole.key]) }, `Open edition ${whichEdition(course.whole)}, which is whole on this machine`);
+
+const successor = course => course.successor && html('a', { href: courseLink([course.successor]) }, `Open the course that is now called ${titleOf(course)}`);
 
 // followBar lets the reader follow a course, and shows how that goes. With no edition, it goes by key.
 export function followBar(key, edition, signal) {
@@ -57,7 +62,7 @@ export function followBar(key, edition, signal) {
     bar.hidden = false;
     refresh(button, course ? 'Stop following' : [icon('download'), 'Follow']);
     refresh(text, refusal ?? (course ? summary(course) : 'Keep it on this machine, to open with no network.'));
-    refresh(more, course && [meter(course), course.whole?.key !== key && oldEdition(course)]);
+    refresh(more, course && [meter(course), course.whole?.key !== key && oldEdition(course), successor(course)]);
   });
   async function toggle() {
     refusal = await call(`/v1/follows/${join([course?.ref ?? ref])}`, { method: course ? 'DELETE' : 'PUT' }).then(() => null, error => plainly(error, { 413: 'You follow too many courses. Stop following one.' }));
