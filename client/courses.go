@@ -34,7 +34,7 @@ type Edition struct {
 	Unlisted    bool   `json:"unlisted,omitempty"`    // the course stays out of the catalogue
 	SharedWith  string `json:"shared_with,omitempty"` // the id of a second member that may publish it
 	SignedBy    string `json:"signed_by,omitempty"`   // the id of such a member, if the edition is its
-	Withdrawn   bool   `json:"withdrawn,omitempty"`   // the edition withdraws the course, and so has no key
+	Withdrawn   bool   `json:"withdrawn,omitempty"`   // the edition withdraws the course, and so has no key; in a History, it was withdrawn
 	// CataloguePending says that a change has succeeded, and that the node is still telling the catalogue.
 	CataloguePending bool `json:"catalogue_pending,omitempty"`
 }
@@ -51,7 +51,7 @@ type Revision struct {
 	Unlisted    *bool   `json:"unlisted,omitempty"`
 }
 
-// Editions are those of one course that are not withdrawn, the newest first.
+// Editions are those of one course, the newest first.
 type Editions struct {
 	Editions []Edition `json:"editions"`
 	Complete bool      `json:"complete"` // or else some may be out of reach
@@ -96,9 +96,14 @@ func (c *Client) ReviseCourse(ctx context.Context, name string, to Revision) (Ed
 	return call[Edition](ctx, c, http.MethodPut, coursePath(name), bytes.NewReader(body))
 }
 
-// Editions lists a course's editions.
+// Editions lists a course's editions that are not withdrawn.
 func (c *Client) Editions(ctx context.Context, name string) (Editions, error) {
 	return call[Editions](ctx, c, http.MethodGet, coursePath(name)+"/editions", nil)
+}
+
+// History lists the withdrawn editions too, even of a withdrawn course. It is for the own user of a node that may publish.
+func (c *Client) History(ctx context.Context, name string) (Editions, error) {
+	return call[Editions](ctx, c, http.MethodGet, coursePath(name)+"/history", nil)
 }
 
 // WithdrawCourse has nothing list or open a course by name any more.

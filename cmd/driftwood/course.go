@@ -129,10 +129,22 @@ func stateOf(e client.Edition) string {
 	return state
 }
 
-type courseEditionsCommand struct{ namedCourse }
+type courseEditionsCommand struct {
+	namedCourse
+	// Withdrawn finds what must still be erased; there is no gain to measure. It is off because a withdrawn edition is not to be listed.
+	// Turn it on to ask for a takedown (journal/decisions/withdrawn-and-displaced.md).
+	Withdrawn bool `help:"List the withdrawn editions too, whose files stay readable until they are taken down. It needs a node that may publish."`
+}
 
 func (c courseEditionsCommand) Run(ctx context.Context) error {
-	list, err := c.editions(ctx)
+	ask := c.client().Editions
+	if c.Withdrawn {
+		ask = c.client().History
+	}
+	list, err := client.Retry(ctx, c.Retry, func() (client.Editions, error) { return ask(ctx, c.Name) })
+	if errors.Is(err, client.ErrGone) && !c.Withdrawn {
+		return fmt.Errorf("%w: --withdrawn lists the editions that it had", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -144,7 +156,11 @@ func (c courseEditionsCommand) Run(ctx context.Context) error {
 	}
 	out := bufio.NewWriter(os.Stdout)
 	for _, e := range list.Editions {
-		fmt.Fprintf(out, "%-4d  %s  by %s  %s\n", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
+		fmt.Fprintf(out, "%-4d  %s  by %s  %s", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
+		if e.Withdrawn {
+			fmt.Fprint(out, "  withdrawn")
+		}
+		fmt.Fprintln(out)
 	}
 	return out.Flush()
 }
@@ -196,7 +212,7 @@ type courseWithdrawCommand struct {
 func (courseWithdrawCommand) Help() string {
 	return `If the newest edition is withdrawn, the course goes back to the one before. A withdrawn course's name stays yours, and you can publish under it again.
 
-Whoever has the files, or their keys, can still read them. Only the operator can erase a file.`
+Whoever has the files, or their keys, can still read them. Only the operator can erase a file, with "driftwood authority takedown --all-editions".`
 }
 
 func (c courseWithdrawCommand) Run(ctx context.Context) error {

@@ -23,6 +23,9 @@ import (
 type takedownCommand struct {
 	authorityDir
 	Sources []string `arg:"" name:"source" sep:"none" placeholder:"KEY-OR-NAME[/PATH]" help:"Blobs' keys, or files' keys, sha256sums or paths in a course."`
+	// AllEditions erases every version of a file in one command; there is no gain to measure. It is off because a hostile publisher can have put anybody's file
+	// at that path in an edition that the operator never saw. Turn it on after a look at the versions (journal/decisions/withdrawn-and-displaced.md).
+	AllEditions bool `help:"Take down whatever any edition of the course has at that path, withdrawn editions too. Without this, a file that differs between editions is refused, and its versions are listed."`
 	// EraseParts takes a file's bytes off the disks, where they could still be read by their keys. That gain was not measured. It is off because it
 	// destroys every other file that shares a part (journal/bugs/l1-takedown-erases-others.md). Turn it on only if the bytes themselves must go.
 	EraseParts bool `xor:"parts" help:"Also erase the blobs that a large file is made of. Any file of any course that shares one is lost for good, and a hostile publisher can list other people's blobs as its parts."`
@@ -38,6 +41,7 @@ func (takedownCommand) Help() string {
 Examples:
 
 	driftwood authority takedown authority algebra-2027/week-1/lecture.mp4
+	driftwood authority takedown authority statistics/marks.csv --all-editions
 	driftwood authority takedown authority $SHA256SUM`
 }
 
@@ -46,7 +50,9 @@ func (c takedownCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.Sources = fromList(c.Sources)
+	if c.Sources, err = c.expand(ctx, fromList(c.Sources)); err != nil {
+		return err
+	}
 	plans, err := c.planAll(ctx, issuer)
 	if err != nil {
 		return err
@@ -108,7 +114,9 @@ func (c takedownCommand) planAll(ctx context.Context, issuer *authority.Authorit
 	planning.SetLimit(callsAtOnce)
 	for i, named := range c.Sources {
 		planning.Go(func() (err error) {
-			plans[i], err = c.plan(ctx, issuer, named)
+			if plans[i], err = c.plan(ctx, issuer, named); err != nil {
+				err = c.withVersions(ctx, named, err)
+			}
 			if err != nil && len(c.Sources) > 1 {
 				return fmt.Errorf("%s: %w", named, err)
 			}

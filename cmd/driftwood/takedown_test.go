@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/localnet"
 )
 
 func TestAPathThatHasNamedAnotherFileIsNotTakenDownByName(t *testing.T) {
@@ -44,4 +45,39 @@ func TestARepeatedErasureGivesAllItsOrdersOrFails(t *testing.T) {
 	}
 	takedown(0, "Its parts stay", "hidden")
 	takedown(exitRefused, "cannot be listed", "hidden", "--erase-parts")
+}
+
+func TestEveryVersionOfAFileIsErasedThoughItWasWithdrawn(t *testing.T) {
+	t.Parallel()
+	f := newFaculty(t, 3)
+	first := f.publish(coursetest.Tree{"marks": []byte("41"), "notes": []byte("week 1")})
+	second := f.publish(coursetest.Tree{"marks": []byte("42"), "notes": []byte("week 1")})
+	f.publish(coursetest.Tree{"notes": []byte("week 1")})
+	at := func(node *localnet.Node, code int, says string, args ...string) string {
+		t.Helper()
+		return f.expect(code, says, append(args, "--api", node.API)...)
+	}
+	takedown := func(code int, says string, args ...string) {
+		t.Helper()
+		at(f.labs[0], code, says, append([]string{"authority", "takedown", f.AuthorityDir()}, args...)...)
+	}
+	at(f.lecturer, 0, "", "course", "withdraw", "algebra", "--edition", "1")
+	takedown(exitNotFound, second.Key+"/marks (edition 2), "+first.Key+"/marks (edition 1, withdrawn)", "algebra/marks")
+
+	at(f.lecturer, 0, "", "course", "withdraw", "algebra", "--all")
+	takedown(exitRefused, first.Key+"/marks", "algebra/marks")
+	at(f.lecturer, exitRefused, "--withdrawn", "course", "editions", "algebra")
+	at(f.lecturer, 0, second.Key+"  withdrawn", "course", "editions", "algebra", "--withdrawn")
+	takedown(exitNotFound, "no edition", "algebra/mark", "--all-editions")
+	takedown(exitUsage, "is a folder", "algebra/", "--all-editions")
+	takedown(exitUsage, "NAME/PATH", first.Key+"/marks", "--all-editions")
+	at(f.labs[0], 0, "41", "get", blob.KeyOf([]byte("41")).String())
+
+	for range 2 { // it can be repeated
+		takedown(0, first.Key+"/marks", "algebra/marks", "--all-editions")
+	}
+	for _, marks := range []string{"41", "42"} {
+		at(f.labs[0], exitRefused, "", "get", blob.KeyOf([]byte(marks)).String())
+	}
+	at(f.labs[0], 0, "week 1", "get", blob.KeyOf([]byte("week 1")).String())
 }

@@ -16,6 +16,7 @@ No switch chooses between two protocols, or hides a speed-up. Each is a fact abo
 | `--they-are-gone`, `--no-disk-was-restored`, `--standing`, `--not-restored`, `--erase-parts`, `--replace` | The command acts. | Each can do harm that cannot be undone. | The entry that each comment names |
 | `publish --hidden`, `--allow-empty`, `--dry-run`, `--unlisted`; `fetch --keep-removed` | Other files are published, listed or kept. | The default is what protects secrets and readers' copies. | [Publishing](publish-leaves-out.md), [the catalogue](catalogue.md), [fetching](fetch-keeps-receipts.md) |
 | `course withdraw --all` | It ends the whole course. | A forgotten `--edition` must not do that. | Here |
+| `course editions --withdrawn`, `takedown --all-editions` | What was withdrawn can be found and erased. | It is not to be listed, and an unseen edition may have anybody's file. | [Withdrawn editions](withdrawn-and-displaced.md) |
 | `--json`; `ls -r`, `--sums` | Output for scripts; a whole tree | People read the plain form, and a tree costs a fetch for each folder. | Here |
 | The node's two hidden flags | `dev` can kill nodes from its page, and leaves none behind. | A service has no such page, and no standard input. | Here |
 | `driftwood-capacity --calm`; the stories' `-tell` | One event's cost by itself; a trace | Runs should compare with the usual one; a trace is long. | Here |

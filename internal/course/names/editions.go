@@ -105,6 +105,19 @@ func (g *Registry) Listed(ctx context.Context, newest Resolved) (editions []Edit
 	return slices.Insert(editions, 0, newest.Edition), len(doubts) == 0 && newest.Confirmed
 }
 
+// Ever is Listed with the withdrawn editions too, and for a withdrawn course as well. The newest record says which those are.
+func (g *Registry) Ever(ctx context.Context, asked Name) (editions []Edition, newest Resolved, complete bool, _ error) {
+	whole, online, cancel := lookupLimits(ctx, due.Limit)
+	defer cancel()
+	found, err := g.look(whole, online, asked)
+	if err != nil {
+		return nil, Resolved{}, false, err
+	}
+	newest = found.resolved(found.newest)
+	editions, doubts := g.inReach(ctx, newest.Name)
+	return editions, newest, len(doubts) == 0 && newest.Confirmed, nil
+}
+
 // inReach is editionsInReach within the time of one call. It returns only the doubts that may hide an edition which still stands.
 func (g *Registry) inReach(ctx context.Context, name Name) ([]Edition, []error) {
 	ctx, cancel := context.WithTimeout(ctx, due.Step(ctx))

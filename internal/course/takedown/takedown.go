@@ -119,20 +119,47 @@ func plan(ctx context.Context, store course.Store, root blob.Key, path string, w
 func CheckUnchanged(ctx context.Context, store course.Store, editions []names.Edition, path string, key blob.Key) error {
 	library := course.NewLibrary(heedless{store})
 	for _, edition := range editions {
-		file, err := library.Open(ctx, edition.Key)
-		if err == nil {
-			if file, err = library.Descend(ctx, file, path); errors.Is(err, course.ErrNoSuchPath) {
-				continue
-			}
-		}
+		file, isThere, err := entryAt(ctx, library, edition.Key, path)
 		switch {
 		case err != nil:
 			return fmt.Errorf("edition %d cannot be read: %v", edition.Number, err)
-		case file.Key != key:
+		case isThere && file.Key != key:
 			return fmt.Errorf("edition %d has another file there (%s/%s)", edition.Number, edition.Key, path)
 		}
 	}
 	return nil
+}
+
+// A Version is what some editions of a course have at one path.
+type Version struct {
+	Edition client.Edition // the newest that has it
+	Unread  error          // why nobody can say whether that has anything there
+}
+
+// Versions returns each different thing that the editions have at path, and the editions that cannot be read.
+func Versions(ctx context.Context, store course.Store, editions []client.Edition, path string) (versions []Version) {
+	library, seen := course.NewLibrary(heedless{store}), map[blob.Key]bool{}
+	for _, edition := range editions {
+		root, _ := blob.ParseKey(edition.Key) // the node has written it
+		switch file, isThere, err := entryAt(ctx, library, root, path); {
+		case err != nil:
+			versions = append(versions, Version{edition, err})
+		case isThere && !seen[file.Key]:
+			versions, seen[file.Key] = append(versions, Version{Edition: edition}), true
+		}
+	}
+	return versions
+}
+
+func entryAt(ctx context.Context, library *course.Library, root blob.Key, path string) (_ manifest.Entry, isThere bool, _ error) {
+	entry, err := library.Open(ctx, root)
+	if err != nil {
+		return entry, false, err
+	}
+	if entry, err = library.Descend(ctx, entry, path); errors.Is(err, course.ErrNoSuchPath) {
+		return entry, false, nil
+	}
+	return entry, err == nil, err
 }
 
 // checkEntry makes sure that the key which a folder gives for a file is that file's, and not a note's or another folder's.

@@ -23,6 +23,7 @@ import (
 func Register(server *api.Server, courses *files.Courses) {
 	g := gateway{courses, server}
 	server.Call("GET /v1/courses", g.list)
+	server.Call("GET /v1/courses/{name}/history", g.history)
 	server.Call("DELETE /v1/courses/{name}", g.Change(g.withdraw))
 	server.Call("DELETE /v1/courses/{name}/editions/{number}", g.Change(g.withdrawEdition))
 	server.Call("PUT /v1/courses/{name}/shared/{id}", g.Change(g.share))
@@ -39,13 +40,40 @@ type gateway struct {
 
 var errReader = api.Errorf(client.ErrForbidden, "this node's credential may only read: ask the network's operator for a publisher's")
 
-// list names unlisted courses, so even reading it is for the node's own user.
-func (g gateway) list(w http.ResponseWriter, r *http.Request) error {
-	if err := g.server.AdmitChange(r); err != nil {
+func (g gateway) admitPublisher(r *http.Request) error {
+	if err := g.server.AdmitChange(r); err != nil || g.MayPublish {
 		return err
 	}
-	if !g.MayPublish {
-		return errReader
+	return errReader
+}
+
+// history lists the withdrawn editions too, so that their files can be taken down. Their keys are no secret from
+// a member who reads notes, but no student is handed them.
+func (g gateway) history(w http.ResponseWriter, r *http.Request) error {
+	if err := g.admitPublisher(r); err != nil {
+		return err
+	}
+	name, err := names.Parse(r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	editions, newest, complete, err := g.Names().Ever(r.Context(), name)
+	if err != nil {
+		return err
+	}
+	answer := client.Editions{Editions: []client.Edition{}, Complete: complete}
+	for _, edition := range editions {
+		described := files.DescribeCard(catalogue.Card{Edition: edition})
+		described.Withdrawn = newest.IsWithdrawal() || newest.Withdraws(edition)
+		answer.Editions = append(answer.Editions, described)
+	}
+	return api.WriteJSON(w, http.StatusOK, answer)
+}
+
+// list names unlisted courses, so even reading it is for the node's own user.
+func (g gateway) list(w http.ResponseWriter, r *http.Request) error {
+	if err := g.admitPublisher(r); err != nil {
+		return err
 	}
 	if r.Method == http.MethodHead { // by which the page asks whether to offer publishing
 		return nil
