@@ -192,6 +192,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 	files.Register(server, courses)
 	search.Register(server, courses)
 	lecturer.Register(server, courses)
+	lecturer.RegisterDisk(ctx, server, courses)
 	follows.Register(server, follower)
 	webdav.Register(server, courses)
 	s3.Register(server, courses)

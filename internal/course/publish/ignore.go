@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"unicode"
 	"unicode/utf8"
 
@@ -134,8 +136,8 @@ func rulesAround(path string, info fs.FileInfo) (rules, error) {
 	}
 	aboveLink, err := rulesAbove(typed, info.IsDir())
 	for _, r := range aboveLink {
-		file, _ := filepath.EvalSymlinks(r.file.path)
-		isRepeated := slices.ContainsFunc(above, func(other *rule) bool { return other.file.path == file })
+		folder, _ := filepath.EvalSymlinks(filepath.Dir(r.file.path))
+		isRepeated := slices.ContainsFunc(above, func(other *rule) bool { return filepath.Dir(other.file.path) == folder })
 		r.file.byLink, r.matched = true, r.matched || isRepeated // so that no line is named twice
 	}
 	return append(above, aboveLink...), err
@@ -194,14 +196,17 @@ func readRules(dir *os.Root, file ignoreFile) (rules, error) {
 	if _, err := dir.Lstat(IgnoreFile); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	f, _, err := openFile(dir, IgnoreFile)
-	if errors.Is(err, errChanged) {
-		return nil, errors.New("it must be a plain file, and no link")
+	f, err := os.OpenFile(file.path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // it may be a link to anywhere, since nothing of it is published
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.New("it is a link that leads nowhere")
 	}
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
+		return nil, cmp.Or(err, errors.New("it must be a plain file, or a link to one"))
+	}
 	saved, err := io.ReadAll(io.LimitReader(f, maxIgnoreSize+1))
 	if err != nil {
 		return nil, err

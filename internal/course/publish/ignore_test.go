@@ -163,6 +163,26 @@ func TestALinkLetsNothingInThatIsListedAboveItsTarget(t *testing.T) {
 	}
 }
 
+func TestAnIgnoreFileMayBeALinkToAFile(t *testing.T) {
+	tree := treeOf("course/notes course/solutions course/week/solutions shared/folder/a")
+	tree["shared/ignore"] = []byte("solutions")
+	t.Chdir(tree.Write(t))
+	for target, want := range map[string]string{"ignore": "[course/notes]", "gone": "leads nowhere", "folder": "must be a plain file"} {
+		os.Remove("course/" + IgnoreFile)
+		if err := os.Symlink("../shared/"+target, "course/"+IgnoreFile); err != nil {
+			t.Fatal(err)
+		}
+		plan, err := NewPlan(t.Context(), "course", VisibleOnly)
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprint(slices.Collect(plan.Paths()))
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("a link to %s gives %s", target, got)
+		}
+	}
+}
+
 func TestWhatAFetchHasSetAsideIsLeftOut(t *testing.T) {
 	t.Chdir(treeOf("sheet sheet.~1~").Write(t))
 	if got := planned(t, VisibleOnly); got != "sheet" {

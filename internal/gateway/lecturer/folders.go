@@ -31,17 +31,36 @@ func (g gateway) plan(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return api.Errorf(client.ErrInvalid, "%w", err)
 	}
-	paths := []string{}
-	for path := range plan.Paths() {
-		paths = append(paths, filepath.ToSlash(path))
+	return api.WriteJSON(w, http.StatusOK, describePlan(plan, ""))
+}
+
+// preview is a plan as the page shows it.
+type preview struct {
+	Files      []string         `json:"files"`
+	Size       int64            `json:"size"`
+	LeftOut    []publish.Remark `json:"left_out,omitempty"`
+	Unportable []publish.Remark `json:"unportable,omitempty"`
+	Unmatched  []publish.Remark `json:"unmatched,omitempty"`
+	Digest     string           `json:"digest"` // of Files
+}
+
+// describePlan gives the paths beneath the plan's folder from there on.
+func describePlan(plan *publish.Plan, folder string) preview {
+	short := func(path string) string {
+		return filepath.ToSlash(strings.TrimPrefix(path, folder+string(filepath.Separator)))
 	}
-	return api.WriteJSON(w, http.StatusOK, struct {
-		Files      []string         `json:"files"`
-		Size       int64            `json:"size"`
-		LeftOut    []publish.Remark `json:"left_out,omitempty"`
-		Unportable []publish.Remark `json:"unportable,omitempty"`
-		Unmatched  []publish.Remark `json:"unmatched,omitempty"`
-	}{paths, plan.Size, plan.LeftOut, plan.Unportable, plan.Unmatched})
+	shorten := func(remarks []publish.Remark) (all []publish.Remark) {
+		for _, remark := range remarks {
+			all = append(all, publish.Remark{Path: short(remark.Path), Why: remark.Why})
+		}
+		return all
+	}
+	p := preview{Files: []string{}, Size: plan.Size, LeftOut: shorten(plan.LeftOut), Unportable: shorten(plan.Unportable), Unmatched: shorten(plan.Unmatched)}
+	for path := range plan.Paths() {
+		p.Files = append(p.Files, short(path))
+	}
+	p.Digest = blob.KeyOf([]byte(strings.Join(p.Files, "\x00"))).String()
+	return p
 }
 
 // readOffers takes room for all that is made of them.

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"driftwood/internal/known"
 	"driftwood/internal/localnet/localtest"
 )
 
@@ -109,23 +107,4 @@ func TestNoPageConnectsToAnotherSiteUnasked(t *testing.T) {
 	p.do(chromedp.Navigate(course + "plain.html"))
 	p.click("More")
 	p.awaitText("elsewhere")
-}
-
-func TestThePageHeedsAnIgnoreFileThatIsALink(t *testing.T) {
-	t.Parallel()
-	need(t, "chromium")
-	known.Issue(t, "it would publish the solutions")
-	network, dir, shared := localtest.Start(t, 3), t.TempDir(), filepath.Join(t.TempDir(), "ignore")
-	write(t, filepath.Join(dir, "notes.txt"), "")
-	write(t, filepath.Join(dir, "solutions.txt"), "")
-	write(t, shared, "solutions.txt")
-	if err := os.Symlink(shared, filepath.Join(dir, ".driftwoodignore")); err != nil {
-		t.Fatal(err)
-	}
-	p := openPage(t, network.Nodes()[0].Client.URL("/#/teach"))
-	p.chooseFolder(dir)
-	if both, _ := p.eval("document.body.innerText.includes('2 files will be published')"); both == true {
-		p.awaitText("No .driftwoodignore was seen")
-		t.Error("it would publish the solutions")
-	}
 }

@@ -11,14 +11,37 @@ import (
 	"driftwood/internal/localnet/localtest"
 )
 
-func (p page) chooseFolder(dir string) {
+// offerFolder goes through the node if the page offers that, and else through the browser. It reports which.
+func (p page) offerFolder(dir string) (byBrowser bool) {
 	p.t.Helper()
 	p.tabTo("Choose a folder")
-	p.do(chromedp.SetUploadFiles(chromedp.CSS("[webkitdirectory]"), []string{dir}))
-	p.awaitText("will be published")
+	if has, _ := p.eval("$('[webkitdirectory]') != null"); has == true {
+		p.do(chromedp.SetUploadFiles(chromedp.CSS("[webkitdirectory]"), []string{dir}))
+		return true
+	}
+	p.press("Choose a folder")
+	p.await("$('.picker li') != null")
+	p.await("$('.picker input').value = %q; true", dir)
+	p.press("Choose this folder")
+	p.await("$('.picker') == null")
+	return false
 }
 
-// The lecturer and her assistant use the keyboard alone.
+func (p page) chooseFolder(dir string) {
+	p.t.Helper()
+	byBrowser := p.offerFolder(dir)
+	p.awaitText("will be published")
+	if byBrowser {
+		p.confirmList()
+	}
+}
+
+func (p page) confirmList() {
+	p.t.Helper()
+	p.fill("I have checked the list", " ")
+}
+
+// The lecturer and her assistant use the keyboard alone. The assistant comes through a proxy, so his browser sends the files.
 func TestALecturerPublishesAFolderAndLooksAfterIt(t *testing.T) {
 	t.Parallel()
 	network, dir := localtest.Start(t, 4), filepath.Join(t.TempDir(), "Tides 101")
@@ -70,7 +93,7 @@ func TestALecturerPublishesAFolderAndLooksAfterIt(t *testing.T) {
 
 	page.fill("The id of an assistant", nodes[1].ID+kb.Enter)
 	page.awaitText("The course is shared.")
-	others.do(chromedp.Navigate(nodes[1].Client.URL("/#/course/tides-101")))
+	others.do(chromedp.Navigate(silentProxy(t, nodes[1].API, nil) + "/#/course/tides-101"))
 	others.press("Manage")
 	for i := range 600 { // more than one form holds, and more than a listing shows at once
 		write(t, filepath.Join(dir, "gauges", fmt.Sprint(i, ".txt")), fmt.Sprint("reading ", i%7))
@@ -112,12 +135,14 @@ func TestADroppedFileBecomesACourseInAGapThoughTheViewIsLeft(t *testing.T) {
 	network.Put(network.Nodes()[0], nil)
 
 	page := openPage(t, network.Nodes()[0].Client.URL("/#/teach"))
+	page.awaitText("Choose a folder")
 	page.await(`const real = fetch, gap = JSON.stringify({error: 'a gap', gap: 'restart'});
 		window.fetch = async (...call) => (answer => answer.status == 404 ? new Response(gap, {status: 503}) : answer)(await real(...call));
 		const dataTransfer = new DataTransfer();
 		dataTransfer.items.add(new File(['Week one: tides.'], 'syllabus.txt'));
 		$('.drop').dispatchEvent(new DragEvent('drop', {dataTransfer, bubbles: true}))`)
 	page.awaitText("1 file will be published, 16 B")
+	page.confirmList()
 	page.press("Publish")
 	page.await("$('.upload') != null")
 	page.click("Courses")

@@ -28,16 +28,23 @@ type site struct {
 func startSite(t *testing.T) *site {
 	s := &site{network: localtest.Start(t, 3)}
 	s.network.Put(s.network.Nodes()[0], nil) // waits until the young network takes puts
-	behind := s.network.Nodes()[0].API
+	s.url = silentProxy(t, s.network.Nodes()[0].API, func(w http.ResponseWriter, r *http.Request) bool {
+		fault := s.fault.Load()
+		return fault != nil && (*fault)(w, r)
+	})
+	return s
+}
+
+// silentProxy runs as the node's own account, and adds no header. It passes on all that instead does not answer.
+func silentProxy(t testing.TB, behind string, instead func(http.ResponseWriter, *http.Request) (answered bool)) (url string) {
 	node := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", behind }}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if fault := s.fault.Load(); fault == nil || !(*fault)(w, r) {
+		if instead == nil || !instead(w, r) {
 			node.ServeHTTP(w, r)
 		}
 	}))
 	t.Cleanup(proxy.Close)
-	s.url = proxy.URL
-	return s
+	return proxy.URL
 }
 
 // answer takes the node's place for the addresses that have this part, until the test ends.

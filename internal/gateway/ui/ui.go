@@ -17,17 +17,17 @@ var files embed.FS
 
 // policy has the browser enforce two rules: the page makes no outside request, and it runs no inline
 // code. No other page may frame it, since a click in it can publish.
-const policy = "default-src 'self'; connect-src 'self' http://*.localhost:*; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+const policy = "default-src 'self'; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self' http://*.localhost:*"
 
-// Register adds the page to server, at "/".
-func Register(server *api.Server) { register(server, "index.html") }
+// Register adds the page to server, at "/". It may also call the node's api.AccountPort.
+func Register(server *api.Server) { register(server, "index.html", policy+" http://127.0.0.1:*") }
 
 // RegisterPublic adds the page for visitors, which only opens courses.
-func RegisterPublic(server *api.Server) { register(server, "public.html") }
+func RegisterPublic(server *api.Server) { register(server, "public.html", policy) }
 
-func register(server *api.Server, start string) {
-	server.Call("GET /{$}", func(w http.ResponseWriter, _ *http.Request) error { return serve(w, start) })
-	server.Call("GET /ui/{name}", func(w http.ResponseWriter, r *http.Request) error { return serve(w, r.PathValue("name")) })
+func register(server *api.Server, start, policy string) {
+	server.Call("GET /{$}", func(w http.ResponseWriter, _ *http.Request) error { return serve(w, start, policy) })
+	server.Call("GET /ui/{name}", func(w http.ResponseWriter, r *http.Request) error { return serve(w, r.PathValue("name"), policy) })
 }
 
 // types are fixed here because Go would take them from the Windows registry, where .js may be text/plain.
@@ -38,7 +38,7 @@ var types = map[string]string{
 	".svg":  "image/svg+xml",
 }
 
-func serve(w http.ResponseWriter, name string) error {
+func serve(w http.ResponseWriter, name, policy string) error {
 	content, err := files.ReadFile("static/" + name)
 	if err != nil {
 		return api.Errorf(client.ErrNotFound, "the page has no file %.100q: reload it", name)

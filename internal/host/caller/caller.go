@@ -11,4 +11,9 @@ func IsOwnUser(client, server netip.AddrPort) (bool, error) {
 	return isOwnUser(unmap(client), unmap(server))
 }
 
+// IsSameUser is IsOwnUser, but root counts only for a process of root's.
+func IsSameUser(client, server netip.AddrPort) (bool, error) {
+	return isSameUser(unmap(client), unmap(server))
+}
+
 func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -23,3 +23,5 @@ func isOwnUser(client, server netip.AddrPort) (bool, error) {
 	}
 	return strings.Contains(string(names), fmt.Sprintf("\nn%v->%v\n", client, server)), nil
 }
+
+func isSameUser(client, server netip.AddrPort) (bool, error) { return isOwnUser(client, server) }

@@ -38,6 +38,11 @@ func isOwnUser(client, server netip.AddrPort) (bool, error) {
 	return found && (uid == 0 || uid == os.Geteuid()), err
 }
 
+func isSameUser(client, server netip.AddrPort) (bool, error) {
+	uid, found, err := owner(client, server)
+	return found && uid == os.Geteuid(), err
+}
+
 // Listener returns the user whose socket listens at an address of this machine. One that is bound to a device is not found.
 func Listener(at netip.AddrPort) (uid int, found bool) {
 	at = unmap(at)

@@ -47,3 +47,5 @@ func runsAsOwnUser(pid uint32) bool {
 	ours, ourErr := windows.GetCurrentProcessToken().GetTokenUser()
 	return theirErr == nil && ourErr == nil && theirs.User.Sid.Equals(ours.User.Sid)
 }
+
+func isSameUser(client, server netip.AddrPort) (bool, error) { return isOwnUser(client, server) }

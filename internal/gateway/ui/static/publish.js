@@ -32,9 +32,9 @@ export function newCourseForm(signal) {
   });
 }
 
-export const newEditionForm = (name, signal) => publishForm(new Chooser(signal), [], 'Publish the new edition', async (_, { files }) => {
-  const loss = await lacking([name], files.map(([path]) => path.normalize().split('/'))).then(
-    paths => paths.length > 0 && `Students will lose ${plural(paths.length, 'item')}: ${paths.slice(0, namedAtMost).join(', ')}${paths.length > namedAtMost ? ' and others' : ''}.`,
+export const newEditionForm = (name, signal) => publishForm(new Chooser(signal), [], 'Publish the new edition', async (_, { paths }) => {
+  const loss = await lacking([name], paths.map(path => path.normalize().split('/'))).then(
+    lost => lost.length > 0 && `Students will lose ${plural(lost.length, 'item')}: ${lost.slice(0, namedAtMost).join(', ')}${lost.length > namedAtMost ? ' and others' : ''}.`,
     () => 'Students will lose any that you have not chosen.');
   return (!loss || await ask(`These files replace all that the course has now. ${loss}`, 'Replace them')) && { name };
 });
@@ -55,11 +55,15 @@ async function lacking([root, ...place], paths) {
 // publishForm calls decide before anything is sent. That gives the course's name and description, a problem, or nothing.
 function publishForm(chooser, fields, action, decide) {
   const problem = html('p', { class: 'problem', role: 'alert' });
-  const onsubmit = async event => {
+  let deciding; // so that a double click asks nothing twice
+  const onsubmit = event => {
     event.preventDefault();
+    deciding ??= submit().finally(() => (deciding = null));
+  };
+  const submit = async () => {
     const { chosen } = chooser;
     let decided = chosen ? await Promise.resolve(decide(form, chosen)).catch(refusal => ({ problem: plainly(refusal) })) : { problem: 'Choose a folder first.' };
-    await Promise.all(chosen?.ignoreFiles.map(file => file.arrayBuffer()) ?? []).catch(() => { // a browser reads no file that has changed
+    await Promise.all(chosen?.ignoreFiles?.map(file => file.arrayBuffer()) ?? []).catch(() => { // a browser reads no file that has changed
       decided = { problem: 'A .driftwoodignore has changed since you chose this folder. Choose it again.' };
     });
     show(problem, decided?.problem);

@@ -1,6 +1,7 @@
 // Uploads go on, and stay in sight, whichever view is shown.
 
 import { change, thisNode, upload } from './api.js';
+import { publishFolder } from './disk.js';
 import { html, show } from './dom.js';
 import { plural } from './format.js';
 import { courseCall, courseLink, fullName } from './links.js';
@@ -44,22 +45,30 @@ class Upload {
   }
 
   async #send(running) {
-    const { files, label } = this.chosen;
+    const { label, paths, onDisk } = this.chosen;
     const [bar, state] = [html('progress', { value: 0, 'aria-label': label }), html('p', { class: 'soft', 'aria-live': 'off' }, 'Starting.')];
     this.#draw('Publishing', html('button', { onclick: () => running.abort() }, 'Cancel'), bar, state);
+    const onProgress = share => {
+      bar.value = share;
+      state.textContent = share < 1 ? `${Math.floor(100 * share)}% of ${plural(paths.length, 'file')}. Keep this tab open.` : 'Making safe copies.';
+    };
+    const key = await (onDisk ? publishFolder(onDisk, onProgress, running.signal) : this.#sendForms(onProgress, running.signal));
+    running.signal.throwIfAborted();
+    return key;
+  }
+
+  async #sendForms(onShare, signal) {
+    const { files } = this.chosen;
     const onProgress = (sent, size) => {
       const before = this.#sent.length * filesAtOnce;
-      bar.value = (before + Math.min(filesAtOnce, files.length - before) * (size && sent / size)) / files.length;
-      state.textContent = bar.value < 1 ? `${Math.floor(100 * bar.value)}% of ${plural(files.length, 'file')}. Keep this tab open.` : 'Making safe copies.';
+      onShare((before + Math.min(filesAtOnce, files.length - before) * (size && sent / size)) / files.length);
     };
     for (let first = this.#sent.length * filesAtOnce; first < files.length; first += filesAtOnce) {
       const form = new FormData();
       for (const [path, file] of files.slice(first, first + filesAtOnce)) form.append(encodeURIComponent(path), file);
-      this.#sent.push((await upload('/v1/folders', form, onProgress, running.signal)).key);
+      this.#sent.push((await upload('/v1/folders', form, onProgress, signal)).key);
     }
-    const key = this.#sent.length === 1 ? this.#sent[0] : (await change('POST', '/v1/folders/join', this.#sent)).key;
-    running.signal.throwIfAborted();
-    return key;
+    return this.#sent.length === 1 ? this.#sent[0] : (await change('POST', '/v1/folders/join', this.#sent)).key;
   }
 
   async #finish() {
@@ -80,8 +89,10 @@ class Upload {
   #fail(refusal) {
     const why = plainly(refusal, {
       0: 'The upload broke off. If a file has changed meanwhile, choose the folder again.',
+      400: `This cannot be published: ${refusal.message}`,
       403: 'This machine may not publish that. Only a course’s owner can describe it, or bring back files that were withdrawn.',
       409: 'Another lecturer has that name. Choose another.',
+      412: 'The folder’s files are no longer those that you were shown, so none was sent. Choose it again.',
     });
     this.#draw('Could not publish', [html('button', { onclick: () => this.run() }, 'Try again'), this.#dismiss()], html('p', { class: 'problem' }, why));
   }
