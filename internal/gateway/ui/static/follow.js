@@ -44,9 +44,11 @@ const meter = course => !['whole', 'displaced'].includes(course.state) && course
 
 const hasEnded = course => course.problem_status === 410;
 
-// oldEdition leads to the edition that is whole, for the name may lead to one that is not here yet, or to none.
-const oldEdition = course => course?.whole?.number && (course.coming || hasEnded(course)) &&
+const wholeEdition = course => course?.whole?.number &&
   html('a', { href: courseLink([course.whole.key]) }, `Open edition ${whichEdition(course.whole)}, which is whole on this machine`);
+
+// oldEdition leads to the edition that is whole, for the name may lead to one that is not here yet, or to none.
+const oldEdition = course => (course.coming || hasEnded(course)) && wholeEdition(course);
 
 const successor = course => course.successor && html('a', { href: courseLink([course.successor]) }, `Open the course that is now called ${titleOf(course)}`);
 
@@ -74,7 +76,7 @@ export function followBar(key, edition, signal) {
 // wholeEditionLink is for a course that will not open: it offers the edition that is kept, if there is one.
 export function wholeEditionLink(ref) {
   const place = html('p', {});
-  call('/v1/follows').then(courses => refresh(place, oldEdition(courses.find(c => [c.ref, titleOf(c)].includes(ref)))), () => {});
+  call('/v1/follows').then(courses => refresh(place, wholeEdition(courses.find(c => [c.ref, titleOf(c)].includes(ref)))), () => {});
   return place;
 }
 
