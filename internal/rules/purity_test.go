@@ -12,7 +12,7 @@ import (
 // The simulator can replay a failure only if these packages, with all below them, take the time and
 // their randomness as arguments and touch nothing outside.
 var pure = []string{
-	"internal/blob", "internal/peer", "internal/ring", "internal/wire",
+	"internal/blob", "internal/lru", "internal/peer", "internal/ring", "internal/wire",
 	"internal/admission", "internal/core", "internal/link", "internal/mux", "internal/orders", "internal/overlay", "internal/storage",
 	"internal/rpc", "internal/traffic", "internal/upkeep", "internal/transport/congestion", "internal/transport/pull",
 }
@@ -23,6 +23,7 @@ var harmless = []string{
 	"math/bits", "net/netip", "slices", "sort", "strconv", "strings",
 	"crypto/aes", "crypto/cipher", "crypto/hkdf", "crypto/hmac", "crypto/sha256", "crypto/subtle",
 	"github.com/cloudflare/circl/dh/x25519", "golang.org/x/crypto/chacha20poly1305", "hash", "hash/crc32", "hash/fnv", "io",
+	"github.com/hashicorp/golang-lru/v2/simplelru",
 }
 
 // partlyHarmless packages may be used for the names that match.
