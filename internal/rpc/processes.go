@@ -1,8 +1,7 @@
 package rpc
 
 import (
-	"cmp"
-
+	"driftwood/internal/lru"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
@@ -16,14 +15,17 @@ type Processes struct {
 	// Restarted, if set, is told when a peer's number changes.
 	Restarted func(now peer.Time, id ring.ID)
 
-	recent, older map[ring.ID]uint32
+	last lru.Cache[ring.ID, uint32]
 }
 
-// maxProcesses is more keepers than a node talks to between two heartbeats. Up to twice as many are remembered.
-const maxProcesses = 1024
+// maxProcesses is over twice the keepers that a node talks to between two heartbeats.
+const maxProcesses = 2048
 
 // LastProcess is the process of a peer that this node last heard from, or zero.
-func (p *Processes) LastProcess(id ring.ID) uint32 { return cmp.Or(p.recent[id], p.older[id]) }
+func (p *Processes) LastProcess(id ring.ID) uint32 {
+	process, _ := p.last.Peek(id)
+	return process
+}
 
 func (p *Processes) writeProcess(w *wire.Writer) {
 	var own uint32
@@ -38,10 +40,7 @@ func (p *Processes) readProcess(now peer.Time, from peer.Identity, r *wire.Reade
 	if process == 0 || !from.MayStore {
 		return
 	}
-	if p.recent == nil || len(p.recent) >= maxProcesses {
-		p.recent, p.older = map[ring.ID]uint32{}, p.recent
-	}
-	p.recent[from.ID] = process
+	p.last.Put(from.ID, process, maxProcesses)
 	if last != 0 && last != process && p.Restarted != nil {
 		p.Restarted(now, from.ID)
 	}
