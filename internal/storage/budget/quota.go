@@ -3,6 +3,7 @@ package budget
 import (
 	"time"
 
+	"driftwood/internal/lru"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -81,8 +82,8 @@ var quotaRules = [quotas]struct {
 	Remarks:       {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 }
 
-// maxQuotas fill the recent ones, which then become the older. So only a quota that has long been idle is forgotten.
-const maxQuotas = 8192
+// maxQuotas is so many that only a quota that has long been idle is forgotten.
+const maxQuotas = 16384
 
 type quotaOf struct {
 	ring.ID
@@ -96,22 +97,15 @@ type Quotas struct {
 	// Excess, if set, is told likewise what a member has brought too much of. That may be another's doing.
 	Excess func(id ring.ID, what string)
 
-	recent, older map[quotaOf]*peer.Allowance
+	buckets lru.Cache[quotaOf, *peer.Allowance]
 }
 
 func (q *Quotas) bucket(of quotaOf) *peer.Allowance {
-	b := q.recent[of]
-	if b != nil {
-		return b
+	b, known := q.buckets.Get(of)
+	if !known {
+		b = new(quotaRules[of.Quota].Allowance)
+		q.buckets.Put(of, b, maxQuotas)
 	}
-	if b = q.older[of]; b == nil {
-		full := quotaRules[of.Quota].Allowance
-		b = &full
-	}
-	if q.recent == nil || len(q.recent) == maxQuotas {
-		q.recent, q.older = map[quotaOf]*peer.Allowance{}, q.recent
-	}
-	q.recent[of] = b
 	return b
 }
 
