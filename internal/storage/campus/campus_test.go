@@ -106,7 +106,7 @@ func TestAHomeServesAsManyAsItsLinkAllowsAndNamesEarlierReadersToTheRest(t *test
 			t.Errorf("at %d bytes a second it serves %d, want %d", rate, served, slots)
 		}
 		b.now += 2 * seatLife
-		if b.Alarms.Ring(b.now); b.halls.readers > 0 || len(b.halls.load) > 0 || len(b.halls.recent) > 0 {
+		if b.Alarms.Ring(b.now); b.halls.readers > 0 || len(b.halls.load) > 0 || b.halls.recent.Len() > 0 {
 			t.Errorf("readers that fell silent are remembered: %+v", b.halls)
 		}
 	}
@@ -145,7 +145,7 @@ func TestAnotherCampusLearnsNothingAndIsNotHeard(t *testing.T) {
 				t.Errorf("it was told %+v", a)
 			}
 		}
-		if b.serveHave(b.now, stranger, have{bodies: []held{{key, 1}}}, nil); len(b.halls.recent) > 0 || b.gets > 0 {
+		if b.serveHave(b.now, stranger, have{bodies: []held{{key, 1}}}, nil); b.halls.recent.Len() > 0 || b.gets > 0 {
 			t.Error("the home has done something for it")
 		}
 	}

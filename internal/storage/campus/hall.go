@@ -1,11 +1,11 @@
 package campus
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/lru"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/fetch"
@@ -39,33 +39,26 @@ const (
 	maxReading, maxReaders = 2048, 16384
 	// A hall remembers maxHaving of those who have finished while it has readers, and restingHaving afterwards.
 	maxHaving, restingHaving = 64, 6
-	// maxHalls fill the recent ones, which then become the older. That is 60 GB of usual blobs, in a few megabytes.
-	maxHalls = 16384
+	// maxHalls is 60 GB of usual blobs, in a few megabytes.
+	maxHalls = 32768
 	// seatLife is how long a reader may say nothing.
 	seatLife = 3 * time.Second
 )
 
 // halls are all of one home's. The zero value is ready.
 type halls struct {
-	recent, older map[blob.Key]*hall
-	readers       int
-	load          map[ring.ID]int // how many readers each source has been sent, over all keys
+	recent  lru.Cache[blob.Key, *hall]
+	readers int
+	load    map[ring.ID]int // how many readers each source has been sent, over all keys
 }
 
 // of returns a key's hall, which may be new.
 func (hs *halls) of(key blob.Key) *hall {
-	h := hs.recent[key]
-	if h != nil {
-		return h
-	}
-	h = hs.older[key]
-	if h == nil {
+	h, known := hs.recent.Get(key)
+	if !known {
 		h = new(hall)
+		hs.recent.Put(key, h, maxHalls)
 	}
-	if hs.recent == nil || len(hs.recent) == maxHalls {
-		hs.recent, hs.older = map[blob.Key]*hall{}, hs.recent
-	}
-	hs.recent[key] = h
 	return h
 }
 
@@ -74,8 +67,8 @@ func (hs *halls) tidy(key blob.Key, h *hall) {
 	if len(h.reading) > 0 {
 		return
 	}
-	if len(h.having) == 0 && hs.recent[key] == h {
-		delete(hs.recent, key)
+	if current, _ := hs.recent.Peek(key); len(h.having) == 0 && current == h {
+		hs.recent.Remove(key)
 	}
 	h.keepHaving(restingHaving)
 }
@@ -159,7 +152,7 @@ func (h *hall) keepHaving(limit int) {
 
 // leave forgets a node in a key's hall.
 func (hs *halls) leave(key blob.Key, id ring.ID) {
-	if h := cmp.Or(hs.recent[key], hs.older[key]); h != nil {
+	if h, known := hs.recent.Peek(key); known {
 		hs.unseat(h, id)
 		hs.tidy(key, h)
 	}
