@@ -5,20 +5,22 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"driftwood/internal/lru"
 )
 
 // maxCallers is how many other peers must call before one is forgotten. Its next datagram brings it back.
-const maxCallers = 8192
+const maxCallers = 16384
 
 // calledAddresses has, for each recent peer, the address of this machine that it last called.
 type calledAddresses struct {
-	mu            sync.Mutex
-	recent, older map[netip.AddrPort]netip.Addr
+	mu     sync.Mutex
+	recent lru.Cache[netip.AddrPort, netip.Addr]
 }
 
 // answerFromCalledAddress has the kernel say where each datagram was sent. If it refuses, it goes on choosing the source.
 func (s *system) answerFromCalledAddress() {
-	s.called = &calledAddresses{recent: map[netip.AddrPort]netip.Addr{}}
+	s.called = new(calledAddresses)
 	level, option := unix.SOL_IPV6, unix.IPV6_RECVPKTINFO
 	if s.family == unix.AF_INET {
 		level, option = unix.SOL_IP, unix.IP_PKTINFO
@@ -30,19 +32,13 @@ func (s *system) answerFromCalledAddress() {
 func (c *calledAddresses) note(caller netip.AddrPort, own netip.Addr) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.recent) >= maxCallers {
-		c.recent, c.older = map[netip.AddrPort]netip.Addr{}, c.recent
-	}
-	c.recent[unmap(caller)] = own
+	c.recent.Put(unmap(caller), own, maxCallers)
 }
 
 // withSource returns control, and with it the message that sets the source address for a peer that has called.
 func (c *calledAddresses) withSource(to netip.AddrPort, control []byte) []byte {
 	c.mu.Lock()
-	own, known := c.recent[to]
-	if !known {
-		own, known = c.older[to]
-	}
+	own, known := c.recent.Peek(to)
 	c.mu.Unlock()
 	switch {
 	case !known:
