@@ -5,10 +5,11 @@ import (
 	"sync"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/lru"
 )
 
-// maxOutlined is the blocks of one generation of outlines: 8 GB of bodies, in 5 MB. Each counts for outlineCost more.
-const maxOutlined, outlineCost = 1 << 17, 6
+// maxOutlined is the blocks of all outlines: 16 GB of bodies, in 10 MB. Each counts for outlineCost more.
+const maxOutlined, outlineCost = 1 << 18, 8
 
 // Outline is what one pass of hashing has learnt of a body. With it the body can be checked for rot, and sent, without another.
 type Outline struct {
@@ -31,9 +32,8 @@ func (o *Outline) Add(block blob.Block) {
 
 // outlines keeps those that were made or used last, by their sums.
 type outlines struct {
-	mu         sync.Mutex
-	young, old map[blob.Key]*Outline
-	blocks     int // of the young
+	mu     sync.Mutex
+	recent lru.Cache[blob.Key, *Outline]
 }
 
 // Remember keeps a whole outline for LoadToSend. A body of one block is hashed as soon.
@@ -41,33 +41,17 @@ func (s *Spool) Remember(o Outline) {
 	if len(o.links) > 1 {
 		s.outlines.mu.Lock()
 		defer s.outlines.mu.Unlock()
-		s.outlines.add(&o)
+		s.outlines.recent.PutWeighted(o.sum, &o, len(o.links)+outlineCost, maxOutlined)
 	}
-}
-
-func (t *outlines) add(o *Outline) {
-	if t.young[o.sum] != nil {
-		return
-	}
-	if t.young == nil || t.blocks > maxOutlined {
-		t.young, t.old, t.blocks = map[blob.Key]*Outline{}, t.young, 0
-	}
-	t.young[o.sum] = o
-	t.blocks += len(o.links) + outlineCost
 }
 
 func (t *outlines) recall(key blob.Key, size int64) *Outline {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	o := t.young[key]
-	if o == nil {
-		o = t.old[key]
+	if o, known := t.recent.Get(key); known && o.size == size {
+		return o
 	}
-	if o == nil || o.size != size {
-		return nil
-	}
-	t.add(o)
-	return o
+	return nil
 }
 
 // Hash must pass before a client sees a body from LoadToSend. For any other it does nothing.
