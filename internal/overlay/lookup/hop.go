@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"driftwood/internal/mark"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -117,6 +118,7 @@ func (r *Router) next(now peer.Time, h *hop) peer.Info {
 		case next.Owner && (next.Silent || slices.Contains(h.failed, next.To.ID)) && h.passOver(next.To.ID):
 		case next.Owner && next.To.ID == h.from:
 			// It has just passed the query on, so this node's view has a gap, as a newcomer's does. Sent back, the query would go in a circle.
+			mark.Hit("a query's presumed owner has just passed it on")
 			if step, ok := r.Routes.Toward(target, h.avoid, h.dead); ok {
 				return step
 			}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/mark/marktest"
 	"driftwood/internal/overlay/chord"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -135,6 +136,7 @@ func TestASilentHopIsReplacedAfterOneTimeout(t *testing.T) {
 }
 
 func TestAQueryDoesNotGoBackToAPresumedOwnerThatPassedItOn(t *testing.T) {
+	marktest.Need(t, "a query's presumed owner has just passed it on")
 	r := newRig()
 	r.owners = true
 	q := query{question: question{target: 5000}, id: 1, origin: info(7).Contact}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/mark/marktest"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -83,6 +84,7 @@ func askForAKeyInItsFallback(t *testing.T, seed uint64) {
 	apart := list[3:]
 	heal := s.Sever(func(from, to *whole.Machine) bool { return slices.Contains(apart, from) != slices.Contains(apart, to) })
 	s.Run(30 * time.Second)
+	marktest.Need(t, "a put turned to its fallback partition")
 	if err := s.answerOf(list[0].Put, b); err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/mark/marktest"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/rollcall"
@@ -245,6 +246,7 @@ func TestAFormerKeeperThatMissedTheCallUpBringsItsRecordsOnItsReturn(t *testing.
 func TestAVouchForRestoredDisksDeniesNothingAtTheFormerKeeperThatRemembersIt(t *testing.T) {
 	university(t, 9, 3, func(t *testing.T, s *storm) {
 		blobs := s.restoreAllButAFormerKeeper(false)
+		marktest.Need(t, "the asker alone knows the key")
 		s.denyNothing(t, s.Machines[9:], blobs)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/mark"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -50,6 +51,7 @@ func (s *search) start(now peer.Time) {
 		s.read(now, partition.Fallback(s.question.Key), nil, func(now peer.Time) {
 			env.Assert(!s.recorded && s.poll.tally.Covered(), "a 404 rests on a quorum")
 			if _, known := s.Index.Locate(s.question.Key); known || s.Inventory.Has(s.question.Key) { // this node once kept it, and was not asked
+				mark.Hit("the asker alone knows the key")
 				s.finish(now, errNoHolder)
 				return
 			}

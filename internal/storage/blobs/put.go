@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/mark"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -409,6 +410,7 @@ func (p *put) recordInFallback(now peer.Time) {
 	if p.over || p.note || p.own.tally.Recorded() || p.fallback != nil && !p.fallback.calls.Closed() {
 		return
 	}
+	mark.Hit("a put turned to its fallback partition")
 	p.fallback = p.write(partition.Fallback(p.key), func(peer.Time) {})
 	p.fallback.start(now, nil)
 }
