@@ -37,7 +37,7 @@ The restarted labs are down for 2 s. So the main job is at **five times its limi
 
 ## Why the last ones were last
 
-- **The main job's misses are a tail of slow machines.** Twenty hosts had all but three of 3,500, and the hosts that lost under a tenth to other tenants missed one get in 10,000.
+- **The main job's misses are a tail of slow machines.** Twenty hosts had all but two of the 2,869 with a copy in reach, and the hosts that lost under a tenth to other tenants missed one get in 10,000.
 - **Its slowest 1% wait for others, and not for processors.** Two thirds of their time is *asking*: the home on the reader's campus is asked first, and it then searches in its turn. Nearly every such step begins with a handshake.
   The fleet makes 2.5 handshakes for each get, and answering them is 22% of a lab's processor time. So coordination must change: fewer strangers, or a first message that needs no round trip before it.
 - **A restart is every host's trouble, and of its own making.** A laptop sends 10.7 KB/s of storage's messages where it sent 0.39, **27 times as much,** and so laptops, not labs, take most of the processors.
