@@ -54,3 +54,19 @@ The restarted labs are down for 2 s. So the main job is at **five times its limi
 ## On one machine
 
 **The question.** Does a restart of every lab fail in the same way on one host of 32 cores, with few and large campuses, so that changes can be tried without a fleet of VMs? It needs such a host to itself.
+
+**It does** (51aabf68, measured once each, `large-campuses --dense` on one VM of 32 cores). Three campuses have half, a quarter and a quarter of the nodes.
+
+| | 2,400 nodes on one host | 60,000 on 200 |
+|---|---|---|
+| The calm: processors that are busy, without what was stolen; gets in time | 38%; 99.99% | 26%; 99.8% |
+| The restart: gets in reach within 2 s | 63% | 70% |
+| Datagrams, over the calm's | 9.5 times | 11.5 times |
+| Half of the labs are ready; the last | 8.7 s; 14.7 | 6.2 s; 17.4 |
+| A lab computes; waits for a processor | 2.9; 45% | 3.6; 46% |
+| The mean lab's comparing of holders | 4,931 B/s | 4,893 |
+| The share of the misses in reach that the door refused | 83% | 82% |
+
+3,600 nodes were too many. The fill's syncs queued for the one disk, each held a thread, and 237 nodes died of `failed to create new OS thread`, on a host whose `pid_max` is 32,768.
+A node starts a thread for each call that waits for its disk, with no bound.
+The column `other` of `check --timing` is what the rest leave, and comes out negative on one host: the kernel only samples its idle time, while it counts a process's exactly.
