@@ -23,6 +23,9 @@ PURE := ^driftwood/internal/(admission|blob|core|link|lru|mux|orders|overlay|pee
 # These repeat on many seeds what other tests do on one, or build a program for each bug that they plant.
 SWEEPS := InTimeOnEverySeed|TwoCampusesOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
 
+# These are judged by their rate of misses: see internal/sim/luck.
+RATED = $(shell find internal -name '*_test.go' | xargs awk -F'[ ()]' '/^func Test/ {test = $$2} /luck\.Rated/ {print test}' | paste -sd'|' -)
+
 # By default the race detector unmaps its shadow of every large buffer, and faults it in again.
 # Where page faults are slow, as in a virtual machine, that stalls every test in the process.
 export GORACE := clear_shadow_mmap_threshold=134217728
@@ -40,15 +43,15 @@ test-real:
 # A simulated clock waits for the processor, so these take only what the tests on the real clock leave.
 test-simulated:
 	nice -n 19 go test -count=1 -timeout=80m -skip '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
-	nice -n 19 go run ./cmd/driftwood-sim storm --seeds 300
-	nice -n 19 go run ./cmd/driftwood-sim storm --seed 100000000 --seeds 40
+	nice -n 19 go test -count=1 -timeout=80m -v -run StormsAreSafeOnEverySeed $(TESTFLAGS) ./internal/sim/storm -storms 300
 	CGO_ENABLED=1 nice -n 19 go test -race -count=1 -run TestASeedReplaysItsRun $(TESTFLAGS) ./internal/sim/scenario
 
 quick: ## the tests that take seconds
 	go test -short $(TESTFLAGS) ./...
 
-soak: ## the sweeps, and STORMS storms: for a change of protocol
+soak: ## the sweeps, all 40 seeds of each rated test, and STORMS storms: for a change of protocol
 	go test -count=1 -timeout=8h -run '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
+	DRIFTWOOD_THOROUGH=1 go test -count=1 -timeout=8h -run '^($(RATED))$$' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
 	go test -count=1 -timeout=8h ./internal/sim/storm -run TwoNeighboursInACrashLoop/700 -seeds 36
 	go run ./cmd/driftwood-sim storm --seeds $(STORMS)
 

@@ -44,7 +44,7 @@ func TestAFleetThatJoinsInAnyOrderSettlesInTimeOnEverySeed(t *testing.T) {
 // The limits are those of TestMostKeepersResignAfterABoot.
 func TestKeepersFindEachOtherInTimeOnEverySeed(t *testing.T) {
 	if testing.Short() { // as known.Issue does
-		t.Skip("known issue, not tried")
+		t.Skip("missed target, not tried")
 	}
 	t.Parallel()
 	const seeds, mostLate = 200, 8
@@ -63,5 +63,5 @@ func TestKeepersFindEachOtherInTimeOnEverySeed(t *testing.T) {
 	if count := len(slices.DeleteFunc(late, func(was bool) bool { return !was })); count > 0 {
 		misses = append(misses, known.Miss{What: "fleets whose lists of keepers are late", Figure: float64(count), Bound: mostLate})
 	}
-	known.Bounded(t, "known issue", false, misses)
+	known.Bounded(t, "missed target", false, misses)
 }

@@ -24,6 +24,9 @@ type Baseline struct {
 	// Symptom is a pattern for the test's output on a seed that misses a limit of time or bytes.
 	// A failure of any other kind is allowed on no seed.
 	Symptom string
+	// Never, if set, is a pattern for a failure that no seed may have, even beside the symptom.
+	// It is for a test's own checks of safety. Crashes and those of the judges are never allowed anyway.
+	Never string
 	// Issue says that the misses are a bug in docs/known-issues.md. The test is then reported as skipped,
 	// and fails once it has stopped missing.
 	Issue bool
@@ -100,9 +103,10 @@ func (b Baseline) judge(thorough bool, play func(first, count int) []Play) (miss
 	return misses, played, err
 }
 
+// unexpected says why a failure is no mere miss, if it is not.
 func (b Baseline) unexpected(p Play) string {
-	if regexp.MustCompile(b.Symptom).MatchString(p.Output) {
-		return ""
+	if !regexp.MustCompile(b.Symptom).MatchString(p.Output) {
+		return "its symptom is not " + b.Symptom
 	}
-	return "its symptom is not " + b.Symptom
+	return regexp.MustCompile(b.Never).FindString(p.Output)
 }

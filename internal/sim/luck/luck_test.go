@@ -13,7 +13,7 @@ import (
 	"driftwood/internal/sim/whole"
 )
 
-var usual = Baseline{At: "then", Missed: 2, Of: 40, Symptom: "late"}
+var usual = Baseline{At: "then", Missed: 2, Of: 40, Symptom: "late", Never: "denied"}
 
 // failing plays seeds that fail with the output given for their number.
 func failing(output func(n int) string) func(first, count int) []Play {
@@ -55,7 +55,7 @@ func TestTheVerdictOnARunOfSeeds(t *testing.T) {
 }
 
 func TestOneSeedThatIsUnsafeOrFailsInAnotherWayFailsTheTest(t *testing.T) {
-	outputs := []string{"late\npanic: nil map", "the blob has one copy"}
+	outputs := []string{"late\npanic: nil map", "the blob has one copy", "late\na key was denied"}
 	for _, promise := range []whole.Promise{whole.RightBytes, whole.NoFalse404, whole.NothingLost, whole.SafeDeletion, "one that is added later"} {
 		outputs = append(outputs, fmt.Sprint(&whole.Breach{Promise: whole.AnswerInTime}, "late\n", &whole.Breach{Promise: promise}))
 	}
@@ -75,6 +75,14 @@ func TestChanceIsFishersExactTest(t *testing.T) {
 	}
 	if got := (Rate{3, 4}).Chance(Rate{1, 4}); math.Abs(got-17.0/70) > 1e-12 {
 		t.Errorf("three of four has a chance of %v", got)
+	}
+}
+
+func TestHowManyMissesExceedAKnownShare(t *testing.T) {
+	for seeds, most := range map[int]int{8: 1, 340: 7, 3000: 33} {
+		if (Rate{most, seeds}).Exceeds(1.0/150) || !(Rate{most + 1, seeds}).Exceeds(1.0/150) {
+			t.Errorf("of %d seeds, %d is not the most that may miss", seeds, most)
+		}
 	}
 }
 

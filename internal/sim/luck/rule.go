@@ -23,6 +23,15 @@ func (r Rate) atMost(other Rate) bool { return r.Missed*other.Of <= other.Missed
 // WorseThan reports whether chance is too unlikely a reason for r's excess of misses.
 func (r Rate) WorseThan(base Rate) bool { return r.Chance(base) < falseAlarm/float64(len(looks)) }
 
+// Exceeds is WorseThan for seeds that are judged once, against a share that is taken as known.
+func (r Rate) Exceeds(share float64) bool {
+	var chance float64
+	for k := r.Missed; k <= r.Of; k++ {
+		chance += math.Exp(logChoose(r.Of, k) + float64(k)*math.Log(share) + float64(r.Of-k)*math.Log1p(-share))
+	}
+	return chance < falseAlarm
+}
+
 // Chance is how likely so many of all the misses are to fall to r, if both have the same true rate.
 // This is Fisher's exact test, one-sided. It allows for the baseline's being a small sample too.
 func (r Rate) Chance(base Rate) (p float64) {

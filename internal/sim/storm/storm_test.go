@@ -2,24 +2,45 @@ package storm
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
-	"io"
 	"runtime"
+	"strings"
 	"testing"
 
-	"driftwood/internal/known"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 )
 
-// The race detector makes a seed ten times dearer and has nothing to find in one, so `make test` plays
-// its hundreds of seeds apart from these.
+// usualMisses is the share of fresh storms that missed a limit of time or traffic in v0.3.1: see docs/known-issues.md.
+const usualMisses = 1.0 / 150
+
+// storms is off because each costs five core-seconds. `make test` sets it. See journal/decisions/tests-on-many-seeds.md.
+var storms = flag.Int("storms", 0, "how many of the usual storms to play, beside two in fifteen with later kinds of network")
+
+// judgeStorms demands safety of every storm, and no more misses than usual. It returns those.
+func judgeStorms(t *testing.T, sweeps ...Summary) (misses []string) {
+	played := 0
+	for _, sweep := range sweeps {
+		played += sweep.Seeds
+		for _, failure := range sweep.Failures {
+			line := fmt.Sprintf("seed %d: %v", failure.Seed, failure.Broken)
+			if misses = append(misses, line); (luck.Play{Output: line}).Unsafe() != "" {
+				t.Error(line)
+			}
+		}
+	}
+	if (luck.Rate{Missed: len(misses), Of: played}).Exceeds(usualMisses) {
+		t.Errorf("%d of %d storms failed, which is more than chance explains:\n%s", len(misses), played, strings.Join(misses, "\n"))
+	}
+	return misses
+}
+
 func TestAFewSeedsKeepEveryPromise(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	summary := Sweep(1, 8, runtime.GOMAXPROCS(0), t.Output())
-	for _, failure := range summary.Failures {
-		t.Errorf("seed %d: %v", failure.Seed, failure.Broken)
-	}
+	judgeStorms(t, summary)
 	for _, answer := range []string{"put acknowledged", "get served", "get not found"} {
 		if summary.Counts["answer: "+answer] == 0 {
 			t.Errorf("there was no %s", answer)
@@ -61,16 +82,17 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// A change of protocol deals these seeds anew. Replace one that no longer fails with another from `make soak`, unless its cause was mended.
-func TestStormsThatAreNotTracedKeepEveryPromise(t *testing.T) {
-	skipIfShort(t)
-	t.Parallel()
-	for seed, symptom := range map[uint64]string{90000155: "no needless operator", 92000025: "traffic dies down", 92000349: "one answer, in time"} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			known.Issue(t, symptom)
-			for _, failure := range Sweep(seed, 1, 1, io.Discard).Failures {
-				t.Error(failure.Broken)
-			}
-		})
+// A change of protocol deals every storm anew, so which of them miss cannot be recorded, but only how many may.
+func TestStormsAreSafeOnEverySeedAndSeldomLate(t *testing.T) {
+	if *storms == 0 {
+		t.Skip("give -storms")
+	}
+	play := func(first uint64, count int) Summary { return Sweep(first, count, runtime.GOMAXPROCS(0), t.Output()) }
+	sweeps := []Summary{play(1, *storms), play(networkSeeds, *storms*2/15)}
+	for _, onceLate := range []uint64{90000155, 92000025, 92000349} {
+		sweeps = append(sweeps, play(onceLate, 1))
+	}
+	if misses := judgeStorms(t, sweeps...); len(misses) > 0 && !t.Failed() {
+		t.Skipf("known issue, at its usual rate:\n%s", strings.Join(misses, "\n"))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"driftwood/internal/known"
+	"driftwood/internal/sim/luck"
 )
 
 // missedOn plays a trial in a small fleet, and returns the verdicts that it misses.
@@ -41,10 +42,17 @@ func (f *fleet) busyHostsOfAFixedSize() {
 	s.endure(stopLoad)
 }
 
+// baselines are of the trials that miss a verdict on some seeds. A symptom begins as the test reports it, since the log has every verdict.
+var baselines = map[string]luck.Baseline{}
+
 func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 	t.Parallel()
 	for _, trial := range All {
 		t.Run(trial.Name, func(t *testing.T) {
+			base, rated := baselines[trial.Name]
+			if base.Never = "FAIL  no false 404"; rated && luck.Rated(t, base) {
+				return
+			}
 			t.Parallel()
 			for _, v := range missedOn(t, trial, 1) {
 				expects := func(s shortfall) bool { return s.covers(v) && v.value <= s.bounds[v.phase] }
