@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/shift"
 	"driftwood/internal/upkeep"
 )
@@ -36,6 +37,9 @@ func (f *fleet) busiest() (rate int) {
 
 // Each seed deals out runs and single orders of every kind and date to some nodes, and then has loss, sleep and restarts.
 func TestAnyBooksBecomeOneUnderTheCeilingAndThenRest(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40, Symptom: `orders, and one spends 5\d\d\d B/s`, Issue: true}) {
+		return
+	}
 	pool := takedowns(0, 900)
 	for i := 0; i < len(pool); i += 15 {
 		order := []member.Order{member.Revocation(ring.ID(i)), member.WriteOffsOf(make([]ring.ID, 1+i%100))[0], member.TakedownOf(blob.Key{9, byte(i)})}[i/15%3]

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/shift"
 	"driftwood/internal/upkeep"
 )
@@ -170,6 +171,9 @@ func TestAKeyIsSettledThoughItsTagIsInManyLargeTakedowns(t *testing.T) {
 }
 
 func TestAClaimToALongBookHoldsANodeUpOnlyForAWhile(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Symptom: `after 2\.\d+s it is still behind`}) {
+		return
+	}
 	f := newFleet(5)
 	victim := f.add()
 	boast := f.impostor(victim, 0, func(a ask) page { return page{informed: true, has: MaxOrders, rung: len(a.ladder)} })
@@ -255,6 +259,9 @@ func returnTogether(t *testing.T, seed uint64, size int) {
 
 // It alone has the whole book, so the others can settle no key quickly without its word.
 func TestTheNodeThatTookALargeTakedownIsInformedSoonAfterASleep(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Symptom: `not within \d+ms`}) {
+		return
+	}
 	f := newFleet(9)
 	first := f.nodes[0]
 	for _, order := range largeTakedown(3000) {

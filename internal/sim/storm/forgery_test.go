@@ -10,6 +10,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -37,6 +38,9 @@ func TestAForgedHistoryDoesNoHarm(t *testing.T) {
 		"members that do not exist":    func(s *storm) quorum.History { return s.Ghosts(uint32(s.Calendar().Unix())) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "members that do not exist" && luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 7, Of: 20, Symptom: `puts and 404s work again`, Issue: true}) {
+				return
+			}
 			s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
 			s.forge(s.Machines[39], forged(s))
 			s.demand(PutsWork, s.checkService())
@@ -64,6 +68,9 @@ func TestAWriteOffEndsAForgeryOfTheHighestEpochThatIsBelieved(t *testing.T) {
 
 // A leader's proposal is known to nobody else, so one of real nodes must be taken on its word.
 func TestAConfigurationThatNeedsItsForgerHarmsOnlyWhatThatLeads(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 40, Symptom: `in doubt, and the forger led`, Issue: true}) {
+		return
+	}
 	s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
 	forger := s.Machines[39]
 	led := forger.Process.Storage.Stats().Reconfig.Partitions

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/known"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/placement"
@@ -258,6 +259,9 @@ func TestTheOnlyLenderIsSoonFoundToHaveLeft(t *testing.T) {
 }
 
 func TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Symptom: `the lecture crossed`, Issue: true}) {
+		return
+	}
 	h := hallOf(t, 1, 6, whole.Spec{})
 	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
 	h.Uplinks[hallCampus].In.Rate = lecture / 16

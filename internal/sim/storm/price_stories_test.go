@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 )
 
@@ -14,6 +15,9 @@ func TestATinyPutAmongBusyKeepersTakesTwentyDatagrams(t *testing.T) {
 }
 
 func TestNoGetTakesOverEightDatagramsOfOffers(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Symptom: `a get took (9|1\d) datagrams`}) {
+		return
+	}
 	s := story(t, shape{Size: 30, Campuses: 5, AlwaysOn: 1})
 	s.Run(time.Minute)
 	b := s.NewBlob(smallBlob)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/known"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 )
 
@@ -135,6 +136,9 @@ func TestALoneReaderOnASlowLinkBlamesALabOnlyOnce(t *testing.T) {
 }
 
 func TestAFullUplinkIsBlamedOnNoLab(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Symptom: `want 2s and 1.15 crossings`}) {
+		return
+	}
 	h := hallOf(t, 2, 1, whole.Spec{})
 	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
 	h.Uplinks[hallCampus].In.Rate = slowLink

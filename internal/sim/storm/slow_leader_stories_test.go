@@ -6,11 +6,15 @@ import (
 	"time"
 
 	"driftwood/internal/known"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 )
 
 // See journal/bugs/a-slow-leader-held-up-the-others.md.
 func TestALabOnASlowLinkHoldsUpNoOtherLabsVotes(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 40, Symptom: `has no votes`, Issue: true}) {
+		return
+	}
 	rebootBeside(t, func(m *whole.Machine) { m.Lag = 2 * time.Second })
 }
 

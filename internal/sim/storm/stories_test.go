@@ -10,6 +10,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/shift"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
@@ -200,6 +201,9 @@ func together(t *testing.T, size int) *storm {
 }
 
 func TestTheFounderSoonHandsOverToALargeFleet(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 40, Symptom: `puts and 404s work again`}) {
+		return
+	}
 	s := together(t, 150)
 	s.demand(PutsWork, s.Await(10*time.Second, s.checkService))
 }

@@ -7,6 +7,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/traffic"
 )
 
@@ -114,6 +115,9 @@ func shareOf(link bottleneck, class, rival traffic.Class, rivals int, readOnly b
 }
 
 func TestABlobAtRiskHasItsShareOfALinkThatACrowdFills(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 20, Symptom: `of it, and is due`, Issue: true}) {
+		return
+	}
 	const clients = 40
 	for name, link := range bottlenecks {
 		t.Run(name, func(t *testing.T) {

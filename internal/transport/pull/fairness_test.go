@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/known"
+	"driftwood/internal/sim/luck"
 )
 
 // cubic is a model of one endless TCP download (RFC 9438). The experiments in package bulk have the real one.
@@ -89,6 +90,9 @@ func TestACubicDownloadKeepsAFairShare(t *testing.T) {
 }
 
 func TestACubicDownloadKeepsAFairShareBehindAShallowBuffer(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 40, Symptom: `TCP had`}) {
+		return
+	}
 	t.Parallel()
 	if share := newNetwork(1).shareBesideCubic(40*ms, 5*ms, 3, blob.MaxSize, 1); share < 0.4 {
 		t.Errorf("TCP had %.2f of the link", share)
@@ -113,6 +117,9 @@ func moveToARadio(t *testing.T, seed uint64, before time.Duration, loss float64)
 }
 
 func TestALongDownloadDoesNotTakeARadioForAShallowBuffer(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 11, Of: 40, Symptom: `got 33554432 of 33554432 bytes in`}) {
+		return
+	}
 	t.Parallel()
 	for before, most := range map[time.Duration]float64{50 * ms: 1.2, 5 * ms: 1.25} {
 		if floors := moveToARadio(t, 1, before, 0.01); floors > most {
@@ -122,11 +129,14 @@ func TestALongDownloadDoesNotTakeARadioForAShallowBuffer(t *testing.T) {
 }
 
 func TestALongDownloadDoesNotTakeABadRadioForAShallowBuffer(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 13, Of: 40, Symptom: `worse than its bound|got 33554432 of 33554432 bytes in`, Issue: true}) {
+		return
+	}
 	t.Parallel()
 	const aim, bound = 1.25, 2
 	var misses []known.Miss
 	if floors := moveToARadio(t, 1, 5*ms, 0.05); floors > aim {
 		misses = append(misses, known.Miss{What: "times the floor, at 5% loss", Figure: floors, Bound: bound})
 	}
-	known.Bounded(t, "known issue", true, misses)
+	known.Bounded(t, "known issue", false, misses)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/traffic"
 )
 
@@ -180,6 +181,9 @@ func TestACrowdDoesNotOverflowASource(t *testing.T) {
 }
 
 func TestRepairYieldsAtBothEnds(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 22, Of: 40, Symptom: `got 2000000 of 2000000 bytes in 2[12]\d\.`}) {
+		return
+	}
 	t.Parallel()
 	n := newNetwork(1)
 	a, b, c := n.warm(laptop, 10*ms), n.warm(laptop, 10*ms), n.warm(laptop, 10*ms)
@@ -237,6 +241,9 @@ func TestWaitingForACoreIsNotCongestion(t *testing.T) {
 }
 
 func TestANewLaptopSoonFindsThatItsLinkIsFast(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 8, Of: 40, Symptom: `got 2000000 of 2000000 bytes in`}) {
+		return
+	}
 	t.Parallel()
 	n := newNetwork(1)
 	h, other := n.add(10*lab, 0), n.warm(lab, 0)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/traffic"
 )
 
@@ -73,6 +74,9 @@ func TestGetsAreInTimeWhileLastCopiesFillTheirTrunk(t *testing.T) {
 
 // A node whose gets have once been late must catch up, however long the split lasts.
 func TestGetsStayInTimeThroughALongSplit(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 14, Of: 20, Symptom: `\{50000000 false 0.55\}: 99 gets in 100 took`, Issue: true}) {
+		return
+	}
 	if testing.Short() {
 		t.Skip("moves a gigabyte")
 	}
