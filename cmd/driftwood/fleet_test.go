@@ -100,7 +100,11 @@ func (l labs) askAboutSets() {
 		for _, holders := range disks {
 			least = min(least, len(slices.DeleteFunc(slices.Clone(holders), func(id string) bool { return slices.Contains(set, id) })))
 		}
-		code := l.run(append([]string{"ok-to-stop", "--for-good"}, set...)...).Code
+		question := []string{"ok-to-stop", "--for-good"}
+		if len(set) > 2 { // these would have to drain first
+			question = question[:1]
+		}
+		code := l.run(append(question, set...)...).Code
 		outcomes[fmt.Sprintf("leaves %d, exit %d", least, code)]++
 	}
 	l.t.Log(outcomes, time.Since(began))

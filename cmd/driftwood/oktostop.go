@@ -35,8 +35,10 @@ type okToStopCommand struct {
 
 func (okToStopCommand) Help() string {
 	return `Safe means that every blob keeps a copy on another running machine, and that no vouch will be needed. The machines are asked, so they must still run.
-With --for-good, those other copies are read first, and the command waits for that.
 The exit code is 0 if it is safe, 5 if not, and 4 if that cannot be told. The answer is for this moment, and reserves nothing.
+
+With --for-good, those other copies are read first, and all but two of the machines must have been told to drain.
+That yes lasts, whatever is put or moved afterwards, until one of the machines restarts or any other loses its disk.
 
 Examples:
 
@@ -58,7 +60,7 @@ func (c okToStopCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if hasCampus && ruling.Asked == 0 {
+	if hasCampus && ruling.Asked == 0 && ruling.Safety != client.Safe {
 		c.nameCampuses(ctx)
 	}
 	return c.report(ruling)
@@ -108,6 +110,9 @@ func (c okToStopCommand) report(ruling client.Ruling) error {
 	out := bufio.NewWriter(os.Stdout)
 	if ruling.Safety == client.Safe {
 		fmt.Fprintln(out, "It is safe now: every blob keeps a copy in reach, and no vouch will be needed.")
+	}
+	if ruling.Safety == client.Safe && c.ForGood {
+		fmt.Fprintln(out, "That lasts until one of these machines restarts, or any other is wiped: wipe these before you ask about more.")
 	}
 	printFindings(out, ruling.Findings)
 	return cmp.Or(out.Flush(), errorOf(ruling))

@@ -23,7 +23,10 @@ func TestOkToStopRefusesABlobsLastHolders(t *testing.T) {
 		args = append(args, n.ID)
 	}
 	l.await(exitRefused, []string{"no copy on any other"}, append(args, holders[0].ID)...)
-	l.await(0, []string{"It is safe", "down to one"}, args...)
+	l.await(exitRefused, []string{"still take copies"}, args...)
+	l.await(0, []string{"It is safe", "down to one"}, slices.Delete(slices.Clone(args), 1, 2)...)
+	succeed(t, l.Program, "", "drain", "--api", holders[1].API)
+	l.await(0, []string{"It is safe", "That lasts"}, args...)
 	l.await(exitRetryLater, []string{"can be found"}, "ok-to-stop", "--campus=nowhere", "--retry=0")
 	l.await(exitUsage, []string{"not a node id"}, "ok-to-stop", "lab-1")
 

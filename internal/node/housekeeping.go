@@ -142,7 +142,8 @@ func (h *housekeeper) mindManners() {
 	h.loop.enter(func(peer.Time) {
 		changed, h.resting = h.resting != why, why
 		h.core.Storage.Role.Resting, h.core.Storage.Role.Unreadable = why != "", dead
-		h.core.Storage.Role.Draining = h.drains || h.folder.store.ServesBuried()
+		recovering := !h.drains && h.folder.store.ServesBuried()
+		h.core.Storage.Role.Draining, h.core.Storage.Role.Recovering = h.drains || recovering, recovering
 	})
 	if changed && why != "" {
 		h.log.Info("resting: not storing or serving for others", "why", why)

@@ -126,7 +126,7 @@ func New(c Config) *Node {
 	n.Blobs.IsFinal = n.Health.IsFinal
 	n.Outage = outage.New(outage.Parts{
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Role: n.Role, Health: n.Health, Reconfig: n.reconfig,
-		Blobs: n.Blobs, Repair: n.repair,
+		Blobs: n.Blobs, Intake: n.intake, Repair: n.repair,
 	})
 	rpc.Handle(e.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	process := max(1, c.Rand.Uint32())

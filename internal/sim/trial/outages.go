@@ -22,12 +22,23 @@ func (f *fleet) outages() {
 	f.rebootByCampus()
 }
 
-func (f *fleet) okToStop(plan outage.Plan) bool {
+func (f *fleet) rulingOn(plan outage.Plan) outage.Ruling {
 	m := f.Pick((*whole.Machine).Serving)
-	ruling := ask(f, m, func(now peer.Time, done func(peer.Time, outage.Ruling)) {
+	return ask(f, m, func(now peer.Time, done func(peer.Time, outage.Ruling)) {
 		m.Process.Storage.Outage.Ask(now, plan, done)
 	})
+}
+
+func (f *fleet) okToStop(plan outage.Plan) bool {
+	ruling := f.rulingOn(plan)
 	return ruling.Machines > 0 && len(ruling.Objections) == 0
+}
+
+// okToWipe judges the answer as it would be if the machines drained, which none does. isOutright is the answer itself.
+func (f *fleet) okToWipe(set []*whole.Machine) (yes, isOutright bool) {
+	ruling := f.rulingOn(toWipe(set))
+	yes = ruling.Machines > 0 && !slices.ContainsFunc(ruling.Objections, func(o outage.Objection) bool { return o.Obstacle != outage.Unfenced })
+	return yes, yes && len(ruling.Objections) == 0
 }
 
 func toWipe(set []*whole.Machine) outage.Plan {
@@ -49,7 +60,7 @@ func leastCopiesBeside(blobs []*whole.Blob, set []*whole.Machine) int {
 
 // judgeSets asks about up to a thousand sets of keepers, half of them built from a blob's holders.
 func (f *fleet) judgeSets() {
-	var fatal, wrong, harmless, allowed int
+	var fatal, wrong, harmless, allowed, misjudged int
 	for i := range min(1000, 2*f.Config.Blobs) {
 		var set []*whole.Machine
 		if i%2 == 0 {
@@ -62,7 +73,9 @@ func (f *fleet) judgeSets() {
 		}
 		blobs, stays := f.stored, func(m *whole.Machine) bool { return !slices.Contains(set, m) }
 		before, bears := leastCopiesBeside(blobs, set), len(set) < 7 || f.MustBear(f.Lists(), stays)
-		yes := f.okToStop(toWipe(set))
+		yes, isOutright := f.okToWipe(set)
+		isFew := len(slices.Compact(slices.Sorted(slices.Values(toWipe(set).Machines)))) < placement.SafeCopies
+		misjudged += count(yes && isOutright != isFew)
 		switch {
 		case leastCopiesBeside(blobs, set) == 0 || !bears:
 			fatal, wrong = fatal+1, wrong+count(yes)
@@ -72,6 +85,7 @@ func (f *fleet) judgeSets() {
 	}
 	f.judge(wrong == 0 && fatal > 0, "of %d sets that take a blob or a quorum with them, it allows %d", fatal, wrong)
 	f.judge(100*allowed >= 95*harmless, "of %d others, it allows %d", harmless, allowed)
+	f.require(misjudged == 0, "it asks for drains first just where a set could take all of a put's copies")
 }
 
 func count(yes bool) int {
@@ -93,7 +107,7 @@ func (f *fleet) judgeSetsAfterWipes() {
 			victim.Start()
 			f.Run(time.Duration(i) * 500 * time.Millisecond)
 		}
-		yes := f.okToStop(toWipe(others))
+		yes, _ := f.okToWipe(others)
 		if copiesBeside(b, others) == 0 {
 			fatal, wrong = fatal+1, wrong+count(yes)
 		}

@@ -124,7 +124,7 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 	}
 	role := s.Role.Current()
 	m := statement{isLab: role.Stable, handedOver: s.Role.HandedOver(), unreadable: !s.Role.CopiesCount()}
-	m.hasResigned = !role.Stable && !role.Keeper && !s.IsEmpty()
+	m.hasResigned = !role.Stable && !role.Keeper && (!s.IsEmpty() || s.Role.Draining && !s.HasLeft()) // a copy may be on its way
 	m.hasHiddenDisk = s.HasHiddenDisk != nil && s.HasHiddenDisk()
 	if m.isLab && !role.Keeper {
 		m.troubles = s.troubles(s.Machine(now).Troubles)

@@ -120,6 +120,16 @@ func (s *Service) HasDrained(id ring.ID) bool {
 	return lab.Empty && s.Role.Current().Keeper
 }
 
+// DrainedOn lists the labs of a campus that this node knows to have left with no copies, itself too.
+func (s *Service) DrainedOn(campus peer.Campus) (labs []peer.Contact) {
+	for _, lab := range append(s.Labs(), Lab{Contact: s.Self.Contact, Campus: s.Self.Campus, Word: Word{Empty: s.HasLeft()}}) {
+		if lab.Campus == campus && lab.Empty && !lab.Laptop {
+			labs = append(labs, lab.Contact)
+		}
+	}
+	return labs
+}
+
 // missedOn lists the lab machines on an arc that this node misses, some of them twice, and its words on those that have left its view.
 func (s *Service) missedOn(now peer.Time, arc ring.Arc) (missed []partners.Missed, words []Lab) {
 	view := s.Overlay.Keepers()

@@ -21,6 +21,8 @@ type Role struct {
 	Closing  bool              // it is about to be switched off, or usually is by now
 	Resting  bool              // it resigns for a while, as if it slept
 	Draining bool              // it resigns for good
+	// Recovering is set if it drains of its own accord, which it may stop doing at any time.
+	Recovering bool
 	// Unreadable is set while its disk does not answer. It then rests, and its copies count for nothing.
 	Unreadable bool
 	// IndexFill is the share of its room for key records that is in use.
@@ -86,6 +88,9 @@ func (r *Role) CopiesStay() bool { return r.CopiesCount() && !r.Draining }
 
 // TakesCopies reports whether a put may count on this node.
 func (r *Role) TakesCopies() bool { return r.current.Keeper && !r.Resting && r.CopiesStay() }
+
+// TakesNoMore reports whether it will neither take a copy nor vouch for one again, until the node is restarted.
+func (r *Role) TakesNoMore() bool { return !r.env.Self.MayStore || r.Draining && !r.Recovering }
 
 // Ranges are the partitions whose preference lists have this node. The caller must not change them.
 func (r *Role) Ranges() placement.Ranges { return r.ranges }
