@@ -9,12 +9,18 @@ import (
 	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/placement"
 )
 
-// smallStore has room for a hundred blobs of one byte.
+// smallStore has room for a hundred blobs of one byte, which take a block each.
 type smallStore struct{ *host }
 
-func (s smallStore) Space() (used, limit int64) { return int64(len(s.store)), 100 }
+func (s smallStore) Space() (used, limit int64) { return sizedStore{s.host, 100}.Space() }
+
+func (s smallStore) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	return sizedStore{s.host, 100}.Fetch(key, size, purpose, first, done)
+}
 
 func TestOnePublisherCannotFillTheStores(t *testing.T) {
 	known.Issue(t, "another publisher's put is refused")
@@ -121,7 +127,21 @@ type sizedStore struct {
 	limit int64
 }
 
-func (s sizedStore) Space() (used, limit int64) { return int64(len(s.store)), s.limit }
+func (s sizedStore) Space() (used, limit int64) {
+	return int64(len(s.store)) * placement.Block, s.limit * placement.Block
+}
+
+func (s sizedStore) Fetch(key blob.Key, _ int64, _ env.Purpose, _ env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	s.later(func(now peer.Time) {
+		if !s.store[key] && int64(len(s.store)) >= s.limit {
+			done(now, env.Fetched{Err: env.ErrNoRoom})
+			return
+		}
+		s.store[key] = true
+		done(now, env.Fetched{})
+	})
+	return s.host
+}
 
 func TestThirdCopiesHaveRoomAfterTwoLargerDisksDie(t *testing.T) { loseTwoLargerDisks(t, 15, 3, 200) }
 
@@ -143,10 +163,44 @@ func TestPutsStopWhereTheSmallerDisksCouldMendNoMore(t *testing.T) {
 	loseTwoLargerDisksOfEach(t, unequal{5, 3, 120}, unequal{6, 3, 300}, unequal{9, 3, 400})
 }
 
-// Four keepers alone would fill their disks, and two crashes would leave two copies. Smaller ones beside them change neither.
-func TestThirdCopiesHaveRoomBesideFourLargerDisks(t *testing.T) {
-	known.Issue(t, "there is no room for three copies|have under three copies")
-	loseTwoLargerDisksOfEach(t, unequal{5, 4, 150}, unequal{6, 4, 250}, unequal{7, 4, 300})
+// Four keepers alone would fill their disks, and smaller ones beside them stop no put. So there may be no room for all the third copies.
+func TestTheFewestBlobsStayShortThatTheRoomAllows(t *testing.T) {
+	for _, c := range []unequal{{5, 4, 150}, {6, 4, 250}, {7, 4, 300}, {8, 4, 400}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			b, keys := filledFleet(c)
+			b.switchOff(2)
+			work := func() (deleted, copied int64) {
+				for _, h := range b.hosts {
+					deleted, copied = deleted+h.Stats().Repair.Deleted, copied+h.Stats().RepairedCopies
+				}
+				return deleted, copied
+			}
+			deletedBefore, _ := work()
+			short := 0
+			for _, key := range keys {
+				short += max(0, placement.SafeCopies-copiesOn(b.hosts, key))
+			}
+			b.run(2 * time.Minute)
+			counts := map[int]int{}
+			for _, key := range keys {
+				counts[copiesOn(b.hosts, key)]++
+			}
+			// A blob needs one of the small stores, since two large ones are left.
+			least := max(0, len(keys)-100*(c.labs-c.larger))
+			deleted, copied := work()
+			if t.Logf("blobs by copies %v, after %d deletions", counts, deleted-deletedBefore); counts[0]+counts[1] > 0 || counts[2] > least {
+				t.Errorf("the blobs by their copies are %v, where %d must lack a third", counts, least)
+			}
+			if lacking := short - counts[2]; deleted-deletedBefore > int64(lacking) {
+				t.Errorf("%d copies made way for %d", deleted-deletedBefore, lacking)
+			}
+			b.run(10 * time.Minute)
+			if deletedSince, copiedSince := work(); deletedSince != deleted || copiedSince != copied {
+				t.Errorf("it goes on, with %d deletions and %d copies", deletedSince-deleted, copiedSince-copied)
+			}
+		})
+	}
 }
 
 func TestASmallerFifthKeeperStopsNoPuts(t *testing.T) {
@@ -182,13 +236,17 @@ func TestFarSmallerDisksStopNoPutsAmongThreeThatHaveRoom(t *testing.T) {
 	}
 }
 
-// loseTwoLargerDisks fills a fleet in which some labs have more room than a smallStore.
-func loseTwoLargerDisks(t *testing.T, labs, larger, room int) {
-	b := benchOf(labs, 3)
-	each(b.hosts[larger:], func(h *host) { h.env.Bodies = smallStore{h} })
-	each(b.hosts[:larger], func(h *host) { h.env.Bodies = sizedStore{h, int64(room)} })
+// filledFleet has some labs with more room than a smallStore. They come first.
+func filledFleet(c unequal) (*bench, []blob.Key) {
+	b := benchOf(c.labs, 3)
+	each(b.hosts[c.larger:], func(h *host) { h.env.Bodies = smallStore{h} })
+	each(b.hosts[:c.larger], func(h *host) { h.env.Bodies = sizedStore{h, int64(c.room)} })
 	b.run(time.Minute)
-	keys := b.offer(500)
+	return b, b.offer(500)
+}
+
+func loseTwoLargerDisks(t *testing.T, labs, larger, room int) {
+	b, keys := filledFleet(unequal{labs, larger, room})
 	left := (labs-larger)*100 + (larger-2)*room
 	if b.switchOff(2); 3*len(keys) > left {
 		t.Fatalf("there is no room for three copies of %d blobs", len(keys))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/disk"
 	"driftwood/internal/peer"
 )
 
@@ -110,7 +111,8 @@ func (s *Shelf) deletion(key blob.Key) (wait func() error) {
 // Space implements env.Bodies, as of the last MeasureSpace.
 func (s *Shelf) Space() (used, limit int64) {
 	_, used = s.Store.Usage()
-	return used, s.space.Load()
+	limit = s.space.Load()
+	return used, limit - limit%disk.Footprint(0) // the rest of a block holds no copy
 }
 
 // MeasureSpace asks the disk how much is free, which Space may not wait for. A disk that hangs is no fuller for it.

@@ -185,6 +185,8 @@ func TestAFullFleetThatCannotRepairIsQuiet(t *testing.T) {
 	s.Run(30 * time.Second)
 	blobs := s.stocked(3 * perStore)
 	each(s.Machines[3:5], destroy)
+	s.demand(FullCopies, s.Await(2*time.Minute, safe(blobs))) // fourth copies make way
+	destroy(s.Machines[5])                                    // and now there are too few of those
 	s.Run(2 * time.Minute)
 	if rate := s.busiestAtRest(); rate > upkeep.Limit || safe(blobs)() == nil {
 		t.Errorf("the busiest spends %d B/s; blobs at risk: %v", rate, safe(blobs)())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/placement"
 )
 
 // A Promise is something that a run can show to be broken.
@@ -83,10 +84,10 @@ func (w *World) judgeAck(p *Process, b *Blob, holders []ring.ID, began time.Dura
 // longestVouch is for how long a node may rely on another's word that it has a copy.
 const longestVouch = 15 * time.Second
 
-// judgeDeletion demands that four copies are left, or three of a node that drains. Those that a fault
+// judgeDeletion demands that four copies are left, or three of a node that drains or makes way. Those that a fault
 // has destroyed since they may have vouched count too.
 func (w *World) judgeDeletion(by *Process, b *Blob) {
-	const promised, promisedByDrain = 4, 3
+	const promised, least = 4, 3
 	if by.m.HasTakedown(b) { // to those who lack the order, that is a fault like any other
 		b.destroyed = append(b.destroyed, w.now)
 		return
@@ -101,9 +102,28 @@ func (w *World) judgeDeletion(by *Process, b *Blob) {
 			left++
 		}
 	}
-	if left < promisedByDrain || left < promised && !by.Storage.Role.Draining {
+	if left < least || left < promised && !by.Storage.Role.Draining && !w.mustMakeWay(by.m, b.Size) {
 		w.Break(SafeDeletion, "%v deleted %v and left %d copies", by.m, b, b.Sound)
 	}
+}
+
+// mustMakeWay reports whether a store, before its last deletion, lacked room for the blobs that it lacks and that are short of copies,
+// or that a holder may still think so.
+func (w *World) mustMakeWay(m *Machine, freed int64) bool {
+	const promised = 3
+	since := w.now - RepairTime
+	isInDoubt := func(holder *Machine) bool {
+		return !holder.Running() || holder.Process.wokeAt() > since || !holder.Process.Storage.Role.CopiesCount()
+	}
+	isCalm := len(w.cuts) == 0 && !w.foul() && w.foulAt <= since && !slices.ContainsFunc(w.healed, func(c *cut) bool { return c.healedAt > since })
+	room := m.storeLimit() - m.disk.used - freed
+	for _, b := range w.Blobs {
+		sure := len(slices.DeleteFunc(slices.Clone(b.holders), isInDoubt))
+		if len(b.holders) > 0 && !m.Stores(b) && (!isCalm || min(sure, b.Sound) < promised || b.changedAt > w.now-longestVouch) {
+			room -= placement.Footprint(b.Size)
+		}
+	}
+	return room < 0
 }
 
 // noteDestruction is told of each sound copy that a fault destroys. A blob may be lost only if faults have destroyed

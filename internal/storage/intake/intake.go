@@ -49,11 +49,14 @@ type Intake struct {
 	// and the records of blobs that were taken down.
 	Exposed               float64
 	Unrecorded, TakenDown int
+	// Yielding is for repair to set. It is the room that could be freed for blobs at risk.
+	Yielding func() int64
 
 	arriving map[blob.Key][]*arrival
 	putBy    map[blob.Key]ring.ID  // of the copies whose put has yet to end
 	loads    [traffic.Classes]load // what is under way
 	line     []*batch
+	claims   claims
 	ended    int64 // the progress of the arrivals that are over
 }
 
@@ -215,7 +218,7 @@ func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Reques
 		}
 		if waiting--; waiting == 0 {
 			m.Used, m.Limit = n.Bodies.Space()
-			m.Reserve = n.Reserve()
+			m.Reserve, m.Yielding = n.Reserve(), n.Yielding()
 			respond(now, m)
 			n.Calls.Wasted(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
 		}
@@ -294,7 +297,12 @@ func (n *Intake) Reserve() int64 {
 // refusal is Stored if there is none.
 func (n *Intake) refusal(r Request) Receipt {
 	used, limit := n.Bodies.Space()
-	if !r.Purpose().Class().AtRisk() { // those that are on their way could fill the room that it must leave
+	switch {
+	case r.Displaces:
+		limit += n.Yielding()
+	case r.Purpose().Class().AtRisk():
+		used += n.claims.waiting
+	default: // those that are on their way could fill the room that it must leave
 		for _, l := range n.loads {
 			used += l.bytes
 		}
@@ -374,7 +382,10 @@ func (n *Intake) finish(now peer.Time, key blob.Key, a *arrival, receipt Receipt
 
 // store hashes the copy that the node has, or else fetches one.
 func (n *Intake) store(now peer.Time, from peer.Identity, r Request, a *arrival) {
-	if !n.Inventory.Has(r.Key) {
+	if has := n.Inventory.Has(r.Key); !has && r.Displaces {
+		n.awaitRoom(now, from, r, a)
+		return
+	} else if !has {
 		n.pull(now, from, r, a)
 		return
 	}

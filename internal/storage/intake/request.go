@@ -16,7 +16,9 @@ type Request struct {
 	Reason placement.Reason
 	// IfRecordable has a keeper leave the body of a put where it is, if it doubts that the key can be recorded.
 	IfRecordable bool
-	Pass         fetch.Pass // the sender's, if it has no durable copy
+	// Displaces has a full keeper give up other copies for this one. It is only for a keeper whose Outcome has said that some would yield.
+	Displaces bool
+	Pass      fetch.Pass // the sender's, if it has no durable copy
 	// Ticket, if there is one, admits the keeper to the sender's copy without asking.
 	Ticket []byte
 	// Body, which a tiny put may have in place of a ticket, is the copy itself.
@@ -38,7 +40,7 @@ func (m Request) Purpose() env.Purpose {
 	return env.ForSpareCopy
 }
 
-const ifRecordableBit, enclosedBit = 1 << 6, 1 << 7
+const displacesBit, ifRecordableBit, enclosedBit = 1 << 5, 1 << 6, 1 << 7
 
 func (m Request) Write(w *wire.Writer) {
 	w.Raw(m.Key[:])
@@ -46,6 +48,9 @@ func (m Request) Write(w *wire.Writer) {
 	reason := uint8(m.Reason)
 	if m.IfRecordable {
 		reason |= ifRecordableBit
+	}
+	if m.Displaces {
+		reason |= displacesBit
 	}
 	access := m.Ticket
 	if len(m.Body) > 0 {
@@ -62,12 +67,13 @@ func (m *Request) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
 	m.Size = fetch.ReadSize(r)
 	reason := r.U8()
-	m.Reason, m.IfRecordable = placement.Reason(reason&^(ifRecordableBit|enclosedBit)), reason&ifRecordableBit != 0
+	m.Reason, m.IfRecordable = placement.Reason(reason&^(displacesBit|ifRecordableBit|enclosedBit)), reason&ifRecordableBit != 0
+	m.Displaces = reason&displacesBit != 0
 	m.Pass, m.Ticket = fetch.Pass(r.Uvarint()), r.Bytes()
 	if reason&enclosedBit != 0 {
 		m.Ticket, m.Body = nil, m.Ticket
 	}
-	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
+	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put || m.Displaces && !m.Purpose().Class().AtRisk() {
 		r.Fail()
 	}
 	for range m.Holders {
@@ -103,7 +109,8 @@ func (m *Requests) Read(r *wire.Reader) {
 type Outcome struct {
 	Stored      keyset.Bits
 	Used, Limit int64
-	Reserve     int64 // of that limit. It is an optional last field
+	Reserve     int64 // of that limit. It is an optional field, like the next
+	Yielding    int64 // of what is used, would make way for blobs at risk
 }
 
 // Waste is the part of a batch's bytes that delivered nothing.
@@ -120,7 +127,9 @@ func (m Outcome) Write(w *wire.Writer) {
 	m.Stored.Write(w)
 	w.Uvarint(uint64(m.Used))
 	w.Uvarint(uint64(m.Limit))
-	w.Uvarint(uint64(m.Reserve))
+	if w.Uvarint(uint64(m.Reserve)); m.Yielding > 0 {
+		w.Uvarint(uint64(m.Yielding))
+	}
 }
 
 func (m *Outcome) Read(r *wire.Reader) {
@@ -129,6 +138,9 @@ func (m *Outcome) Read(r *wire.Reader) {
 	m.Used, m.Limit = int64(min(r.Uvarint(), most)), int64(min(r.Uvarint(), most))
 	if m.Reserve = 0; r.More() {
 		m.Reserve = int64(min(r.Uvarint(), most))
+	}
+	if m.Yielding = 0; r.More() {
+		m.Yielding = int64(min(r.Uvarint(), most))
 	}
 }
 

@@ -126,6 +126,16 @@ func NeedOf(copies []Copy, choice Choice) Need {
 	return Need{}
 }
 
+// PlacedAsWell reports whether some copies are on enough campuses, and on enough machines that stay on, for one more to add nothing but itself.
+func PlacedAsWell(others []Copy, one Copy) bool {
+	campuses, stayOn := make(campusCount, 0, Campuses), 0
+	for _, c := range others {
+		campuses.add(c.Campus)
+		stayOn += count(StaysOn(c.Role))
+	}
+	return (len(campuses) >= Campuses || slices.Contains(campuses, one.Campus)) && (stayOn >= stayOnCopies || !StaysOn(one.Role))
+}
+
 // SafeUnlessLostAsleep reports whether a blob has enough copies if those that seem asleep are.
 func SafeUnlessLostAsleep(copies []Copy) bool {
 	present := 0

@@ -7,7 +7,7 @@ import (
 	"driftwood/internal/ring"
 )
 
-// No fourth copy is ever deleted to make room for a third. So each store keeps a reserve for blobs with under three live copies.
+// To delete a fourth copy for a third one is slow, and a last resort. So each store keeps a reserve for blobs with under three live copies.
 //
 // A blob that two crashes leave with two copies needs one more, and each of its two surviving holders has kept that room free.
 // So the reserves add up to twice the need, whatever the sizes of the disks and the campuses, and whoever is closed for the night.
@@ -63,7 +63,7 @@ func Filling(used, limit int64) bool { return 3*used >= limit }
 // It is never under the fourth largest, which four keepers alone could fill: smaller ones that join them must not stop puts.
 // limits are those of the keepers that are Filling. It reports false if the others leave no bound.
 func Mendable(limits []int64, keepers int) (room int64, bounded bool) {
-	const crashes, spare = 2, 0.5 // the copies of each blob that they have beyond that, since no fourth one is deleted
+	const crashes, spare = 2, 0.5 // the copies of each blob that they have beyond that, so that no fourth one need be deleted
 	slices.Sort(limits)
 	fifth := keepers - crashes - SafeCopies
 	if fifth < 0 || fifth+1 >= len(limits) {

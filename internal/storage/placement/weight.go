@@ -40,6 +40,9 @@ func Weight(was uint8, used, limit int64) uint8 {
 // Block is the least room that a copy takes.
 const Block = 4 << 10
 
+// Footprint is the room that a copy takes: whole blocks.
+func Footprint(size int64) int64 { return max(1, (size+Block-1)/Block) * Block }
+
 // Fill is the share of a store that is in use. One with no room at all is full.
 func Fill(used, limit int64) float64 {
 	if limit <= 0 {

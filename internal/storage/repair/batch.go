@@ -139,8 +139,9 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	// A drain may take that room only for a blob that it would leave with under three copies.
 	forThird := a.need.Reason < placement.Urgent && b.Role.Draining && len(liveOthers(a.copies)) < placement.SafeCopies
 	refused := !b.Role.Draining && b.seemsRefused(key)
+	displaces := false
 	requestTo := func(k peer.Info) intake.Request {
-		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason}
+		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason, Displaces: displaces}
 		switch s := b.stores[k.ID]; {
 		case forThird && !s.hasRoom(k, r):
 			r.Reason = placement.Urgent
@@ -165,6 +166,15 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		if len(targets) == 0 {
 			targets = placement.Targets(key, a.need, counted, slices.DeleteFunc(slices.Clone(keepers), unfit), choices)
 		}
+	}
+	// Where all are known to be full, other copies make way for a blob that is certainly short. One that is only being moved is not.
+	isShort := a.need.Reason >= placement.Urgent && !refused && !placement.SafeUnlessLostAsleep(a.copies)
+	if len(targets) == 0 && isShort && !slices.ContainsFunc(view, func(k peer.Info) bool { return b.stores[k.ID].isUnheard() }) {
+		displaces = true
+		cannotYield := func(k peer.Info) bool {
+			return b.stores[k.ID] == nil || !b.stores[k.ID].hasRoom(k, requestTo(k)) || unfit(k)
+		}
+		targets = placement.Targets(key, a.need, counted, slices.DeleteFunc(slices.Clone(view), cannotYield), choices)
 	}
 	if len(targets) == 0 {
 		if b.relocate(key); b.Role.Draining {

@@ -2,7 +2,7 @@
 // that have them: one holder of each blob acts, the riskiest blobs first, and waits for no index and no ceiling.
 //
 // A sweep compares what is with what should be, so no lost message or odd order of events can leave work undone.
-// What it finds is done in batches (batch.go), copies are given up in shed.go and surplus.go, and records.go keeps the keys' records true.
+// What it finds is done in batches (batch.go), copies are given up in shed.go, surplus.go and yield.go, and records.go keeps the keys' records true.
 package repair
 
 import (
@@ -55,18 +55,19 @@ type Repairer struct {
 	stats  Stats
 	choice placement.Choice // among the keepers in view
 
-	queues  [priorities]keyset.Table[keyset.None]
-	next    [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
-	emptyAt [priorities]peer.Time // when each last was
-	savedAt peer.Time             // when a blob that waited in backingUp last got its copy from another holder
-	working map[blob.Key]*claim
-	late    map[blob.Key]int // its copies that are not waited for any longer. They keep their claims
-	lanes   [traffic.Classes]lane
-	frail   keyset.Table[keyset.None] // the blobs whose records wait to be replaced
-	waking  bool
-	stores  stores
-	returns returns
-	freeing int64 // the room of the deletions that are under way
+	queues   [priorities]keyset.Table[keyset.None]
+	next     [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
+	emptyAt  [priorities]peer.Time // when each last was
+	savedAt  peer.Time             // when a blob that waited in backingUp last got its copy from another holder
+	working  map[blob.Key]*claim
+	late     map[blob.Key]int // its copies that are not waited for any longer. They keep their claims
+	lanes    [traffic.Classes]lane
+	frail    keyset.Table[keyset.None] // the blobs whose records wait to be replaced
+	waking   bool
+	stores   stores
+	returns  returns
+	yielding yielding
+	freeing  int64 // the room of the deletions that are under way
 
 	startAt   peer.Time
 	changedAt peer.Time // the last change among the partners that it has taken up
@@ -139,6 +140,7 @@ type sweep struct {
 	atRisk, short int
 	unrecorded    int
 	exposure      placement.Exposure
+	candidates    candidates
 }
 
 const (
@@ -159,6 +161,7 @@ func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 func New(parts Parts) *Repairer {
 	r := &Repairer{Parts: parts, working: map[blob.Key]*claim{}, late: map[blob.Key]int{}, stores: stores{}}
 	r.Log.Attach(&r.scrubber)
+	r.Intake.Yielding = r.roomThatYields
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
 }
@@ -233,6 +236,7 @@ func (r *Repairer) Beat(now peer.Time) {
 		r.stores.forgetIdle(now)
 		r.advanceSweep(now)
 	}
+	r.makeWay(now)
 	r.work(now)
 	r.mendRecords()
 	r.scrub(now)
@@ -241,13 +245,20 @@ func (r *Repairer) Beat(now peer.Time) {
 func (r *Repairer) advanceSweep(now peer.Time) {
 	s := r.sweep
 	keys := r.Inventory.Keys(s.next, sweepStep)
+	var takers []peer.Info
+	needsCandidates := s.candidates.keys[fourthCopy].Len() < maxCandidates && r.isTight()
+	if needsCandidates {
+		takers = r.mayHaveRoom()
+	}
 	for _, key := range keys {
 		if s.mistrusts && r.Role.Ranges().At(partition.Of(key)) == nil {
 			r.Index.Mistrust(key)
 		}
 		r.heed(now, key)
 		a := r.assess(key)
-		s.exposure.Add(a.copies, r.roomOf(key))
+		if s.exposure.Add(a.copies, r.roomOf(key)); needsCandidates {
+			s.candidates.add(key, r.sacrificeOf(key, a.copies, takers), r.roomOf(key))
+		}
 		if _, recorded := r.Index.Get(key); !recorded {
 			s.unrecorded++
 		}
@@ -271,6 +282,7 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 	}
 	if len(keys) < sweepStep || s.next == (blob.Key{}) {
 		r.sweep, r.stats.AtRisk, r.stats.Short = nil, s.atRisk, s.short
+		r.yielding.candidates = s.candidates
 		r.Intake.Exposed, r.Intake.Unrecorded, r.Intake.TakenDown = s.exposure.Share(), s.unrecorded, 0
 		for key := range r.Inventory.Bans() {
 			if _, recorded := r.Index.Get(key); recorded {
@@ -347,7 +359,7 @@ func (r *Repairer) work(now peer.Time) {
 		}
 		queue := &r.queues[p]
 		for ; queue.Len() > 0 && r.hasTurn(now, p.class()) && looks > 0; looks-- {
-			key := append(queue.Keys(r.next[p], ring.Whole.Last, 1), queue.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
+			key := nextIn(queue, r.next[p])
 			r.next[p] = key
 			queue.Remove(key)
 			r.heed(now, key)
@@ -366,6 +378,11 @@ func (r *Repairer) work(now peer.Time) {
 		r.wake(now)
 	}
 	(&batch{Repairer: r, keys: keys}).decide(now)
+}
+
+// nextIn is the first key from some place on, round and round. The table must have one.
+func nextIn[V keyset.Value](t *keyset.Table[V], from blob.Key) blob.Key {
+	return append(t.Keys(from, ring.Whole.Last, 1), t.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
 }
 
 // backUpAt is when this node stops leaving blobs at risk to their primaries. Those may not have heard of a death, or may count

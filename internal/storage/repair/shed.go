@@ -36,7 +36,7 @@ func (r *Repairer) needWithout(key blob.Key, others []placement.Copy) placement.
 	return placement.NeedOf(others, r.choice.After(r.Overlay.Self(), placement.Fill(used, limit)))
 }
 
-func (r *Repairer) roomOf(key blob.Key) int64 { return max(r.Bodies.Size(key), placement.Block) }
+func (r *Repairer) roomOf(key blob.Key) int64 { return placement.Footprint(r.Bodies.Size(key)) }
 
 // wouldShed says why this node wants to be rid of its copy, if it does.
 func (r *Repairer) wouldShed(key blob.Key, copies []placement.Copy) placement.Reason {
@@ -112,7 +112,8 @@ type vouchRequest struct {
 	again bool  // the callee has just vouched for them, and need not hash them
 	trims bool  // the call is upkeep
 	level uint8 // of the caller's store, or zero if no other holder can delete in its place
-	// holders is an optional last field. Unless the caller drains, it has for each copy the others that the caller knows of.
+	// holders is an optional last field. Unless the caller drains, it has for each copy the others that the caller knows of,
+	// or just the live ones, if the copy makes way.
 	holders [][]ring.ID
 }
 
@@ -148,7 +149,7 @@ func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*dele
 	}
 	for _, d := range deletions {
 		if m.keys = append(m.keys, d.key); !r.Role.Draining && !m.again {
-			m.holders = append(m.holders, slices.Clone(r.Inventory.Others(d.key)))
+			m.holders = append(m.holders, r.holdersFor(d))
 		}
 	}
 	rpc.Call(r.Calls, now, holder.Contact, rpc.Vouch, m, func(now peer.Time, staying keyset.Bits, _ rpc.Reply) {
@@ -165,6 +166,16 @@ func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*dele
 			}
 		}
 	})
+}
+
+func (r *Repairer) holdersFor(d *deletion) (ids []ring.ID) {
+	if d.enough >= placement.Copies {
+		return slices.Clone(r.Inventory.Others(d.key))
+	}
+	for _, c := range liveOthers(r.assess(d.key).copies) {
+		ids = append(ids, c.ID)
+	}
+	return ids
 }
 
 func (b *batch) conclude(now peer.Time, d *deletion) {

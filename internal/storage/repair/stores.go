@@ -22,6 +22,7 @@ type store struct {
 	known                bool      // it has been asked
 	heardAt              peer.Time // when it last stored something
 	used, limit, reserve int64     // as it said
+	yielding             int64     // likewise
 	weight               uint8     // that it gossiped then
 	// load is the part of the window that is on its way to it, and promised the bytes of that which it should take.
 	load, promised int64
@@ -40,6 +41,9 @@ const longestTryGap, tryGapPerStore = budget.Refresh / 2, time.Second
 func (s *store) hasRoom(k peer.Info, r intake.Request) bool {
 	if s == nil || !s.known {
 		return k.Weight > 0 && r.Reason != placement.MakeRoom
+	}
+	if r.Displaces {
+		return s.yielding > 0 && s.used+s.promised+r.Size <= s.limit+s.yielding
 	}
 	return placement.Takes(r.Reason, r.Size, s.used+s.promised, s.limit, s.reserve)
 }
@@ -63,6 +67,9 @@ func (all stores) tightestLast(targets []peer.Info, size int64) {
 	}
 	slices.SortStableFunc(targets, func(a, b peer.Info) int { return cmp.Compare(tightness(a), tightness(b)) })
 }
+
+// isUnheard reports whether it has been asked, and has yet to say what room it has.
+func (s *store) isUnheard() bool { return s != nil && !s.known }
 
 // delay is how long one more copy seems likely to wait there.
 func (s *store) delay(now peer.Time) time.Duration {
@@ -125,9 +132,13 @@ func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m 
 		stored, fits = stored || m.Stored.Has(i), fits || placement.Takes(r.Reason, r.Size, m.Used, m.Limit, m.Reserve)
 		opened = opened || !s.hasRoom(k, r) && (m.Stored.Has(i) || m.Limit-m.Used > max(0, s.limit-s.used) && s.limit > 0)
 	}
-	s.known, s.used, s.limit, s.reserve, s.weight = true, m.Used, m.Limit, m.Reserve, k.Weight
+	if !stored && slices.ContainsFunc(requests, func(r intake.Request) bool { return r.Displaces }) {
+		m.Yielding = 0 // its word is taken again at its next trial
+	}
+	opened = opened || !stored && requests[0].Purpose().Class().AtRisk() && m.Yielding > s.yielding
+	s.known, s.used, s.limit, s.reserve, s.yielding, s.weight = true, m.Used, m.Limit, m.Reserve, m.Yielding, k.Weight
 	if fits && !stored { // it fails, or is no keeper: as good as full
-		s.limit = -1
+		s.limit, s.yielding = -1, 0
 	}
 	if stored {
 		s.gap, s.heardAt = budget.Beat, now

@@ -79,7 +79,7 @@ func (b *batch) trim(now peer.Time, key blob.Key, others []placement.Copy) {
 	b.trimAt += time.Duration(bytes) * time.Second / trimRate
 }
 
-// agreesOnSurplus reports whether this node reaches four of the holders that another would leave a blob to. Behind a cut it does not,
+// agreesOnSurplus reports whether this node reaches four of the holders that another would leave a blob to, or all of fewer. Behind a cut it does not,
 // and would only have the copy made again. It meets those that it did not know of, for the same reason.
 func (r *Repairer) agreesOnSurplus(now peer.Time, from ring.ID, key blob.Key, holders []ring.ID) bool {
 	inReach := 0
@@ -89,5 +89,5 @@ func (r *Repairer) agreesOnSurplus(now peer.Time, from ring.ID, key blob.Key, ho
 			inReach++
 		}
 	}
-	return inReach >= placement.Copies
+	return inReach >= min(len(holders), placement.Copies)
 }
