@@ -204,7 +204,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 			clones[:min(len(clones), 3)], len(clones))
 	}
 	if n.core.Storage.Role.Narrow() {
-		add("mtu", "this machine's link drops large packets, so it can send no blob, and its copies do not count: give the link an MTU of 1,280 or more")
+		add("mtu", "this machine's link or its campus's uplink drops large packets, so other campuses can fetch no blob from it, and its copies do not count: give both an MTU of 1,280 or more")
+	} else if n.core.Storage.Role.UplinkIsNarrow() {
+		add("mtu", "this campus's uplink drops large packets, so no blob can enter or leave the campus: give the uplink an MTU of 1,280 or more")
 	}
 	if n.config.AlwaysOn && n.core.Overlay.Guest() && !n.core.Overlay.SetAside() {
 		add("unreachable", "others cannot dial this always-on node, so it keeps no copies: open its port in the firewall, or set --advertise")

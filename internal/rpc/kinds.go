@@ -57,6 +57,7 @@ const (
 	Stock                 // as a lab machine of our campus: have you this body, or notes under its label?
 	CallUp                // have the members on this arc bring their old records to the keepers
 	Bring                 // pull my records of this span, which I once kept
+	Witness               // do your full datagrams reach a third campus?
 
 	kinds
 )
@@ -179,5 +180,6 @@ var rules = [kinds]rule{
 	Attend:    {mayAsk: keeper, mayAnswer: anybody, patient: true},
 	CallUp:    {mayAsk: keeper, mayAnswer: anybody, class: Maintenance, work: sweeping, lenient: true},
 	Bring:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: long, lenient: true},
+	Witness:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: sweeping, lenient: true},
 	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Maintenance, work: brief, lenient: true},
 }

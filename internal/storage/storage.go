@@ -129,6 +129,7 @@ func New(c Config) *Node {
 		Blobs: n.Blobs, Intake: n.intake, Repair: n.repair,
 	})
 	rpc.Handle(e.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
+	rpc.Handle(e.Calls, rpc.Witness, n.Role.ServeWitness)
 	process := max(1, c.Rand.Uint32())
 	e.Calls.Process = func() uint32 {
 		if n.Index.Empty() && n.Inventory.Len() == 0 {

@@ -10,7 +10,7 @@
 After four such in a row, the last on its own campus, it acts like a node whose disk cannot be read: it rests, its copies do not count, and it has the problem `mtu`. One full datagram that is answered ends that.
 
 The holder judges itself, because for each partner to judge it would cost sixty times the upkeep. The verdict only takes copies out of the count, so it can make nobody delete one.
-A narrow path between two campuses is left alone: it is a split, and both sides would otherwise resign.
+A narrow path between two campuses was left alone, since both sides would otherwise resign: [that was mended later](a-narrow-uplink-was-never-judged.md).
 
 **Cost.** About 1.4 KB in five minutes for each holder, sent or received twice over, and no new message. The copies count for up to five minutes more, or about a minute after another holder's death. With only two keepers in view neither can tell whose link it is.
 

@@ -1,4 +1,4 @@
-# A smaller fifth keeper stopped all puts (fixed; third copies beside four larger disks are open)
+# A smaller fifth keeper stopped all puts
 
 **Found by** an independent test of [the bound for larger disks](three-larger-disks-took-too-much.md), on real processes. That bound caused it.
 
@@ -10,5 +10,6 @@
 
 **What that gives back.** Beside four larger disks, two crashes among them can again leave blobs at two copies, as in a network of those four alone. The two demands conflict for such a fleet: one of them has to give.
 The contract lets a put be refused only for want of three machines with room, and promises a third copy only where there is room. So the puts go on.
+Half of that conflict was a bug, since no fourth copy ever [made way](../decisions/making-way.md). Now just those blobs stay short for which there is no room.
 
-**Tests.** `TestASmallerFifthKeeperStopsNoPuts` fails without the fix. The three fleets with four larger disks have moved, unchanged, from `TestPutsStopWhereTheSmallerDisksCouldMendNoMore` to the marked `TestThirdCopiesHaveRoomBesideFourLargerDisks`.
+**Tests.** `TestASmallerFifthKeeperStopsNoPuts` fails without the fix. The three fleets with four larger disks have moved, unchanged, from `TestPutsStopWhereTheSmallerDisksCouldMendNoMore` to `TestTheFewestBlobsStayShortThatTheRoomAllows`. While they demanded room that does not exist, that test was marked.

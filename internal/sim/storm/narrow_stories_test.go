@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -78,4 +79,68 @@ func TestALargeCampusOfNarrowLinksRetiresNoLabElsewhere(t *testing.T) {
 			}
 		}
 	})
+}
+
+func narrowUplinks(machines []*whole.Machine, mtu int64) {
+	each(machines, func(m *whole.Machine) { m.UplinkMTU = mtu })
+}
+
+// The first campus's labs reach each other, and their heartbeats reach everybody.
+func TestCopiesBehindAnUplinkThatDropsLargePacketsAreReplaced(t *testing.T) {
+	for _, sizes := range [][]int{{2, 3, 3}, {2, 2, 2}, {3, 2, 2, 2}, {2, 5}} {
+		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
+			campuses(t, sizes, func(t *testing.T, s *storm) {
+				blobs := s.stocked(60)
+				behind, rest := split(s.Machines, 1)
+				narrowUplinks(behind, 1000)
+				s.Run(7 * time.Minute)
+				destroy(rest[0])
+				for range 5 * 6 {
+					if s.Run(10 * time.Second); !slices.Equal(s.Select(isNarrow), behind) {
+						t.Fatalf("%v are behind it, and those that say so are %v", behind, s.Select(isNarrow))
+					}
+				}
+				for _, b := range blobs {
+					if others := slices.DeleteFunc(slices.Clone(rest[1:]), func(m *whole.Machine) bool { return !m.Stores(b) }); len(others) < 3 {
+						t.Fatalf("%v can be fetched from only %v", b, others)
+					}
+				}
+				s.mustPut(rest[1:], 20)
+				narrowUplinks(behind, 0)
+				if s.Run(3 * time.Minute); slices.ContainsFunc(behind, isNarrow) {
+					t.Errorf("the uplink is mended, and %v still rest", s.Select(isNarrow))
+				}
+			})
+		})
+	}
+}
+
+func TestNoCampusRetiresUnlessTheOthersCanGoOnWithoutIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		sizes    []int
+		narrow   int
+		isBlamed bool
+	}{
+		"every uplink is narrow":  {[]int{3, 3, 3}, 3, false},
+		"two equal campuses":      {[]int{3, 3}, 1, false},
+		"it has most of the labs": {[]int{6, 1, 1}, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			campuses(t, c.sizes, func(t *testing.T, s *storm) {
+				s.stocked(60)
+				behind, _ := split(s.Machines, c.narrow)
+				narrowUplinks(behind, 1000)
+				for range 12 * 6 {
+					if s.Run(10 * time.Second); slices.ContainsFunc(s.Machines, isNarrow) {
+						t.Fatalf("%v retire", s.Select(isNarrow))
+					}
+				}
+				for _, m := range s.Machines {
+					if says := m.Process.Storage.Role.UplinkIsNarrow(); says != (c.isBlamed && slices.Contains(behind, m)) {
+						t.Errorf("%v blames its uplink: %v", m, says)
+					}
+				}
+			})
+		})
+	}
 }

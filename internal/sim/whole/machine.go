@@ -40,6 +40,7 @@ type Machine struct {
 	Destroyed bool
 	Lag       time.Duration // that its link adds, each way
 	MTU       int64         // if set, its link drops larger packets, and so all bodies
+	UplinkMTU int64         // the same, on the way to and from other campuses
 
 	// Hours are those that its operator has set. Nothing switches it off by them.
 	Hours timetable.Timetable

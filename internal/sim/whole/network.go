@@ -167,6 +167,9 @@ func (m *Machine) lacks(family netip.AddrPort) bool {
 }
 
 func fits(size int64, a, b *Machine) bool {
+	if a.Campus != b.Campus && size > min(cmp.Or(a.UplinkMTU, size), cmp.Or(b.UplinkMTU, size)) {
+		return false
+	}
 	return size <= min(cmp.Or(a.MTU, size), cmp.Or(b.MTU, size))
 }
 
