@@ -15,7 +15,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
-	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -187,17 +186,6 @@ func (m members) coveredWhileDown() (s serviceNode, file, disk string) {
 	m.must(os.Chown(disk, listeningUser, listeningUser))
 	m.mount(disk, filepath.Join(s.home, "data"))
 	return s, file, disk
-}
-
-func TestANodeWithoutTheRightToMountServesCoveredCopiesUnaided(t *testing.T) {
-	m := members{T: t}
-	m.mount(t.TempDir(), t.TempDir())
-	known.Issue(t, "stays beneath the mount")
-	s, file, _ := m.coveredWhileDown()
-	s.start(t, "127.0.0.1:0")
-	if _, err := os.Stat(file); err != nil {
-		t.Error("the copy stays beneath the mount")
-	}
 }
 
 func TestANodeThatIsShownTheParentOfItsFolderFetchesCoveredCopiesUnaided(t *testing.T) {

@@ -158,7 +158,7 @@
 - [A staggered power-off cost a list its full margin (open for quick waves)](a-staggered-power-off.md)
 - [Through a stale node, `fetch` and rclone deleted a newer edition's files](a-stale-node-deleted-newer-files.md)
 - [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
-- [A node that ended just after a late mount left copies beneath it (open without root)](a-stop-left-copies-beneath-a-mount.md)
+- [A node that ended just after a late mount left copies beneath it](a-stop-left-copies-beneath-a-mount.md)
 - [A fresh disk at `store/` was called foreign, and a link there got an obscure error](a-store-on-another-disk-was-refused.md)
 - [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
 - [A storm counted the room of laptops that are no keepers](a-storm-counted-the-room-of-laptops.md)

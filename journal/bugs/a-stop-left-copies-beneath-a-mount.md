@@ -1,4 +1,4 @@
-# A node that ended just after a late mount left copies beneath it (open without root)
+# A node that ended just after a late mount left copies beneath it
 
 **How it showed.** An independent test of the fix for [late mounts](a-disk-that-was-mounted-late.md) mounted four labs' disks, and restarted the nodes while they copied. Up to 267 of 400 acknowledged blobs got 503, and nothing said where they were.
 
@@ -36,3 +36,5 @@ It shows nothing of a disk that a second one covers, or of a `data` folder elsew
 A process reaches a file by a path, by a descriptor, or by a handle. Every path through the mount point leads to the new disk, and descriptors ended with the last process. A handle takes `CAP_DAC_READ_SEARCH`.
 A new path takes a mount, and in a user namespace the kernel refuses any that would uncover what its inherited mounts hide. That is a guard, which `mount_namespaces(7)` documents.
 So the node needs a right, a view that somebody with that right has made, or a second name for each copy outside its data folder. The last would keep copies, taken-down ones too, after an operator has deleted that folder, and it fails where the folder is its disk's root.
+
+So this is [a limit](../../docs/promises.md#what-cannot-be-promised), and the marked test that demanded the copies unaided has gone. The one that follows the advice stays.
