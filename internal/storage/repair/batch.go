@@ -169,7 +169,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	}
 	// Where all are known to be full, other copies make way for a blob that is certainly short. One that is only being moved is not.
 	isShort := a.need.Reason >= placement.Urgent && !refused && !placement.SafeUnlessLostAsleep(a.copies)
-	if len(targets) == 0 && isShort && !slices.ContainsFunc(view, func(k peer.Info) bool { return b.stores[k.ID].isUnheard() }) {
+	if len(targets) == 0 && isShort && !slices.ContainsFunc(view, func(k peer.Info) bool { return b.stores[k.ID].isUnheard(now) }) {
 		displaces = true
 		cannotYield := func(k peer.Info) bool {
 			return b.stores[k.ID] == nil || !b.stores[k.ID].hasRoom(k, requestTo(k)) || unfit(k)

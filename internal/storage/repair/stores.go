@@ -68,8 +68,10 @@ func (all stores) tightestLast(targets []peer.Info, size int64) {
 	slices.SortStableFunc(targets, func(a, b peer.Info) int { return cmp.Compare(tightness(a), tightness(b)) })
 }
 
-// isUnheard reports whether it has been asked, and has yet to say what room it has.
-func (s *store) isUnheard() bool { return s != nil && !s.known }
+// isUnheard reports whether it has just been asked, and has yet to say what room it has.
+func (s *store) isUnheard(now peer.Time) bool {
+	return s != nil && !s.known && now-s.awaitedFrom < budget.Settle
+}
 
 // delay is how long one more copy seems likely to wait there.
 func (s *store) delay(now peer.Time) time.Duration {
