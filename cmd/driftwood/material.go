@@ -27,6 +27,9 @@ func (c publishCommand) prepare(ctx context.Context) (material, error) {
 		return material{}, nil
 	}
 	plan, err := publish.NewPlan(ctx, c.Path, publish.Selection(c.Hidden))
+	if err == nil && c.Name != "" {
+		err = plan.KeepName()
+	}
 	if err != nil {
 		return material{}, err
 	}
@@ -35,7 +38,7 @@ func (c publishCommand) prepare(ctx context.Context) (material, error) {
 
 // cameToNothing reports whether it was a folder with no file beneath it, or a file with no bytes. A pipe shows that only once it is read.
 func (m material) cameToNothing(root manifest.Entry) bool {
-	if root.IsFolder() {
+	if m.plan != nil && m.plan.IsFolder() {
 		return m.plan.Files == 0
 	}
 	return root.Size == 0

@@ -17,7 +17,7 @@ import (
 
 type publishCommand struct {
 	Path string `arg:"" type:"path" help:"The file or folder to publish, or - for standard input."`
-	Name string `type:"filled" placeholder:"COURSE" help:"Make it the newest edition of this course."`
+	Name string `type:"filled" placeholder:"COURSE" help:"Make it the newest edition of this course. A single file then keeps its name, in a folder."`
 	// Hidden publishes a folder whole; there is no gain to measure. It is off because .env and .git hold secrets, and a key opens for ever.
 	// Turn it on after a look at --dry-run (journal/decisions/publish-leaves-out.md).
 	Hidden bool `help:"Publish hidden files and folders too, such as .env and .git."`

@@ -71,3 +71,12 @@ func TestWithoutHOMETheDefaultFoldersDoNotFollowTheCurrentOne(t *testing.T) {
 		t.Errorf("%v: no default is in %s: %s", err, account.HomeDir, said)
 	}
 }
+
+func TestASingleFileKeepsItsNameInACourse(t *testing.T) {
+	t.Parallel()
+	f, tree := newFaculty(t, 3), coursetest.Tree{"week-1.pptx": coursetest.Random(1, 5<<20)}
+	slides := filepath.Join(tree.Write(t), "week-1.pptx")
+	f.expect(0, "", "publish", slides, "--name", "algebra", "--api", f.lecturer.API)
+	f.expect(0, "week-1.pptx", "ls", "algebra", "--api", f.labs[0].API)
+	f.fetch(f.labs[0], tree, "")
+}

@@ -30,6 +30,8 @@ type Plan struct {
 
 	root      item
 	selection Selection
+	rootName  string // of a regular file that is planned by itself
+	inFolder  bool
 	read      []version // of its regular files, in order, as Publish found them
 }
 
@@ -85,6 +87,9 @@ func NewPlan(ctx context.Context, path string, selection Selection) (*Plan, erro
 	}
 	if !info.IsDir() {
 		plan.Files, plan.Size = 1, info.Size()
+		if info.Mode().IsRegular() {
+			plan.rootName = info.Name()
+		}
 		return plan, nil
 	}
 	dir, err := os.OpenRoot(path)
@@ -94,6 +99,19 @@ func NewPlan(ctx context.Context, path string, selection Selection) (*Plan, erro
 	defer dir.Close()
 	return fill(ctx, plan, diskFolder{dir}, above)
 }
+
+// KeepName has a file that is planned by itself published in a folder, since only a folder holds names. A pipe has none to keep.
+func (p *Plan) KeepName() error {
+	if p.inFolder = p.rootName != ""; !p.inFolder {
+		return nil
+	}
+	check := planner{Plan: p}
+	check.checkName(p.root, map[string]string{})
+	return errors.Join(check.badNames...)
+}
+
+// IsFolder reports whether the planned path is a folder's.
+func (p *Plan) IsFolder() bool { return p.root.isFolder }
 
 func fill(ctx context.Context, plan *Plan, root listable, above rules) (_ *Plan, err error) {
 	p := planner{Plan: plan, ctx: ctx, rules: slices.Clone(above)}

@@ -83,10 +83,15 @@ func Stream(ctx context.Context, store course.Store, name string, r io.Reader, o
 		if err != nil {
 			return manifest.Entry{}, err
 		}
-		file.Name = name
-		root, _, err := p.folder(manifest.Folder{file}, 0)
-		return root, err
+		return p.folderOf(file, name)
 	})
+}
+
+// folderOf adds a folder that holds one file.
+func (p *publication) folderOf(file manifest.Entry, name string) (manifest.Entry, error) {
+	file.Name = name
+	root, _, err := p.folder(manifest.Folder{file}, 0)
+	return root, err
 }
 
 func run(ctx context.Context, store course.Store, options Options, build func(*publication) (manifest.Entry, error)) (Result, error) {

@@ -64,7 +64,11 @@ func (t *treeReader) rootFile() (manifest.Entry, error) {
 	if !info.Mode().IsRegular() { // a pipe can be read only once
 		return t.file(f, true)
 	}
-	return t.readFile(f, info, true)
+	file, err := t.readFile(f, info, !t.plan.inFolder)
+	if err != nil || !t.plan.inFolder {
+		return file, err
+	}
+	return t.folderOf(file, t.plan.rootName)
 }
 
 func (t *treeReader) rootFolder() (manifest.Entry, error) {
