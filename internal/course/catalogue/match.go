@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -43,7 +44,16 @@ func bestFirst(a, b hit) int {
 
 // match returns the hits of a query, the best first. With no words it has every card, the newest first.
 func match(drawers map[ring.ID]*piece, query string, now time.Time) []hit {
-	m := matcher{drawers, termsOf(query), strings.ToLower(query), now.Add(clockSlack).Unix()}
+	terms := termsOf(query)
+	hits := matchTerms(drawers, query, terms, now)
+	if looser := looseTermsOf(query); len(hits) == 0 && len(looser) > 0 && !reflect.DeepEqual(looser, terms) {
+		return matchTerms(drawers, query, looser, now)
+	}
+	return hits
+}
+
+func matchTerms(drawers map[ring.ID]*piece, query string, terms []term, now time.Time) []hit {
+	m := matcher{drawers, terms, strings.ToLower(query), now.Add(clockSlack).Unix()}
 	if len(m.terms) == 0 && query != "" {
 		return nil
 	}

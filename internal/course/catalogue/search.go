@@ -166,12 +166,7 @@ func (c *Catalogue) matchInTurn(ctx context.Context, drawers map[ring.ID]*piece,
 		return nil, err
 	}
 	defer c.matching.Release(1)
-	now := c.names.Node.NetworkTime()
-	hits := match(drawers, text, now)
-	if fewer := withoutShortWords(text); len(hits) == 0 && fewer != "" && fewer != text {
-		hits = match(drawers, fewer, now)
-	}
-	return hits, nil
+	return match(drawers, text, c.names.Node.NetworkTime()), nil
 }
 
 // cardOf returns the owner's card, with its second publisher's edition if that is newer.

@@ -33,6 +33,7 @@ func TestASearchForgivesHowPeopleType(t *testing.T) {
 		}
 		for _, text := range []string{
 			"Tides-101", "tides101", " 101 tides ", "soren muller", "MU\u0308LLER", "oceanogrphay", "oceonogr", "curents", "the currents", tides,
+			"a course about currents", "tides-110", "tides 011",
 			"http://127.0.0.1:7470/#/course/tides-101/week%201", "https://courses.example.edu/files/tides-101/a.mp4?download",
 			"courses.example.edu/#/course/tides-101%40" + tides[len("tides-101@"):], "localhost:7470/dav/tides-101/",
 			"https://courses.example.edu/#/course/Tides-101.", "(https://courses.example.edu/files/tides-101/)",
@@ -42,7 +43,7 @@ func TestASearchForgivesHowPeopleType(t *testing.T) {
 		}
 		w.expect(student, "maschinen", "thermo")
 		w.expect(student, "代数", "la")
-		for _, text := range []string{"tides-103", "geology", "?!", "https://example.edu/#/course/nothing"} {
+		for _, text := range []string{"tides-103", "geology", "geology of tides", "about", "?!", "https://example.edu/#/course/nothing"} {
 			w.expect(student, text)
 		}
 	})

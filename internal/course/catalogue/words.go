@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"math/bits"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -144,7 +145,8 @@ const (
 type term struct {
 	word []byte
 	shape
-	typos int // how many are forgiven
+	typos   int  // how many are forgiven
+	maySwap bool // it is a number, in which two neighbouring digits may have changed places
 }
 
 func termsOf(query string) (terms []term) {
@@ -167,6 +169,8 @@ func (t *term) likeness(word []byte, s shape) uint8 {
 		return sameWord
 	case bytes.HasPrefix(word, t.word):
 		return beginsWith
+	case t.maySwap && isSwapOf(word, t.word):
+		return farther
 	case t.typos == 0:
 		return 0
 	}
@@ -198,13 +202,25 @@ func (t *term) nearlyBegins(word []byte) bool {
 	return t.typosIn(start, shapeOf(start)) <= 1
 }
 
-// withoutShortWords leaves out "to", "the" and their like in any language.
-func withoutShortWords(query string) string {
-	var kept []string
-	for word := range strings.FieldsSeq(query) {
-		if len(word) > 3 || strings.ContainsFunc(word, unicode.IsDigit) {
-			kept = append(kept, word)
-		}
+// isSwapOf reports whether two words differ only in the order of two neighbouring bytes.
+func isSwapOf(a, b []byte) bool {
+	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+		a, b = a[1:], b[1:]
 	}
-	return strings.Join(kept, " ")
+	return len(a) >= 2 && len(b) >= 2 && a[0] == b[1] && a[1] == b[0] && bytes.Equal(a[2:], b[2:])
+}
+
+// fillers are the longer words that people put around a subject.
+var fillers = strings.Fields("about with from into class classes course courses lecture lectures notes intro introduction")
+
+// looseTermsOf is for a query that has found nothing. It leaves out fillers, and "to", "the" and their like in any language.
+// It also forgives a swap of digits.
+func looseTermsOf(query string) []term {
+	terms := termsOf(strings.Join(slices.DeleteFunc(strings.Fields(query), func(word string) bool {
+		return len(word) <= 3 && !strings.ContainsFunc(word, unicode.IsDigit) || slices.Contains(fillers, strings.ToLower(word))
+	}), " "))
+	for i, t := range terms {
+		terms[i].maySwap = bytes.ContainsFunc(t.word, unicode.IsDigit)
+	}
+	return terms
 }
