@@ -20,9 +20,11 @@ const (
 
 // Follow is a course that a node keeps whole on its machine.
 type Follow struct {
-	Title string      `json:"title,omitempty"`
-	Ref   string      `json:"ref"` // its full name, or a key
-	State FollowState `json:"state"`
+	Title       string      `json:"title,omitempty"`
+	Lecturer    string      `json:"lecturer,omitempty"`
+	Description string      `json:"description,omitempty"`
+	Ref         string      `json:"ref"` // its full name, or a key
+	State       FollowState `json:"state"`
 	// Confirmed says that the node's last look proved that there is no newer edition, or that a key is followed.
 	Confirmed bool `json:"confirmed"`
 	// Successor is the full name of another owner's course, to which the short name has passed.

@@ -245,5 +245,5 @@ func (c Config) find(ctx context.Context, ref string) (string, edition, error) {
 		return "", edition{}, err
 	}
 	found, record, err := c.Names.Peek(ctx, name)
-	return found.Name.String(), edition{Key: found.Key, Number: found.Number, Title: found.Title, Kept: names.Kept{Record: record}, confirmed: found.Confirmed}, err
+	return found.Name.String(), edition{Key: found.Key, Number: found.Number, About: found.About, Kept: names.Kept{Record: record}, confirmed: found.Confirmed}, err
 }

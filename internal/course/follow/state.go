@@ -15,7 +15,7 @@ import (
 type edition struct {
 	Key    blob.Key
 	Number uint32
-	Title  string
+	names.About
 	names.Kept
 	Proofs    map[string][]byte // of its notes, by their keys, once it is whole
 	confirmed bool              // by the lookup that found it
@@ -134,7 +134,8 @@ func (c *followed) describe() client.Follow {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f := client.Follow{
-		Ref: c.shelf.Name(), Title: c.saved.Wanted.Title, State: c.state, Whole: c.saved.Whole.describe(),
+		Ref: c.shelf.Name(), Title: c.saved.Wanted.Title, Lecturer: c.saved.Wanted.Lecturer, Description: c.saved.Wanted.Description,
+		State: c.state, Whole: c.saved.Whole.describe(),
 		Size: c.size, Have: c.have, Disk: c.shelf.Used(), TakenDown: c.takenDown,
 		Confirmed: c.confirmed || c.saved.Wanted.isKey(), Successor: c.saved.Hold.Successor,
 	}

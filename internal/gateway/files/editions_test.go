@@ -87,6 +87,15 @@ func TestADownloadHasAPlainNameBesideItsOwn(t *testing.T) {
 	}
 }
 
+func TestADownloadsNameIsNotUnescapedTwice(t *testing.T) {
+	g := filestest.Start(t)
+	g.Publish("c", g.Store.AddSmallFile("%41 b.txt", "x"))
+	const want = `attachment; filename="_41 b.txt"; filename*=utf-8''%2541%20b.txt`
+	if got := g.Do("GET", "/files/c/%2541%20b.txt?download", "").Header.Get("Content-Disposition"); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestAnAssistantsEditionIsNeverCalledUnmodified(t *testing.T) {
 	issuer, store, server := member.NewIssuer(), coursetest.NewStore(), api.New(nil, "")
 	publisher := func() *files.Courses {

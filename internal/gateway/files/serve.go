@@ -117,13 +117,12 @@ func isManifestsText(file manifest.Entry, r io.ReadSeeker) (bool, error) {
 // notPlain is what some client or other misreads in a quoted file name.
 var notPlain = regexp.MustCompile(`[^ -~]|["%\\]`)
 
-// attachment gives a name that is not ASCII in plain letters too, for clients such as curl (RFC 6266, appendix D).
+// attachment gives a name that may be misread in plain letters too, for clients such as curl (RFC 6266, appendix D).
 func attachment(name string) string {
-	exact := mime.FormatMediaType("attachment", map[string]string{"filename": name})
-	encoded, isEncoded := strings.CutPrefix(exact, "attachment; filename*=")
-	if !isEncoded {
-		return exact
+	if !notPlain.MatchString(name) {
+		return mime.FormatMediaType("attachment", map[string]string{"filename": name})
 	}
+	encoded := "utf-8''" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
 	unaccented := runes.Remove(runes.In(unicode.Mn)).String(norm.NFD.String(name))
 	return fmt.Sprintf(`attachment; filename="%s"; filename*=%s`, notPlain.ReplaceAllString(unaccented, "_"), encoded)
 }

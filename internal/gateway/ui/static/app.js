@@ -9,17 +9,21 @@ import { showManage } from './manage.js';
 import { showNetwork } from './network.js';
 import { showTeach } from './teach.js';
 import { onOpened } from './uploads.js';
+import { followTheme } from './viewer.js';
 
 const view = document.getElementById('view');
 let visit = new AbortController(); // ends the requests of the view that is left
 
-function address() {
+// A % that begins no escape was typed as part of a name.
+function unescaped(step) {
   try {
-    return (location.hash.split('#')[1] ?? '').split('/').slice(1).filter(Boolean).map(decodeURIComponent);
+    return decodeURIComponent(step);
   } catch {
-    return []; // a mangled link leads home
+    return step.replace(/(%[0-9a-f]{2})+/gi, run => new URLSearchParams(`=${run}`).get(''));
   }
 }
+
+const address = () => (location.hash.split('#')[1] ?? '').split('/').slice(1).filter(Boolean).map(unescaped);
 
 function route() {
   visit.abort();
@@ -40,6 +44,7 @@ function offerThemes() {
   show(document.getElementById('theme'), icon('theme')).onclick = () => {
     const isDark = root.theme ? root.theme === 'dark' : matchMedia('(prefers-color-scheme: dark)').matches;
     localStorage.theme = root.theme = isDark ? 'light' : 'dark';
+    view.querySelectorAll('iframe').forEach(followTheme);
   };
 }
 

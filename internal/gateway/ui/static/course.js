@@ -52,8 +52,12 @@ export async function showCourse(view, path, signal) {
 
 function refused([ref, ...beneath], refusal) {
   const headings = { 400: 'There is no such course', 404: 'Nothing is published there', 410: 'This is no longer available' };
+  const wrong = {
+    400: `“${ref}” is no course’s name, which has only letters, digits, dots and dashes. Check it, or search for the course.`,
+    404: beneath.length > 0 ? `“${beneath.join('/')}” was not found in ${shorten(ref)}. Check the spelling of both.` : null,
+  };
   if (refusal.status === 410 && beneath.length === 0) forgetCourse(ref);
-  return notice(refusal.willPass ? 'Not just now; trying again' : headings[refusal.status] ?? 'This cannot be opened', keyProblem(ref) || plainly(refusal),
+  return notice(refusal.willPass ? 'Not just now; trying again' : headings[refusal.status] ?? 'This cannot be opened', keyProblem(ref) || plainly(refusal, wrong),
     (refusal.willPass || refusal.status === 410) && !isPublic && wholeEditionLink(ref),
     beneath.length > 0 && html('a', { class: 'button', href: courseLink([ref]) }, 'Back to the course'),
     html('a', { class: 'button', href: isKey(ref) ? '#/' : `#/search/${join([shorten(ref)])}` }, 'Search the courses'));
@@ -95,7 +99,8 @@ class OpenCourse {
     const target = await this.#describe(path, signal);
     if (target.type === 'folder') {
       const files = target.entries.filter(entry => entry.type === 'file');
-      return { path, folder: target, file: target.entries.length === 1 ? files[0] : files.find(entry => /^readme(\.(md|txt))?$/i.test(entry.name)) };
+      const front = files.find(entry => /^readme(\.(md|txt))?$/i.test(entry.name)) ?? files.find(entry => entry.name === 'index.html');
+      return { path, folder: target, file: target.entries.length === 1 ? files[0] : front };
     }
     const parent = path.slice(0, -1);
     return { path: parent, folder: path.length > 0 ? await this.#describe(parent, signal) : null, file: target, isChosen: true };

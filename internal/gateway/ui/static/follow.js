@@ -2,7 +2,7 @@
 
 import { call, join, poll } from './api.js';
 import { ask, html, icon, refresh } from './dom.js';
-import { bytes, plural, shorten, whichEdition } from './format.js';
+import { bytes, folded, plural, shorten, whichEdition } from './format.js';
 import { courseLink, fullName } from './links.js';
 import { plainly } from './words.js';
 
@@ -80,9 +80,9 @@ export function wholeEditionLink(ref) {
   return place;
 }
 
-// followedWith returns the followed courses that have all these words in their names or titles.
+// followedWith returns the followed courses that have all these words in their names or descriptions.
 export const followedWith = async text => (await call('/v1/follows').catch(() => []))
-  .filter(course => text.toLowerCase().split(/\s+/).every(word => `${titleOf(course)} ${course.title ?? ''}`.toLowerCase().includes(word)));
+  .filter(course => folded(text).split(/\s+/).every(word => folded([titleOf(course), course.title, course.lecturer, course.description].join(' ')).includes(word)));
 
 // followedCourses is the start page's list.
 export function followedCourses(signal) {

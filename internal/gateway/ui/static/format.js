@@ -23,3 +23,9 @@ export const moment = time => moments.format(new Date(time));
 
 // whichEdition follows the word "edition". After lost records the numbers jump beyond a billion, and count nothing.
 export const whichEdition = ({ number, time, key }) => (number < 1e9 ? String(number) : time ? `of ${moment(time)}` : shorten(key));
+
+// As in the catalogue, these are how people type the letters that Unicode does not take apart.
+const plainLetters = { ß: 'ss', æ: 'ae', œ: 'oe', ø: 'o', ł: 'l', đ: 'd', ð: 'd', þ: 'th', ı: 'i', ς: 'σ' };
+
+// folded is a text as a search compares it: in lower case, and without accents.
+export const folded = text => text.normalize('NFKD').replace(/\p{M}/gu, '').toLowerCase().replace(/[ßæœøłđðþıς]/g, letter => plainLetters[letter]);

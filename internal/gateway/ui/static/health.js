@@ -10,15 +10,22 @@ const silenceMs = 12_000; // a node answers within ten seconds
 
 const labels = { ok: 'All is well', warning: 'Needs attention', failing: 'Not all works' };
 
+const forStudents = 'Courses that you follow open as usual, and you need do nothing. The rest of this is for the people who run the network.';
+
 const failure = (code, text, advice) => ({ verdict: 'failing', findings: [{ code, verdict: 'failing', text, advice }], campuses: [] });
 
 const askHealth = () => call('/v1/health', { signal: AbortSignal.timeout(silenceMs) }).catch(refusal => failure(refusal.status ? 'alone' : 'stopped', 'The network cannot be asked.', refusal.message));
 
+// isCutOff reports whether the last look found no network.
+export const isCutOff = () => cutOff;
+let cutOff = false;
+
 export const watchHealth = (light, panel) => poll(pollMs, null, async () => {
   const health = await askHealth();
+  cutOff = health.findings[0]?.code === 'alone';
   light.dataset.verdict = health.verdict;
   light.textContent = { stopped: 'Driftwood does not answer', alone: 'Looking for the network' }[health.findings[0]?.code] ?? labels[health.verdict];
-  refresh(panel, html('h2', {}, light.textContent), health.findings.map(finding), health.campuses.length > 0 && figures(health));
+  refresh(panel, html('h2', {}, light.textContent), health.verdict !== 'ok' && health.findings[0]?.code !== 'stopped' && html('p', {}, forStudents), health.findings.map(finding), health.campuses.length > 0 && figures(health));
 });
 
 const withCode = text => text.split('`').map((part, i) => (i % 2 ? html('code', {}, part) : part));

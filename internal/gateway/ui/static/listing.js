@@ -2,14 +2,14 @@
 
 import { join } from './api.js';
 import { html, icon, moveByArrows, show } from './dom.js';
-import { bytes, isKey, plural, shorten } from './format.js';
+import { bytes, folded, isKey, plural, shorten } from './format.js';
+import { isCutOff } from './health.js';
 import { courseLink } from './links.js';
 import { kindOf } from './viewer.js';
 
 const rowsAtOnce = 300; // a dataset's folder may have a hundred thousand
 const filterFrom = 20;
 const byName = new Intl.Collator(undefined, { numeric: true }).compare;
-const folded = text => text.normalize().toLowerCase();
 
 export class Listing {
   #path;
@@ -27,12 +27,14 @@ export class Listing {
     this.#matching = this.#sorted = folder.entries.toSorted((a, b) => (b.type === 'folder') - (a.type === 'folder') || byName(a.name, b.name));
     const filter = html('input', { type: 'search', 'aria-label': 'Find in this folder', placeholder: 'Find in this folder', oninput: () => this.#filter(filter.value) });
     const zipName = path.length === 1 && !isKey(path[0]) ? `&filename=${join([shorten(path[0])])}` : '';
+    const caution = html('p', { class: 'caution', role: 'status' });
+    const onclick = () => show(caution, isCutOff() && 'This machine has no network, so the zip will fail unless you follow this course. Try again once you are online.');
     this.element = html('section', { class: 'card stack listing' },
       html('nav', { class: 'crumbs', 'aria-label': 'Folders' }, path.map((name, i) => html('a', { href: courseLink(path.slice(0, i + 1)) }, i > 0 ? name : shorten(name)))),
       folder.entries.length > filterFrom && filter, this.#earlier, this.#list, this.#later,
       html('div', { class: 'row wrap total' },
         html('span', { class: 'soft grow' }, `${plural(folder.entries.length, 'item')}, ${bytes(folder.size)}`),
-        html('a', { class: 'button', href: `/files/${join(source)}/?zip${zipName}`, download: `${shorten(path.at(-1))}.zip` }, icon('download'), 'Download as zip')));
+        html('a', { class: 'button', href: `/files/${join(source)}/?zip${zipName}`, download: `${shorten(path.at(-1))}.zip`, onclick }, icon('download'), 'Download as zip')), caution);
     this.#showFrom(0);
   }
 

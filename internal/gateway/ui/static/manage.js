@@ -118,7 +118,7 @@ function sharing(course, act) {
   }
   const id = html('input', { type: 'text', name: 'second', required: true, pattern: '\\s*[0-9a-fA-F]{16}\\s*', spellcheck: 'false', autocapitalize: 'none' });
   return section('A second publisher',
-    html('form', { class: 'stack', onsubmit: submitting(() => act('The course is shared.', 'PUT', ['shared', id.value.trim()])) },
+    html('form', { class: 'stack', onsubmit: submitting(() => act('The course is shared. Nothing can check that id for you, so ask your assistant to open the course and look for Manage.', 'PUT', ['shared', id.value.trim()])) },
       labelled('The id of an assistant’s machine', id, 'It is at the foot of their Teach page. They can then publish new editions, but not withdraw any.'),
       html('div', {}, html('button', {}, 'Share'))));
 }

@@ -38,22 +38,45 @@ export function player(kind, url, file, folderURL, entries) {
     position = reached;
   };
   media.onerror = () => show(status, 'This cannot be played just now. If that lasts, download it.', html('button', { onclick: tryAgain }, 'Try again'));
-  return [media, status];
+  return [media, captionSwitch(media), status];
+}
+
+// captionSwitch shows what a browser hides in a menu. A lecture begins with the language that was last chosen in either, or else with its first.
+function captionSwitch(media) {
+  const tracks = [...media.querySelectorAll('track')].map(element => element.track);
+  if (tracks.length === 0) return null;
+  const showing = () => tracks.find(track => track.mode === 'showing');
+  const turnOn = wanted => tracks.forEach(track => (track.mode = track === wanted ? 'showing' : 'disabled'));
+  const choice = html('select', { onchange: () => keep(tracks[choice.selectedIndex - 1]) }, html('option', {}, 'Off'), tracks.map(track => html('option', {}, track.label)));
+  let shown;
+  const reflect = () => (choice.selectedIndex = tracks.indexOf(shown = showing()) + 1);
+  const keep = track => {
+    turnOn(track);
+    reflect();
+    if (track) localStorage.captions = track.language;
+    else delete localStorage.captions;
+  };
+  media.addEventListener('loadedmetadata', () => { // any sooner, the browser would turn on a second track of its own choice
+    if ('captions' in localStorage) turnOn(tracks.find(track => track.language === localStorage.captions) ?? tracks[0]);
+    reflect();
+    media.textTracks.onchange = () => showing() === shown || keep(showing());
+  }, { once: true });
+  return html('label', { class: 'row soft' }, 'Captions', choice);
 }
 
 // afterLecture is what captions add to their lecture's name: a language, and a word that recording programs use.
-const afterLecture = /^(?:[._](?!cc$)([a-z]{2,3}(?:[-_][a-z]{2,4})?))?(?:[._-](?:cc|transcript|captions?|subtitles?))?$/;
+const afterLecture = /^(?:[._](?!cc$)([a-z]{2,3}(?:[-_](?:[a-z]{2,4}|\d{3})){0,2}))?(?:[._-](?:cc|transcript|captions?|subtitles?))?$/;
 
 // captionsOf finds such as "tides.vtt", "tides.de.srt" and "tides.mp4.vtt" for "tides.mp4". Of two in one language it takes the WebVTT.
 function captionsOf(file, entries) {
-  const name = (file.name ?? '').toLowerCase();
+  const name = (file.name ?? '').normalize().toLowerCase();
   const stem = name.replace(/\.[^.]*$/, '');
   const byLanguage = new Map();
   for (const entry of entries) {
-    const base = entry.type === 'file' && entry.name.toLowerCase().match(/^(.*)\.(srt|vtt)$/)?.[1];
+    const base = entry.type === 'file' && entry.name.normalize().toLowerCase().match(/^(.*)\.(srt|vtt)$/)?.[1];
     if (!base) continue;
     const rest = [name, stem].map(start => base.startsWith(start) && base.slice(start.length).match(afterLecture)).find(Boolean);
-    const language = rest?.[1]?.replace('_', '-');
+    const language = rest?.[1]?.replaceAll('_', '-');
     if (rest) byLanguage.set(language, { name: entry.name, language });
   }
   return [...byLanguage.values()];

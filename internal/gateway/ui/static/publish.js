@@ -4,16 +4,17 @@ import { aboutFields, aboutOf, labelled } from './about.js';
 import { call, join, thisNode } from './api.js';
 import { Chooser } from './chooser.js';
 import { ask, html, show } from './dom.js';
-import { plural } from './format.js';
+import { folded, plural } from './format.js';
 import { courseCall } from './links.js';
 import { startUpload } from './uploads.js';
 import { plainly } from './words.js';
 
 const namedAtMost = 5;
-const nameFrom = text => text.normalize('NFKD').replace(/\p{M}/gu, '').toLowerCase().replace(/[^a-z0-9]+/g, '-').slice(0, 63).replace(/^-|-$/g, '');
+const nameFrom = text => folded(text).replace(/[^a-z0-9]+/g, '-').slice(0, 63).replace(/^-|-$/g, '');
 
 export function newCourseForm(signal) {
-  const name = html('input', { type: 'text', name: 'course', pattern: '\\s*[a-zA-Z0-9][a-zA-Z0-9._\\-]{0,62}\\s*', spellcheck: 'false', autocapitalize: 'none' });
+  const name = html('input', { type: 'text', name: 'course', pattern: '\\s*[a-zA-Z0-9][a-zA-Z0-9._\\-]{0,62}\\s*', spellcheck: 'false', autocapitalize: 'none',
+    title: 'Use up to 63 letters, digits, dots and dashes, with no spaces or accents, such as tides-101.' });
   let suggested = '';
   const chooser = new Chooser(signal, label => ['', suggested].includes(name.value) && (name.value = suggested = nameFrom(label)));
   const hint = 'For links, such as tides-101: letters, digits, dots and dashes. With none, the files get a link, and are no course.';

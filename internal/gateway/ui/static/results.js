@@ -11,6 +11,7 @@ import { keyProblem, mayLack, plainly } from './words.js';
 const [pageSize, maxResults] = [20, 1000];
 const [typingMs, restingMs] = [120, 600]; // the pauses after which this node is asked, and the network
 const [updatingMs, retryMs] = [200, 5000];
+const lookingMs = 6000; // with no network the node never stops updating, so the page then says what it has
 
 // A key may come in capitals, alone or in a link. A file's name may not be changed so.
 const withPlainKey = text => text.replace(/(^|\/(course|files|dav|s3)\/)[0-9a-fA-F]{64}\b/, key => key.toLowerCase());
@@ -58,14 +59,16 @@ export class Results {
     this.#asking = new AbortController();
     [this.#text, this.#limit] = [text, limit];
     const signal = AbortSignal.any([this.#visit, this.#asking.signal]);
+    const began = Date.now();
     const search = async manner => {
       for (;;) {
         const found = await call(`/v1/catalogue?${new URLSearchParams({ q: withPlainKey(text), limit })}${manner}`, { signal });
         const followed = text && !found.complete && !isPublic ? await followedWith(text) : [];
         signal.throwIfAborted();
-        this.#draw(found, followed.filter(({ ref }) => !found.courses.some(course => fullName(course) === ref)));
+        const isLong = Date.now() - began > lookingMs;
+        this.#draw({ ...found, updating: found.updating && !isLong }, followed.filter(({ ref }) => !found.courses.some(course => fullName(course) === ref)));
         if (!found.updating || found.opens) return found;
-        await pause(updatingMs);
+        await pause(isLong ? retryMs : updatingMs);
       }
     };
     try {
@@ -88,7 +91,7 @@ export class Results {
     refresh(this.#count, updating ? 'Looking…' : plural(total + followed.length, 'course'));
     refresh(this.#doubt, !complete && !updating && mayLack('courses'));
     refresh(this.#list, courses.map(course => courseCard(course, courseLink([fullName(course)]))),
-      followed.map(({ ref, title }) => courseCard({ name: shorten(ref), title }, courseLink([ref]), 'Followed')),
+      followed.map(({ ref, title, lecturer }) => courseCard({ name: shorten(ref), title, lecturer }, courseLink([ref]), 'Followed')),
       total === 0 && (complete || problem) && html('li', { class: 'placeholder' }, problem || (opens ? 'Press Enter to open this link.' : none)));
     this.#more.hidden = courses.length >= Math.min(total, maxResults);
   }

@@ -88,18 +88,25 @@ function markdownPreview(course, path, file) {
       return;
     }
     if (page.querySelector('meta[http-equiv=refresh]')) setTimeout(() => frame.contentWindow?.location.reload(), retryMs); // a refusal, which cannot reload itself here
+    followTheme(frame);
     const fit = () => (frame.style.height = `${page.documentElement.offsetHeight + 1}px`);
     new ResizeObserver(fit).observe(page.documentElement);
     fit();
     [...page.querySelectorAll('[id]')].find(({ id }) => encodeURIComponent(id).toLowerCase() === location.hash.split('#')[2]?.toLowerCase())?.scrollIntoView();
     page.addEventListener('click', event => {
       const link = event.target.closest('a');
-      if (!link?.href.startsWith(root) || link.pathname === page.location.pathname) return;
+      const href = /^\/(?![/#]|files\/)/.test(link?.getAttribute('href')) ? root + link.pathname.slice(1) : link?.href; // its writer's root is the course's
+      if (!href?.startsWith(root) || link.pathname === page.location.pathname) return;
       event.preventDefault();
-      location.hash = `#/course/${join([course])}/${link.href.slice(root.length).replace(/\/?([?#].*)?$/, '')}${link.hash}`;
+      location.hash = `#/course/${join([course])}/${href.slice(root.length).replace(/\/?([?#].*)?$/, '')}${link.hash}`;
     });
   };
   return frame;
+}
+
+// followTheme gives a frame's page the theme that the reader has chosen for this one.
+export function followTheme(frame) {
+  frame.contentDocument?.documentElement.style.setProperty('color-scheme', document.documentElement.dataset.theme ?? '');
 }
 
 function textPreview(url, file, onerror) {

@@ -27,7 +27,13 @@ export function plainly(refusal, special = {}) {
 export const mayLack = things => `The network cannot confirm this list, so ${things} may be missing here.`;
 
 // keyProblem says what is wrong with a text that is nearly a key.
-export const keyProblem = text => /^[0-9a-f]{48,}$/i.test(text) && text.length !== 64 && `A key has 64 digits and letters, and this has ${text.length}. Copy it again.`;
+export function keyProblem(text) {
+  const strays = [...text.matchAll(/[^0-9a-f]/gi)];
+  if (text.length < 48 || strays.length > 4) return false;
+  if (strays.length === 0) return text.length !== 64 && `A key has 64 digits and letters, and this has ${text.length}. Copy it again.`;
+  const [{ 0: stray, index }] = strays;
+  return `A key has only the digits 0 to 9 and the letters a to f, and this has ${/\s/.test(stray) ? 'a space' : `“${stray}”`} in place ${index + 1}.`;
+}
 
 export const notice = (heading, text, ...more) => html('div', { class: 'notice stack', role: 'status' },
   html('h1', {}, heading), html('p', { class: 'soft' }, text), more);
