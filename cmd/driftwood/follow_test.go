@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,13 +27,22 @@ func (f *faculty) stopAllBut(student *localnet.Node) {
 	}
 }
 
-// playsAlone seeks in the lecture by the course's name, and fetches the whole course.
+// playsAlone seeks in the lecture by the course's name as a browser does, and fetches the whole course.
 func (f *faculty) playsAlone(student *localnet.Node, tree coursetest.Tree) {
 	f.Helper()
 	const from = 3_000_000
 	localtest.Eventually(f.T, func() error { // a node that has just started first waits for the authority's orders
-		request, _ := http.NewRequestWithContext(f.Context(), "GET", student.Client.URL("/files/algebra/lecture.mp4"), nil)
+		request, _ := http.NewRequestWithContext(f.Context(), "HEAD", student.Client.URL("/files/algebra/lecture.mp4"), nil)
+		opened, err := student.Client.HTTP.Do(request)
+		if err != nil {
+			return err
+		}
+		if opened.Body.Close(); opened.StatusCode == http.StatusServiceUnavailable {
+			return errors.New(opened.Status)
+		}
+		request.Method = "GET"
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", from))
+		request.Header.Set("If-Range", opened.Header.Get("ETag"))
 		answer, err := student.Client.HTTP.Do(request)
 		if err != nil {
 			return err
