@@ -69,7 +69,7 @@ func (p *Peers) Leeway(now peer.Time, class traffic.Class, window int) int {
 	switch class {
 	case traffic.ThirdCopy:
 		halvings += min(lag/thirdCopyStep, 3)
-	case traffic.Background: // It shrinks at once and grows as the lag fades, or each lull would let in a burst.
+	case traffic.Background, traffic.Stranded: // It shrinks at once and grows as the lag fades, or each lull would let in a burst.
 		halvings = max(0, p.lag.peakGoneAt-now) / fade / lagStep
 		if p.Congested(now) {
 			halvings = max(halvings, 4)

@@ -15,6 +15,7 @@ type Class uint8
 const (
 	Client     Class = iota // a get or a put
 	Background              // work that can wait, such as a spare copy: a fourth one, or a move
+	Stranded                // a copy of a blob whose others are only out of reach
 	ThirdCopy               // a copy of a blob that two crashes could destroy
 	LastCopy                // a copy of a blob that one crash could destroy
 
@@ -23,8 +24,8 @@ const (
 )
 
 // weights are the classes' shares of whatever they all want. Third copies split it evenly with clients. Last copies leave
-// clients a fifth, since a cut makes a great many last copies, and gets must go on meanwhile.
-var weights = [Classes]int64{Client: 16, Background: 1, ThirdCopy: 16, LastCopy: 64}
+// clients a fifth, since a cut makes a great many last copies, and gets must go on meanwhile. Stranded copies have about a tenth beside clients.
+var weights = [Classes]int64{Client: 16, Background: 1, Stranded: 2, ThirdCopy: 16, LastCopy: 64}
 
 const (
 	// A get needs much for a moment, and then nothing. So clients have a head start, in which their weight is multiplied by headGain.

@@ -142,7 +142,7 @@ func (w *Window) endRound(now peer.Time, shared time.Duration) {
 			w.resize(min(max(enough, idleShrink*w.size), gain*w.size))
 		}
 		w.cubic = cubic{w.size, now}
-	case w.class == traffic.Background:
+	case w.class == traffic.Background, w.class == traffic.Stranded:
 		w.resize(min(w.size, harmless+1))
 	case w.round.lost > 0 && w.doubtful && queue > allowedQueue:
 		w.cut(now, cubicBeta*w.size)

@@ -281,3 +281,10 @@ func TestKeepersWhoseDownlinksAreAllFullRepairEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrandedCopyHasATenthOfALinkThatClientsFill(t *testing.T) {
+	t.Parallel()
+	if share := shareOf(bottlenecks["download limit"], traffic.Stranded, traffic.Client, 40, false); share < 0.08 || share > 0.13 {
+		t.Errorf("it has %.2f", share)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -127,6 +128,9 @@ type pull struct {
 	runs          []run
 }
 
+// wireClasses are the classes in a pull's first byte. A stranded copy passes for a spare one there.
+var wireClasses = [traffic.Classes]uint8{traffic.Background: 1, traffic.Stranded: 1, traffic.ThirdCopy: 2, traffic.LastCopy: 3}
+
 // These share a pull's first byte with its class.
 const doneBit, callBit = 1 << 7, 1 << 6
 
@@ -134,7 +138,7 @@ const doneBit, callBit = 1 << 7, 1 << 6
 const pullClear = headerSize + 8
 
 func (p pull) write(w *wire.Writer) {
-	flags := uint8(p.class)
+	flags := wireClasses[p.class]
 	if p.done {
 		flags |= doneBit
 	}
@@ -156,14 +160,15 @@ func (p pull) write(w *wire.Writer) {
 func parsePull(plain []byte) (p pull, ok bool) {
 	r := wire.NewReader(plain)
 	flags := r.U8()
-	p.class, p.done, p.calls = traffic.Class(flags&^(doneBit|callBit)), flags&doneBit != 0, flags&callBit != 0
+	class := slices.Index(wireClasses[:], flags&^(doneBit|callBit))
+	p.class, p.done, p.calls = traffic.Class(class), flags&doneBit != 0, flags&callBit != 0
 	p.arrived, p.lost, p.queue = uint32(r.Uvarint()), uint32(r.Uvarint()), unpackDelay(r.U16())
 	p.firstAsk = uint32(r.Uvarint())
 	p.runs = make([]run, r.Count(maxRuns))
 	for i := range p.runs {
 		p.runs[i] = run{int(r.U16()), int(r.U16())}
 	}
-	return p, r.OK() && p.class < traffic.Classes
+	return p, r.OK() && class >= 0
 }
 
 // data answers one ask.
