@@ -31,16 +31,32 @@ func (c *Client) SubmitOrder(ctx context.Context, signed []byte) error {
 type OrderNames struct {
 	Network string   `json:"network"`
 	Names   []string `json:"names"`
+
+	// Room is set in the node's answer.
+	Room *OrderRoom `json:"room,omitempty"`
+	// Ended is the latest Unix second that a revocation of readers lasts until, among those that are over by the clocks of the node's peers.
+	Ended uint32 `json:"ended,omitempty"`
+}
+
+// OrderRoom is how many more members a network can revoke, and how many more takedowns of a few keys it takes.
+type OrderRoom struct {
+	Revocations int `json:"revocations"`
+	Takedowns   int `json:"takedowns"`
 }
 
 // LackingOrders returns those of the names whose orders the node does not have. It fails if the node would not take them from this caller.
 func (c *Client) LackingOrders(ctx context.Context, orders OrderNames) ([]string, error) {
+	lacking, err := c.CompareOrders(ctx, orders)
+	return lacking.Names, err
+}
+
+// CompareOrders is LackingOrders with the node's whole answer.
+func (c *Client) CompareOrders(ctx context.Context, orders OrderNames) (OrderNames, error) {
 	body, err := json.Marshal(orders)
 	if err != nil {
-		return nil, err
+		return OrderNames{}, err
 	}
-	lacking, err := call[OrderNames](ctx, c, http.MethodPost, "/v1/orders/lacking", bytes.NewReader(body))
-	return lacking.Names, err
+	return call[OrderNames](ctx, c, http.MethodPost, "/v1/orders/lacking", bytes.NewReader(body))
 }
 
 // AwaitList returns nil once three nodes have the whole of a takedown's list, or ErrRetryLater after some seconds.

@@ -46,6 +46,9 @@ type Status struct {
 	Round    uint64 `json:"round"`              // gossip rounds since it started
 	RoundMS  int64  `json:"round_ms"`
 
+	// CatchingUp says that calls wait, since the node has yet to compare the authority's orders with others.
+	CatchingUp bool `json:"catching_up,omitempty"`
+
 	Successors   []Peer `json:"successors"`             // nearest first
 	Predecessors []Peer `json:"predecessors,omitempty"` // nearest first
 	Fingers      []Peer `json:"fingers,omitempty"`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func openFor(ctx context.Context, dir string, flags apiFlags) (*authority.Author
 }
 
 // contact begins all dealings of the authority with a node. It gives the node each final order that it lacks,
-// for the network may have lost some with its disks, or one may never have arrived.
+// for the network may have lost some with its disks, or one may never have arrived. And it ends the revocations that are over.
 func contact(ctx context.Context, issuer *authority.Authority, flags apiFlags) (client.Status, error) {
 	status, err := checkHeard(ctx, issuer, flags)
 	if err != nil {
@@ -66,9 +67,19 @@ func giveLacking(ctx context.Context, issuer *authority.Authority, node *client.
 	if err != nil || len(final) == 0 {
 		return err
 	}
-	lacking, err := node.LackingOrders(ctx, client.OrderNames{Network: issuer.Network().String(), Names: final})
-	if err != nil || len(lacking) == 0 {
+	answer, err := node.CompareOrders(ctx, client.OrderNames{Network: issuer.Network().String(), Names: final})
+	if err != nil {
 		return err
+	}
+	if err := giveAgain(ctx, issuer, node, final, answer.Names); err != nil {
+		return err
+	}
+	return endRevocations(ctx, issuer, node, member.Expiry(answer.Ended))
+}
+
+func giveAgain(ctx context.Context, issuer *authority.Authority, node *client.Client, final, lacking []string) error {
+	if len(lacking) == 0 {
+		return nil
 	}
 	fmt.Fprintf(os.Stderr, "This node lacks some of the network's earlier orders. Giving it those %d again.\n", len(lacking))
 	var giving errgroup.Group
@@ -100,16 +111,26 @@ func giveFounding(ctx context.Context, issuer *authority.Authority, node *client
 
 // checkTakesOrders comes before a signature that nothing undoes.
 func checkTakesOrders(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
-	_, err := node.LackingOrders(ctx, client.OrderNames{Network: issuer.Network().String()})
+	_, err := roomForOrders(ctx, issuer, node)
 	return err
+}
+
+// roomForOrders is checkTakesOrders, and says how many. A node that does not tell is left to refuse them.
+func roomForOrders(ctx context.Context, issuer *authority.Authority, node *client.Client) (client.OrderRoom, error) {
+	answer, err := node.CompareOrders(ctx, client.OrderNames{Network: issuer.Network().String()})
+	return *cmp.Or(answer.Room, &client.OrderRoom{Revocations: member.MaxOfKind, Takedowns: member.MaxOfKind}), err
 }
 
 // giveFinal signs a revocation or a takedown, and hands it to a node.
 func giveFinal(ctx context.Context, issuer *authority.Authority, node *client.Client, writ member.Writ) error {
-	if err := checkTakesOrders(ctx, issuer, node); err != nil {
+	room, err := roomForOrders(ctx, issuer, node)
+	if err != nil {
 		return err
 	}
-	writ, err := issuer.Sign(writ, time.Now())
+	if writ.Kind == member.Takedown && room.Takedowns == 0 {
+		return fmt.Errorf("nothing was taken down, since the nodes have %d separate takedowns, which is the limit", member.MaxOfKind)
+	}
+	writ, err = issuer.Sign(writ, time.Now())
 	if err != nil {
 		return err
 	}
@@ -123,7 +144,7 @@ func giveFinal(ctx context.Context, issuer *authority.Authority, node *client.Cl
 	return nil
 }
 
-func (f apiFlags) reportOrder(at client.Status, order member.Order) error {
+func (f apiFlags) reportOrder(at client.Status, order fmt.Stringer) error {
 	if f.JSON {
 		return printJSON(map[string]string{"order": order.String(), "node": at.ID})
 	}

@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"driftwood/client"
@@ -25,7 +27,8 @@ const (
 
 type revokeCommand struct {
 	authorityDir
-	NodeID string `arg:"" name:"node-id" help:"The member to expel, as \"driftwood status\" and DIR/members.log show it."`
+	NodeIDs []string `arg:"" optional:"" name:"node-id" sep:"none" help:"The members to expel, as \"driftwood status\" and DIR/members.log show them."`
+	From    string   `placeholder:"FILE" help:"Also expel those in this file: a list of ids, a CSV file with one in each row, or lines of members.log. - is standard input."`
 	// Now gains up to revokePatience. It is off because keepers that are revoked in quick succession can leave a permanent gap.
 	// Turn it on for a member that is doing harm (journal/bugs/revoking-keepers-in-quick-succession.md).
 	Now bool `help:"Expel it at once, even if the other keepers cannot yet do without it."`
@@ -35,41 +38,155 @@ type revokeCommand struct {
 func (revokeCommand) Help() string {
 	return `No node talks to it again, and the copies that it held are made anew elsewhere. This cannot be undone.
 The command leaves a few seconds between two keepers. While ok-to-stop calls it unsafe to lose the machine it waits, for half a minute at most,
-and then expels the member all the same. So to retire a lab machine, drain it first.`
+and then expels the member all the same. So to retire a lab machine, drain it first.
+Name many members in one command: their orders then spread many times as fast.
+
+Examples:
+
+	driftwood authority revoke authority 5c1e09a4b2d37f60
+	driftwood authority revoke authority --from graduates.csv`
 }
 
 func (c revokeCommand) Run(ctx context.Context) error {
-	id, err := ring.ParseID(c.NodeID)
+	ids, err := c.members()
 	if err != nil {
-		return usageError{err}
+		return usageError{fmt.Errorf("nobody was revoked: %w", err)}
 	}
 	issuer, status, err := openFor(ctx, c.Dir, c.apiFlags)
 	if err != nil {
 		return err
 	}
-	if status.ID == id.String() {
+	if slices.ContainsFunc(ids, func(id ring.ID) bool { return id.String() == status.ID }) {
 		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", c.API)}
 	}
-	if !c.Now {
+	standings, unlisted := issuer.Standings(ids, time.Now())
+	if unlisted != nil && len(ids) > 1 && !c.Now {
+		return fmt.Errorf("nobody was revoked, since keepers must go one at a time, and the list of members cannot be read: %w", unlisted)
+	}
+	if err := c.revoke(ctx, issuer, ids, standings); err != nil {
+		return err
+	}
+	// The orders go first. They harm nobody if an id is wrong, and a restored authority lacks its later members.
+	unknown := slices.DeleteFunc(slices.Clone(ids), func(id ring.ID) bool { _, isListed := standings[id]; return isListed })
+	switch {
+	case unlisted != nil:
+		return fmt.Errorf("the order %q is given, but cannot be checked against the list of members: %w", expulsion(ids), unlisted)
+	case len(unknown) == 1:
+		return fmt.Errorf("members.log has no %s, so check that id: it is revoked all the same, in case the authority's folder was restored from before it joined", unknown[0])
+	case len(unknown) > 1:
+		return fmt.Errorf("members.log lacks %d of the ids, such as %s, so check the list: all are revoked all the same, in case the authority's folder was restored from before they joined",
+			len(unknown), unknown[0])
+	}
+	return c.reportOrder(status, expulsion(ids))
+}
+
+// An expulsion is what one command orders.
+type expulsion []ring.ID
+
+func (e expulsion) String() string {
+	if len(e) == 1 {
+		return member.Revocation(e[0]).String()
+	}
+	return fmt.Sprintf("revoke %d members", len(e))
+}
+
+// members returns those that the command names, each once.
+func (c revokeCommand) members() (ids []ring.ID, err error) {
+	if c.From != "" {
+		if ids, err = readIDs(c.From); err != nil {
+			return nil, err
+		}
+	}
+	for _, arg := range c.NodeIDs {
+		found, err := idsOn(arg)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, found...)
+	}
+	if len(ids) == 0 {
+		return nil, errors.New("give the members' ids, or a file of them with --from")
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+// revoke leaves out those who are revoked already, so that a command can be repeated. Keepers go last, and one at a time.
+func (c revokeCommand) revoke(ctx context.Context, issuer *authority.Authority, ids []ring.ID, standings map[ring.ID]authority.Standing) error {
+	revoked, err := issuer.Revoked()
+	if err != nil {
+		return err
+	}
+	var keepers, others []ring.ID
+	for _, id := range ids {
+		switch standing, isListed := standings[id]; {
+		case revoked[id]:
+		case !c.Now && (standing.MayStore || !isListed && len(ids) == 1):
+			keepers = append(keepers, id)
+		default:
+			others = append(others, id)
+		}
+	}
+	node := c.client()
+	room, err := roomForOrders(ctx, issuer, node)
+	if err != nil {
+		return err
+	}
+	if count := len(keepers) + len(others); count > room.Revocations {
+		return fmt.Errorf("nobody was revoked, since at most %d members can be revoked at one time, which leaves room for %d more and not for %d: a reader counts until its credential would have expired",
+			member.MaxOfKind, room.Revocations, count)
+	}
+	for _, order := range authority.RevocationsOf(others, standings) {
+		if err := giveFinal(ctx, issuer, node, member.Writ{Order: order}); err != nil {
+			return err
+		}
+	}
+	return c.revokeInTurn(ctx, issuer, keepers)
+}
+
+func (c revokeCommand) revokeInTurn(ctx context.Context, issuer *authority.Authority, keepers []ring.ID) error {
+	if len(keepers) > 1 {
+		fmt.Fprintf(os.Stderr, "%d of them may store, and go one at a time, %v apart or more. --now does not wait.\n", len(keepers), spreadTime)
+	}
+	for _, id := range keepers {
 		if err := pause(ctx, timeToSpread(issuer, id)); err != nil {
 			return err
 		}
 		if err := c.awaitSafety(ctx, id); err != nil {
 			return err
 		}
+		if err := giveFinal(ctx, issuer, c.client(), member.Writ{Order: member.Revocation(id)}); err != nil {
+			return err
+		}
 	}
-	order := member.Revocation(id)
-	if err := giveFinal(ctx, issuer, c.client(), member.Writ{Order: order}); err != nil {
+	return nil
+}
+
+// endRevocations has the nodes drop the revocations of readers whose credentials have expired by a time. The node's peers say
+// that it has passed, and this machine's clock must agree, since the order also ends every other reader's credential up to then.
+func endRevocations(ctx context.Context, issuer *authority.Authority, node *client.Client, end member.Expiry) error {
+	if !end.Passed(time.Now()) {
+		return nil
+	}
+	revoked, err := issuer.Revoked()
+	if err != nil {
 		return err
 	}
-	// The order goes first. It harms nobody if the id is wrong, and a restored authority lacks its later members.
-	switch admitted, err := issuer.HasAdmitted(id); {
-	case err != nil:
-		return fmt.Errorf("%s is revoked, but that id cannot be checked against the list of members: %w", id, err)
-	case !admitted:
-		return fmt.Errorf("members.log has no %s, so check that id: it is revoked all the same, in case the authority's folder was restored from before it joined", id)
+	given, err := node.Orders(ctx)
+	if err != nil {
+		return err
 	}
-	return c.reportOrder(status, order)
+	for _, order := range given { // A folder that was restored without a revocation goes on renewing that member.
+		if id, err := ring.ParseID(strings.TrimPrefix(order.Text, "revoke ")); err == nil && !revoked[id] {
+			fmt.Fprintf(os.Stderr, "The network has revocations that this folder lacks, such as that of %s. Revoke all that GET /v1/orders lists again: until then none ends.\n", id)
+			return nil
+		}
+	}
+	lapse, err := issuer.Lapse(end, time.Now())
+	if err != nil {
+		return err
+	}
+	return node.SubmitOrder(ctx, lapse.Marshal())
 }
 
 // timeToSpread is how long a ruling on a keeper may still count on another that has just been revoked.
@@ -80,8 +197,9 @@ func timeToSpread(issuer *authority.Authority, id ring.ID) (wait time.Duration) 
 		return spreadTime
 	}
 	keepers := slices.Concat(slices.Collect(maps.Values(byCampus))...)
+	isKeeper := func(id ring.ID) bool { return slices.Contains(keepers, id) }
 	for _, order := range earlier {
-		if left := spreadTime - time.Since(order.Time()); left > wait && slices.Contains(keepers, order.Node()) && slices.Contains(keepers, id) {
+		if left := spreadTime - time.Since(order.Time()); left > wait && slices.ContainsFunc(order.Nodes(), isKeeper) && isKeeper(id) {
 			wait = min(left, spreadTime)
 		}
 	}

@@ -2,14 +2,19 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
@@ -73,6 +78,145 @@ func TestARevocationWaitsWhileItIsUnsafeUnlessItIsUrgent(t *testing.T) {
 			c.ServeHTTP(w, r)
 		}))
 		m.expect(0, "passing it on", "authority", "revoke", m.AuthorityDir(), m.admit().String(), flag, "--api", node.URL)
+		node.Close()
+	}
+}
+
+func TestAListOfIDsIsReadAsPeopleSaveItOrRefused(t *testing.T) {
+	const a, b = "00c1e09a4b2d37f6", "d7f92f929b7171ac"
+	utf16 := func(text string) string { return "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
+	for text, isGood := range map[string]bool{
+		a + "\n" + b:                        true,
+		a + "\r" + b + "\r":                 true,
+		a + ", " + strings.ToUpper(b):       true,
+		"\ufeff" + a + "\r\n\r\n" + b + " ": true,
+		utf16(a + "\r\n" + b + "\r\n"):      true,
+		"# class of 2027\n" + a + " # Ann\n# " + ring.ID(9).String() + "\n" + b:                                     true,
+		"Name;Node ID\r\n\"Ann Lee\";\"" + a + "\"\r\nBo;" + b + "\r\n;\r\n":                                        true,
+		"2027-01-10T05:00:00Z node=" + a + " campus=\"north\" publish=false store=false expires=never issued\n" + b: true,
+		a[2:] + "\n" + b:                 false, // a spreadsheet has taken its zeros
+		a + "\n1.23457E+15\n" + b:        false,
+		a + "\nAnn Lee,\n" + b:           false,
+		"Ann," + a + ",1234567890123456": false,
+	} {
+		path := filepath.Join(t.TempDir(), "leavers")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if ids, err := readIDs(path); (err == nil) != isGood || isGood && fmt.Sprint(ids) != "["+a+" "+b+"]" {
+			t.Errorf("%q gives %v and %v", text, ids, err)
+		}
+	}
+}
+
+func TestARevocationPastTheLimitIsRefusedBeforeAnyIsSigned(t *testing.T) {
+	t.Parallel()
+	m, c := members{localtest.Start(t, 0), t}, new(clerk)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/orders/lacking" {
+			_ = json.NewEncoder(w).Encode(client.OrderNames{Room: &client.OrderRoom{Revocations: 1}})
+			return
+		}
+		c.ServeHTTP(w, r)
+	}))
+	defer node.Close()
+	first, second := m.admit().String(), m.admit().String()
+	m.expect(exitFailed, "room for 1 more", "authority", "revoke", m.AuthorityDir(), first, second, "--now", "--api", node.URL)
+	if signed, _ := os.ReadDir(filepath.Join(m.AuthorityDir(), "orders")); slices.ContainsFunc(signed, func(e os.DirEntry) bool { return e.Name() != "found" }) {
+		t.Errorf("it has signed %v", signed)
+	}
+	m.expect(0, "passing it on", "authority", "revoke", m.AuthorityDir(), first, "--now", "--api", node.URL)
+}
+
+func TestManyReadersAreRevokedByFewOrdersWhichEndWithTheirCredentials(t *testing.T) {
+	t.Parallel()
+	m, turn := members{localtest.Start(t, 8), t}, 0
+	issuer, err := authority.Open(m.AuthorityDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func(want string, args ...string) {
+		t.Helper()
+		m.expect(0, want, slices.Concat([]string{"authority", args[0], m.AuthorityDir(), "--api", m.Nodes()[turn%8].API}, args[1:])...)
+	}
+	var list []string
+	for i := range 250 {
+		terms := member.Terms{Campus: "north", Expires: member.ExpiryAt(time.Now().Add(-time.Minute))}
+		if i < 20 {
+			terms.Expires += 3600
+		}
+		credential, err := issuer.Issue(terms)
+		if err != nil {
+			t.Fatal(err)
+		}
+		list = append(list, credential.ID.String())
+	}
+	path := filepath.Join(t.TempDir(), "leavers.txt")
+	if err := os.WriteFile(path, []byte(strings.Join(list[1:], "\r\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run("revoke 250 members", "revoke", list[0], list[1], "--from", path)
+	if signed, err := issuer.Revocations(); len(signed) != 3 {
+		t.Errorf("it has signed %d orders: %v", len(signed), err)
+	}
+	// Two of the orders name only members whose credentials have expired. A later command ends those,
+	// at a node that three others have called: only a caller tells its time.
+	for deadline := time.Now().Add(2 * time.Minute); ; turn++ {
+		run("revoke 250 members", "revoke", list[0], "--from", path)
+		orders, err := m.Nodes()[4].Client.Orders(t.Context())
+		left := slices.DeleteFunc(orders, func(o client.Order) bool { return !strings.HasPrefix(o.Text, "revoke ") })
+		if len(left) == 50 && slices.ContainsFunc(left, func(o client.Order) bool { return o.Text == "revoke "+list[0] }) {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("a node has %d revocations: %v", len(left), err)
+		}
+	}
+	if revoked, err := issuer.Revoked(); len(revoked) != len(list) {
+		t.Errorf("the authority would renew all but %d of them: %v", len(revoked), err)
+	}
+}
+
+func TestARevocationEndsOnlyIfBothClocksAgreeAndTheAuthorityHasThemAll(t *testing.T) {
+	t.Parallel()
+	past, future := member.ExpiryAt(time.Now().Add(-time.Hour)), member.ExpiryAt(time.Now().Add(time.Hour))
+	for _, c := range []struct {
+		ended  member.Expiry
+		listed []client.Order
+		want   bool
+	}{{past, nil, true}, {future, nil, false}, {member.NeverExpires, nil, false}, {past, []client.Order{{Text: member.Revocation(9).String()}}, false}} {
+		m, desk := members{localtest.Start(t, 0), t}, new(clerk)
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path == "/v1/orders/lacking":
+				_ = json.NewEncoder(w).Encode(client.OrderNames{Ended: uint32(c.ended)})
+			case r.URL.Path == "/v1/orders" && r.Method == http.MethodGet:
+				_ = json.NewEncoder(w).Encode(c.listed)
+			default:
+				desk.ServeHTTP(w, r)
+			}
+		}))
+		for range 2 {
+			m.expect(0, "passing it on", "authority", "revoke", m.AuthorityDir(), m.admit().String(), "--now", "--api", node.URL)
+		}
+		if node.Close(); slices.Contains(desk.given, member.Lapse) != c.want {
+			t.Errorf("%+v: it gave orders of the kinds %v", c, desk.given)
+		}
+	}
+}
+
+func TestRevocationsTakeNoRoomFromTakedowns(t *testing.T) {
+	t.Parallel()
+	for text, hasRoom := range map[string]bool{"revoke %016x": true, "takedown %064x": false} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			given := make([]client.Order, member.MaxListed)
+			for i := range given {
+				given[i].Text = fmt.Sprintf(text, i)
+			}
+			_ = json.NewEncoder(w).Encode(given)
+		}))
+		if err := checkRoomForOrders(t.Context(), apiFlags{API: node.URL}.client(), []blob.Key{{1}, {2}, {3}}); (err == nil) != hasRoom {
+			t.Errorf("beside many orders such as %q: %v", text, err)
+		}
 		node.Close()
 	}
 }

@@ -55,6 +55,8 @@ func describeState(status client.Status) string {
 	switch {
 	case !status.Ready:
 		return "still looking for its place on the ring"
+	case status.CatchingUp:
+		return "still fetching the authority's orders"
 	case status.Draining:
 		return "ready, and handing its durable copies over"
 	case status.Resting != "":

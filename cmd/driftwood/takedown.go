@@ -225,13 +225,16 @@ func checkRoomForOrders(ctx context.Context, node *client.Client, keys []blob.Ke
 	}
 	all := map[string]bool{}
 	for _, order := range given {
-		all[order.Text] = true
+		if strings.HasPrefix(order.Text, "takedown ") {
+			all[order.Text] = true
+		}
 	}
 	for _, key := range keys {
 		all[member.TakedownOf(key).String()] = true
 	}
 	if len(all) > member.MaxListed {
-		return fmt.Errorf("nothing was taken down, since the nodes have no room for %d more keys: name fewer files, or leave out --erase-parts", len(keys))
+		return fmt.Errorf("nothing was taken down, since %d more keys would make %d, and the limit is %d: name fewer files, or leave out --erase-parts",
+			len(keys), len(all), member.MaxListed)
 	}
 	return nil
 }

@@ -124,7 +124,7 @@ func (n *Node) Start(now peer.Time, boot storage.Boot) {
 	n.Storage.Start(now, boot)
 	n.Storage.Inventory.LogStored()
 	n.Orders = orders.New(now, orders.Config{
-		Network: n.config.Authority, Sender: n.sender(mux.Orders), Rand: n.config.NewRand(), Ceiling: n.Mux.Ceiling,
+		Self: n.Link.Credential.ID, Network: n.config.Authority, Sender: n.sender(mux.Orders), Rand: n.config.NewRand(), Ceiling: n.Mux.Ceiling,
 		Partner: n.Overlay.RandomMember, Calling: n.Link.Calling, Pongs: n.config.Pongs, Unread: n.Mux.NoteUnread, Founder: boot.Founding == keyindex.Founder,
 		Keep: n.config.Host.KeepOrder, KeepSheet: n.config.Host.KeepSheet, Obey: n.obey,
 	})

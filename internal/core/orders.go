@@ -43,11 +43,17 @@ var (
 func (n *Node) obey(now peer.Time, order member.Order) {
 	switch order.Kind {
 	case member.Revoke:
-		n.Revoked = n.Revoked || order.Node() == n.Link.Credential.ID
-		n.Link.Revoke(order.Node())
-		n.config.Host.Expel(order.Node())
-		n.Overlay.Forget(now, order.Node())
-		n.Storage.Revoke(now, order.Node(), order.Time())
+		for _, id := range order.Nodes() {
+			n.Revoked = n.Revoked || id == n.Link.Credential.ID
+			n.Link.Revoke(id)
+			n.config.Host.Expel(id)
+			n.Overlay.Forget(now, id)
+			if order.Ends() == member.NeverExpires { // else it is a reader, which has no copies and no votes
+				n.Storage.Revoke(now, id, order.Time())
+			}
+		}
+	case member.Lapse:
+		n.Link.Lapse(order.Ends())
 	case member.Takedown:
 		banned := slices.DeleteFunc(order.Keys(), blob.Key.IsOfNothing) // every empty file of every course is that blob
 		n.config.Host.Ban(banned)
@@ -96,7 +102,7 @@ func (l overheard) Receive(now peer.Time, from peer.Identity, message []byte) {
 	}
 }
 
-// CatchUp holds a client back while the node may be missing an order other than a takedown. It calls done once.
+// CatchUp holds a client back while the node may be missing a general order. It calls done once.
 func (n *Node) CatchUp(now peer.Time, done func(peer.Time, error)) {
 	n.awaitOrders(now, catchUpPatience, n.Orders.Briefed, done)
 }
@@ -104,6 +110,14 @@ func (n *Node) CatchUp(now peer.Time, done func(peer.Time, error)) {
 // CatchUpOn also waits while the node may be missing the takedown of one key.
 func (n *Node) CatchUpOn(now peer.Time, key blob.Key, done func(peer.Time, error)) {
 	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.InformedOf(now, key) }, done)
+}
+
+// CatchUpOnMembers is CatchUp, but also waits while the node may be missing an order about some members.
+func (n *Node) CatchUpOnMembers(now peer.Time, ids []ring.ID, done func(peer.Time, error)) {
+	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool {
+		ids = slices.DeleteFunc(ids, func(id ring.ID) bool { return n.Orders.InformedAbout(now, id) })
+		return len(ids) == 0
+	}, done)
 }
 
 // CatchUpOnCached is CatchUpOn for a key of which the node has only a cached copy. That is not served for want of a network.

@@ -71,6 +71,7 @@ type Link struct {
 	own      ownPlaces
 	campuses map[peer.Campus]string
 	revoked  map[ring.ID]bool
+	lapsed   member.Expiry
 	stats    Stats
 	skew     skew
 
@@ -97,6 +98,11 @@ func (l *Link) Stats() Stats {
 	stats := l.stats
 	stats.Sessions, stats.ClockAhead = l.sessions.len(), l.skew.median()
 	return stats
+}
+
+// CallersWall is the time by the clocks of most members that have called lately. It takes three of them.
+func (l *Link) CallersWall(now peer.Time) (_ time.Time, isKnown bool) {
+	return l.Wall(now).Add(-l.skew.median()), l.skew.isKnown()
 }
 
 // Renew makes later handshakes show a newer certificate of the same id and key.

@@ -36,7 +36,7 @@ func (l *Link) judge(now peer.Time, c member.Certificate) Refusal {
 	switch {
 	case l.revoked[c.ID]:
 		return Revoked
-	case c.Expires.Passed(l.Wall(now)):
+	case c.Expires.Passed(l.Wall(now)), c.HasLapsed(l.lapsed):
 		return Expired
 	}
 	return 0
@@ -50,6 +50,16 @@ func (l *Link) Revoke(id ring.ID) {
 	l.revoked[id] = true
 	for s := range l.sessions.with(id) {
 		l.close(s)
+	}
+}
+
+// Lapse ends all traffic with readers whose certificates expire by some time, whatever this machine's clock says.
+func (l *Link) Lapse(end member.Expiry) {
+	l.lapsed = max(l.lapsed, end)
+	for s := range l.sessions.all {
+		if (member.Terms{MayPublish: s.mayPublish, MayStore: s.mayStore, Expires: s.expires}).HasLapsed(end) {
+			l.close(s)
+		}
 	}
 }
 

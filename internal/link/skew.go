@@ -24,9 +24,11 @@ func (s *skew) note(caller ring.ID, ours, theirs uint32) {
 	s.callers[i], s.ahead[i] = caller, int32(ours-theirs)
 }
 
+func (s *skew) isKnown() bool { return s.noted >= 3 }
+
 // median is zero until there are three callers, so that one wrong clock cannot accuse ours.
 func (s *skew) median() time.Duration {
-	if s.noted < 3 {
+	if !s.isKnown() {
 		return 0
 	}
 	sorted := slices.Sorted(slices.Values(s.ahead[:min(s.noted, len(s.ahead))]))

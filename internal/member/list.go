@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -52,8 +53,13 @@ func (n Network) ParseWrit(text []byte) (Writ, bool) {
 // Name is the same for all orders that say the same, and will do as a file's name.
 func (o Order) Name() string {
 	name := strings.ReplaceAll(o.String(), " ", "-")
-	if o.IsTakedown() && len(o.subject) > len(blob.Key{}) {
+	switch {
+	case o.IsTakedown() && len(o.subject) > len(blob.Key{}):
 		return "takedowns-" + blob.KeyOf([]byte(name)).String()
+	case o.Kind == Revoke && len(o.Nodes()) > 1:
+		return "revocations-" + blob.KeyOf([]byte(name)).String()
+	case o.Kind == Lapse:
+		return fmt.Sprintf("lapse-%d", uint32(o.Ends()))
 	}
 	return name
 }

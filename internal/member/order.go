@@ -13,12 +13,12 @@ import (
 	"driftwood/internal/wire"
 )
 
-// OrderKind is what an order asks for. Only a Withdrawal undoes another, and it names that one. So their sequence
-// does not matter, and a replay can do nothing.
+// OrderKind is what an order asks for. Only a Withdrawal undoes another, and it names that one. A Lapse takes the place
+// of others, and forbids all that they did. So their sequence does not matter, and a replay can do nothing.
 type OrderKind uint8
 
 const (
-	// Revoke expels a member for good.
+	// Revoke expels some members for good.
 	Revoke OrderKind = 1 + iota
 	// Takedown erases some blobs for good.
 	Takedown
@@ -55,10 +55,20 @@ const (
 // Summons has the guests that may store call one node, which is calling the roll, and former keepers bring their records.
 const Summons OrderKind = 14
 
+// Lapse makes void the readers' credentials that expire by some time, and so ends their revocations: see revocation.go.
+const Lapse OrderKind = 15
+
+// A new kind below FirstOfMember is general: every node has all of those before it serves, so there must be few. From here on,
+// the subject starts with a member's id, and a node that is catching up asks only for those about the members that it meets.
+const FirstOfMember OrderKind = 128
+
 const (
-	// maxWrittenOff is how many ids fit in one message, under one signature.
-	maxWrittenOff = 100
-	maxSubject    = 8*maxWrittenOff + 4 // with room to be Numbered
+	// MaxOfKind is the most orders of one kind that a node keeps, in about 25 MB, and the most members that are revoked at one time.
+	// It is twice the size of the consortium. No kind takes room from another.
+	MaxOfKind = 1 << 17
+	// MaxNamed is how many ids fit in one message, under one signature.
+	MaxNamed   = 100
+	maxSubject = 8*MaxNamed + 4 // with room for an Expiry
 	// MaxOrder is the most that Order.Write appends.
 	MaxOrder = 1 + 8 + 2 + maxSubject + len(Signature{})
 )
@@ -75,13 +85,6 @@ type Order struct {
 	Founder ring.ID
 }
 
-// Revocation is the order, not yet signed, to expel a member.
-func Revocation(id ring.ID) Order {
-	var w wire.Writer
-	w.U64(uint64(id))
-	return Order{Kind: Revoke, subject: string(w)}
-}
-
 // TakedownOf is the order, not yet signed, to erase a few blobs. ErasureOf takes any number.
 func TakedownOf(keys ...blob.Key) Order {
 	return Order{Kind: Takedown, subject: string(joinKeys(keys))}
@@ -89,7 +92,7 @@ func TakedownOf(keys ...blob.Key) Order {
 
 // WriteOffsOf are the orders, not yet signed, that give these machines up for lost.
 func WriteOffsOf(ids []ring.ID) (orders []Order) {
-	for some := range slices.Chunk(ids, maxWrittenOff) {
+	for some := range slices.Chunk(ids, MaxNamed) {
 		var w wire.Writer
 		for _, id := range some {
 			w.U64(uint64(id))
@@ -157,7 +160,7 @@ func (o Order) Runs() (runs []uint32) {
 // Spans are those that an Abandon, a Replace or an Afresh names, a number for each.
 func (o Order) Spans() []uint32 { return o.Runs() }
 
-// Nodes are those that a WriteOff gives up.
+// Nodes are those that a WriteOff gives up, or a Revoke expels.
 func (o Order) Nodes() (ids []ring.ID) {
 	r := wire.NewReader([]byte(o.subject))
 	for range len(o.subject) / 8 {
@@ -166,10 +169,24 @@ func (o Order) Nodes() (ids []ring.ID) {
 	return ids
 }
 
-// Node is whom a Revoke expels or a Summons names, or the first that a WriteOff gives up.
+// Node is the first of those, or the one that a Summons names.
 func (o Order) Node() ring.ID { return ring.ID(wire.NewReader([]byte(o.subject)).U64()) }
 
-// IsTakedown tells the one kind that comes by the thousand.
+// About returns the members that an order is about, if it matters only to those who deal with them.
+func (o Order) About() []ring.ID {
+	switch {
+	case o.Kind == Revoke:
+		return o.Nodes()
+	case o.Kind >= FirstOfMember:
+		return []ring.ID{o.Node()}
+	}
+	return nil
+}
+
+// IsGeneral reports whether an order is about neither certain keys nor certain members. The others come by the thousand.
+func (o Order) IsGeneral() bool { return !o.IsTakedown() && o.About() == nil }
+
+// IsTakedown tells the kind that is about certain keys.
 func (o Order) IsTakedown() bool { return o.Kind == Takedown }
 
 // Keys are what a Takedown erases.
@@ -188,7 +205,9 @@ func (o Order) Time() time.Time { return time.UnixMilli(o.Issued).UTC() }
 func (o Order) String() string {
 	switch o.Kind {
 	case Revoke:
-		return "revoke " + o.Node().String()
+		return "revoke " + strings.Trim(fmt.Sprint(o.Nodes()), "[]")
+	case Lapse:
+		return fmt.Sprintf("lapse of readers' credentials up to %v", o.Ends())
 	case TakedownList:
 		return "takedown list " + o.Key().String()
 	case Takedown:

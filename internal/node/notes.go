@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -36,7 +37,13 @@ func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
 	}
 	deadline, _ := ctx.Deadline()
 	page, err := await(ctx, n, func(now peer.Time, answer func(api.Page, error)) {
-		n.core.Storage.Blobs.List(now, from, time.Until(deadline)-listSlack, func(_ peer.Time, page blobs.Page, err error) { answer(api.Page(page), err) })
+		n.core.Storage.Blobs.List(now, from, time.Until(deadline)-listSlack, func(now peer.Time, page blobs.Page, err error) {
+			var authors []ring.ID
+			for _, key := range page.Keys {
+				authors = append(authors, key.Author())
+			}
+			n.core.CatchUpOnMembers(now, authors, func(_ peer.Time, behind error) { answer(api.Page(page), cmp.Or(err, behind)) })
+		})
 	})
 	page.Gap = explain(page.Gap)
 	return page, explain(err)
@@ -79,27 +86,18 @@ func (n *Node) HasTakedownOf(stub blob.Key) (has, isSure bool) {
 	return has, isSure
 }
 
-// RevokedAt is when the authority first expelled a member, or the zero time.
+// RevokedAt is when the authority first expelled a member, or the zero time. A node that is catching up knows that of the authors that it has listed.
 func (n *Node) RevokedAt(id ring.ID) (at time.Time) {
-	n.loop.enter(func(peer.Time) {
-		for order := range n.core.Orders.OfKind(member.Revoke) {
-			if order.Node() == id {
-				at = order.Time()
-				return
-			}
-		}
-	})
+	n.loop.enter(func(peer.Time) { at = n.core.Orders.RevokedAt(id) })
 	return at
 }
 
 // LastWriteOff is when the authority last gave machines up for lost, or the zero time.
 func (n *Node) LastWriteOff() (at time.Time) {
 	n.loop.enter(func(peer.Time) {
-		for _, kind := range []member.OrderKind{member.LegacyWriteOff, member.WriteOff} {
-			for order := range n.core.Orders.OfKind(kind) {
-				if order.Time().After(at) {
-					at = order.Time()
-				}
+		for _, order := range n.core.Orders.General() {
+			if order.Kind == member.LegacyWriteOff || order.Kind == member.WriteOff {
+				at = order.Time()
 			}
 		}
 	})

@@ -32,10 +32,11 @@ const (
 )
 
 var (
-	errFewHaveList = errors.New("under three nodes have the whole list so far")
-	errMayNotDrain = api.Errorf(client.ErrForbidden, "no node takes copies from one whose credential may not store: start it with one that may, and drain it then")
-	errNoRoll      = errors.New("no keeper answers this node: wait, or ask another")
-	errNotAnOrder  = api.Errorf(client.ErrForbidden, "that is no order of this node's authority: check that --api names a node of the same network")
+	errFewHaveList    = errors.New("under three nodes have the whole list so far")
+	errMayNotDrain    = api.Errorf(client.ErrForbidden, "no node takes copies from one whose credential may not store: start it with one that may, and drain it then")
+	errNoRoomForOrder = api.Errorf(client.ErrTooLarge, "this node has %d orders of that kind, which is the limit: it still takes those of other kinds", member.MaxOfKind)
+	errNoRoll         = errors.New("no keeper answers this node: wait, or ask another")
+	errNotAnOrder     = api.Errorf(client.ErrForbidden, "that is no order of this node's authority: check that --api names a node of the same network")
 )
 
 // restoreOrders runs inside loop.enter, once the layers have started.
@@ -59,7 +60,7 @@ func (n *Node) restoreOrders(now peer.Time) error {
 		n.core.Orders.RestoreSheet(now, sheet)
 	}
 	n.orderFile.Journal = file
-	if err == nil && (damaged > 0 || file.Unmarked()) { // Other nodes have the rest.
+	if err == nil && (damaged > 0 || file.Unmarked() || len(kept) > n.core.Orders.Len()) { // Other nodes have the rest, unless it has lapsed.
 		n.rewriteOrders(now)
 	}
 	return err
@@ -99,7 +100,7 @@ func (h orderHost) Expel(id ring.ID) {
 	h.sockets.bulk.Withdraw(func(_ blob.Key, reader ring.ID) bool { return reader == id })
 }
 
-// catchUp holds a client back while the node may be missing an order other than a takedown.
+// catchUp holds a client back while the node may be missing a general order.
 func (n *Node) catchUp(ctx context.Context) error {
 	_, err := await(ctx, n, n.core.CatchUp)
 	return err
@@ -145,17 +146,18 @@ func (n *Node) pollUntil(ctx context.Context, isMet func(peer.Time) bool) error 
 
 // Submit implements api.Operated.
 func (n *Node) Submit(signed []byte) error {
-	order, taken := n.config.Credential.Network.ParseWrit(signed)
-	var why trouble
-	var isShunned bool
-	if taken {
-		n.loop.enter(func(now peer.Time) {
-			why, isShunned = n.shunned(now)
-			taken = n.core.Orders.SubmitWrit(now, order)
-		})
-	}
-	if !taken {
+	order, genuine := n.config.Credential.Network.ParseWrit(signed)
+	if !genuine {
 		return errNotAnOrder
+	}
+	var why trouble
+	var isShunned, taken bool
+	n.loop.enter(func(now peer.Time) {
+		why, isShunned = n.shunned(now)
+		taken = n.core.Orders.SubmitWrit(now, order)
+	})
+	if !taken {
+		return errNoRoomForOrder
 	}
 	if isShunned {
 		return cannotSpread(why)
@@ -181,6 +183,10 @@ func (n *Node) Orders() []client.Order {
 			keys = order.Keys()
 		case member.TakedownList:
 			keys, _ = n.listed(order)
+		case member.Revoke:
+			for _, id := range order.Nodes() {
+				list = append(list, client.Order{Issued: order.Time(), Text: member.Revocation(id).String()})
+			}
 		default:
 			list = append(list, client.Order{Issued: order.Time(), Text: order.String()})
 		}
@@ -209,18 +215,22 @@ func (n *Node) Lacking(asked client.OrderNames) (client.OrderNames, error) {
 	if asked.Network != n.config.Credential.Network.String() {
 		return client.OrderNames{}, errNotAnOrder
 	}
+	asked.Ended = 0
 	var known []member.Order
 	var why trouble
 	var isShunned bool
 	n.loop.enter(func(now peer.Time) {
 		why, isShunned = n.shunned(now)
-		known = n.core.Orders.Orders()
+		asked.Room = &client.OrderRoom{Revocations: n.core.Orders.Room(member.Revoke), Takedowns: n.core.Orders.Room(member.Takedown)}
+		if wall, isKnown := n.core.Link.CallersWall(now); isKnown {
+			asked.Ended = uint32(n.core.Orders.Ended(wall))
+		}
+		if len(asked.Names) > 0 {
+			known = n.core.Orders.Orders()
+		}
 	})
 	if isShunned {
 		return client.OrderNames{}, cannotSpread(why)
-	}
-	if len(asked.Names) == 0 {
-		return asked, nil
 	}
 	has := make(map[string]bool, len(known))
 	for _, order := range known {

@@ -177,6 +177,87 @@ func TestANewcomerGetsBlobsBeforeItHasThousandsOfTakedowns(t *testing.T) {
 	}
 }
 
+// The revocations are separate orders, as v0.3.1 signs them.
+func TestANewcomerServesBeforeItHasAYearsRevocationsAndKnowsWhichAuthorsAreRevoked(t *testing.T) {
+	const count = 12_500
+	f, data := newFleet(t).grow(4), randomBlob(1000)
+	f.put(f.nodes[0], data)
+	lecturer, label := f.start(f.config()), blob.LabelFor("notices")
+	if err := f.retry(func() error { _, err := lecturer.PostNote(t.Context(), label, 1, []byte("hello")); return err }); err != nil {
+		t.Fatal(err)
+	}
+	f.awaitCopies(data, 3)
+	expelled := f.cutPower(lecturer).Credential.ID
+	all := []member.Order{f.issuer.Order(member.Revocation(expelled), time.Now())} // it comes last
+	for i := range count {
+		all = append(all, f.issuer.Order(member.Revocation(ring.ID(1+i)), time.Now().Add(time.Duration(1+i)*time.Millisecond)))
+	}
+	for _, n := range f.nodes {
+		n.loop.enter(func(now peer.Time) {
+			for _, order := range all {
+				n.core.Orders.Restore(now, order)
+			}
+		})
+	}
+	newcomer := f.start(f.config())
+	f.expectGet(newcomer, data, nil)
+	f.eventually(func() error {
+		if page, err := newcomer.List(t.Context(), label.FirstKey(0)); err != nil || len(page.Keys) == 0 {
+			return fmt.Errorf("it lists %v: %v", page.Keys, err)
+		}
+		return nil
+	})
+	if newcomer.RevokedAt(expelled).IsZero() {
+		t.Error("it takes the author of a note that it has listed for a member")
+	}
+	if has, status := newcomer.CountOrders(), newcomer.Status(); has > count || status.CatchingUp || slices.Contains(status.Troubles, "unfounded") {
+		t.Errorf("it has %d orders, and the status %+v", has, status)
+	}
+}
+
+func TestANodeThatHasYetToCompareOrdersSaysSoAndGivesNoAdviceToFound(t *testing.T) {
+	f := newFleet(t)
+	f.founded = true
+	n := f.start(f.config())
+	n.loop.enter(func(now peer.Time) { n.started = now - 2*joinPatience })
+	if status := n.Status(); !status.CatchingUp || slices.Contains(status.Troubles, "unfounded") {
+		t.Errorf("its status is %+v", status)
+	}
+	f.eventually(func() error { // it is alone, and nobody has founded the network
+		if status := n.Status(); status.CatchingUp || !slices.Contains(status.Troubles, "unfounded") {
+			return fmt.Errorf("its status is %+v", status)
+		}
+		return nil
+	})
+}
+
+// No node ever has the revocation, and every clock says that the credential is good.
+func TestALapseShutsAReaderOutWhateverTheClocksSay(t *testing.T) {
+	f, data, end := newFleet(t).grow(3), randomBlob(1000), member.ExpiryAt(time.Now().Add(time.Hour))
+	f.put(f.nodes[0], data)
+	join := func(terms member.Terms) *Node {
+		config := f.config()
+		terms.Campus = "north"
+		config.Credential = f.issuer.Issue(terms)
+		return f.start(config)
+	}
+	leaver := join(member.Terms{Expires: end})
+	stayers := []*Node{join(member.Terms{Expires: end + 1}), join(member.Terms{}), join(member.Terms{Expires: end, MayPublish: true})}
+	f.get(leaver, data)
+	f.order(member.LapseAt(end))
+	f.eventually(func() error {
+		if status := leaver.Status(); !slices.Contains(status.Troubles, "refused") {
+			return fmt.Errorf("the leaver's status is %+v", status)
+		}
+		return nil
+	})
+	data = randomBlob(1000)
+	f.put(f.nodes[0], data)
+	for _, n := range stayers {
+		f.get(n, data)
+	}
+}
+
 func TestAHolderThatWasOffServesNoOwnCopyThatWasTakenDown(t *testing.T) {
 	f, data := newFleet(t).grow(4), randomBlob(1000)
 	f.put(f.nodes[0], data)

@@ -38,8 +38,9 @@ func (n *Node) Status() (status client.Status) {
 		ring, storage := n.core.Overlay.Status(), n.core.Storage.Stats()
 		status = client.Status{
 			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.core.Storage.Voting(), Resting: n.resting, Draining: n.drains,
-			Drained: n.drains && n.core.Storage.Drained(),
-			Round:   ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
+			CatchingUp: n.isCatchingUp(now),
+			Drained:    n.drains && n.core.Storage.Drained(),
+			Round:      ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:      n.describeAll(ring.Successors),
 			Predecessors:    n.describeAll(ring.Predecessors),
 			Fingers:         n.describeAll(ring.Fingers),
@@ -110,6 +111,11 @@ func (n *Node) isLost(now peer.Time) bool {
 	return !n.core.Overlay.Ready() || n.heard > 0 && now-n.heard > lostAfter
 }
 
+// isCatchingUp reports whether clients wait for the general orders, the founding among them.
+func (n *Node) isCatchingUp(now peer.Time) bool {
+	return !n.core.Orders.Briefed(now) && !n.core.Orders.Offline(now)
+}
+
 // shunned says why other nodes do not listen to this one, if that is so.
 func (n *Node) shunned(now peer.Time) (trouble, bool) {
 	if n.core.Revoked {
@@ -131,7 +137,7 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		found = append(found, why)
 	} else if n.isLost(now) && now-n.started > joinPatience {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
-	} else if !n.core.Founded && now-n.started > joinPatience {
+	} else if !n.core.Founded && now-n.started > joinPatience && !n.isCatchingUp(now) {
 		add("unfounded", "no node in reach knows that this network was founded, so nothing can be put: if it is new, stop one lab machine's node, "+
 			"move its data folder aside, run `driftwood authority found DIR --data FOLDER` and start it; if not, give this node a --join")
 	}

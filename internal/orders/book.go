@@ -8,10 +8,11 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
+	"driftwood/internal/ring"
 )
 
-// MaxOrders is twice the size of the consortium, in about 25 MB. Only the authority can fill it.
-const MaxOrders = 1 << 17
+// MaxOrders is the most of one kind. Only the authority can fill the book.
+const MaxOrders = member.MaxOfKind
 
 // A place is where an order stands in every book: its section, its date, and the start of its signature.
 // Higher places travel first. So takedowns, which come by the thousand, hold up no other kind, and the old never hold up the new.
@@ -55,13 +56,27 @@ type book struct {
 	tagged map[tag][]place // the takedowns
 	extra  int             // their keys beyond the first of each
 	whole  ladder          // nil until it is needed
+
+	about  map[ring.ID][]place      // the orders about members
+	named  int                      // their members beyond the first of each
+	counts map[member.OrderKind]int // of orders
+	lapsed member.Expiry            // what the latest Lapse names
 }
 
 func (b *book) find(p place) (int, bool) {
 	return slices.BinarySearchFunc(b.orders, p, func(o member.Order, p place) int { return placeOf(o).compare(p) })
 }
 
+func (b *book) at(p place) member.Order {
+	i, _ := b.find(p)
+	return b.orders[i]
+}
+
+// has also holds for an order whose place a Lapse has taken.
 func (b *book) has(o member.Order) bool {
+	if o.IsEndedBy(b.lapsed) {
+		return true
+	}
 	i, found := b.find(placeOf(o))
 	if found {
 		o.Founder = b.orders[i].Founder // which is no part of the order
@@ -72,14 +87,24 @@ func (b *book) has(o member.Order) bool {
 // add takes a genuine order, and reports whether it is new.
 func (b *book) add(o member.Order) bool {
 	i, found := b.find(placeOf(o))
-	if found || len(b.orders) == MaxOrders {
+	if found || o.IsEndedBy(b.lapsed) || b.counts[o.Kind] == MaxOrders {
 		return false
 	}
+	if b.counts == nil {
+		b.counts, b.tagged, b.about = map[member.OrderKind]int{}, map[tag][]place{}, map[ring.ID][]place{}
+	}
 	b.orders, b.whole = slices.Insert(b.orders, i, o), nil
-	if o.IsTakedown() {
-		if b.tagged == nil {
-			b.tagged = map[tag][]place{}
+	b.counts[o.Kind]++
+	for i, id := range o.About() {
+		b.about[id], b.named = append(b.about[id], placeOf(o)), b.named+min(i, 1)
+	}
+	if o.Kind == member.Lapse && o.Ends() > b.lapsed {
+		all := b.orders
+		*b = book{lapsed: o.Ends()}
+		for _, order := range all {
+			b.add(order)
 		}
+	} else if o.IsTakedown() {
 		for _, key := range o.Keys() {
 			if places := b.tagged[tagOf(key)]; len(places) == 0 || places[len(places)-1] != placeOf(o) {
 				b.tagged[tagOf(key)] = append(places, placeOf(o))
@@ -89,6 +114,29 @@ func (b *book) add(o member.Order) bool {
 	}
 	return true
 }
+
+func (b *book) placesAbout(members []ring.ID) (places []place) {
+	for _, id := range members {
+		places = append(places, b.about[id]...)
+	}
+	slices.SortFunc(places, place.compare)
+	return slices.Compact(places)
+}
+
+// others returns a page of the orders at some places, but for those that the asker has, and whether there are more.
+func (b *book) others(places []place, has []mark) (orders []member.Order, more bool) {
+	var found []member.Order
+	for _, p := range places {
+		if len(found) <= maxPageOrders && !slices.Contains(has, p.mark()) {
+			found = append(found, b.at(p))
+		}
+	}
+	orders = highest(found, maxPageOrders)
+	return orders, len(orders) < len(found)
+}
+
+// isCrowded reports whether the orders about members are a backlog for a node that lacks them.
+func (b *book) isCrowded() bool { return len(b.about) > recent }
 
 func (b *book) in(s span) []member.Order {
 	first, found := b.find(s.low)
@@ -102,9 +150,12 @@ func (b *book) in(s span) []member.Order {
 // takedowns counts their keys.
 func (b *book) takedowns() int { return len(b.in(span{bottom, middle})) + b.extra }
 
-// isOld reports whether a span lies among the takedowns, below the recent ones.
+// isOld reports whether a span lies below the recent orders, in a section that has them by the thousand.
 func (b *book) isOld(s span) bool {
-	return s.ofTakedowns() && len(b.in(span{s.high, middle})) >= recent-1
+	if !s.ofTakedowns() {
+		return b.isCrowded() && len(b.in(span{s.high, top})) >= recent-1
+	}
+	return len(b.in(span{s.high, middle})) >= recent-1
 }
 
 // A rung sums up the orders in a span.
@@ -147,14 +198,14 @@ func (b *book) rung(s span) rung {
 }
 
 // ladder describes the whole book. Each section is cut at its newest order, since news is nearly always newer.
-// The recent takedowns have a rung of their own, so that a hole among them shows while older ones are still missing.
+// The recent orders of a long section have a rung of their own, so that a hole among them shows while older ones are still missing.
 func (b *book) ladder() ladder {
 	if b.whole == nil {
 		for _, s := range []span{{middle, top}, {bottom, middle}} {
 			if orders := b.in(s); len(orders) > 0 {
 				newest := placeOf(orders[len(orders)-1])
 				b.whole, s.high = append(b.whole, rung{span: span{newest, s.high}}), newest
-				if s.ofTakedowns() && len(orders) > 2*recent {
+				if (s.ofTakedowns() || b.isCrowded()) && len(orders) > 2*recent {
 					cut := placeOf(orders[len(orders)-recent])
 					b.whole, s.high = append(b.whole, b.rung(span{cut, s.high})), cut
 				}

@@ -68,8 +68,10 @@ func (g *Gossip) charge(now peer.Time, bytes int, induced bool) {
 	}
 }
 
-// isLarge reports whether an order takes down many keys, and so may fill a page by itself.
-func isLarge(o member.Order) bool { return o.IsTakedown() && len(o.Keys()) > 1 }
+// isLarge reports whether an order takes down many keys or expels many members, and so may fill a page by itself.
+func isLarge(o member.Order) bool {
+	return o.IsTakedown() && len(o.Keys()) > 1 || len(o.About()) > recent
+}
 
 // chargeAsk counts the bytes of an ask of this node's, or of its answer.
 func (g *Gossip) chargeAsk(now peer.Time, a pendingAsk, bytes int) {
@@ -89,7 +91,7 @@ func (g *Gossip) ask(now peer.Time, a pendingAsk) {
 	}
 	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
 	g.asks = append(g.asks, a)
-	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now, a.ladder[0].span), a.ladder}.encode()))
+	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{nonce: a.nonce, follows: a.follows, tight: !g.hasRoom(now, a.ladder[0].span), ladder: a.ladder}.encode()))
 }
 
 // giveUpOn stops waiting for an ask. Its answer is taken all the same.
@@ -115,22 +117,31 @@ func (g *Gossip) expire(now peer.Time) {
 
 // askInTurn asks a node that has spoken first.
 func (g *Gossip) askInTurn(now peer.Time, speaker peer.Contact) {
-	if !g.awaits(speaker.ID) && len(g.asks) < maxAsks/2 && g.Len() < MaxOrders && g.mayHurry(now) {
+	if !g.awaits(speaker.ID) && len(g.asks) < maxAsks/2 && g.mayHurry(now) {
 		g.ask(now, pendingAsk{to: speaker, follows: true, induced: true})
 	}
 }
 
-func (g *Gossip) awaits(id ring.ID) bool {
-	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.to.ID == id })
+func (g *Gossip) awaits(id ring.ID) bool { return awaits(g.asks, id) }
+
+func awaits(asks []pendingAsk, id ring.ID) bool {
+	return slices.ContainsFunc(asks, func(a pendingAsk) bool { return a.to.ID == id })
 }
 
 // Receive implements peer.Layer.
 func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 	g.notice(now)
-	switch r := wire.NewReader(message); r.U8() {
-	case kindAsk:
+	defer g.vet(now)
+	r := wire.NewReader(message)
+	switch kind := r.U8(); kind {
+	case kindAsk, kindShortAsk:
 		if a := readAsk(r); r.OK() {
+			a.isShort = kind == kindShortAsk
 			g.answer(now, from.Contact, a)
+		}
+	case kindAbout:
+		if q := readMemberQuery(r); r.OK() {
+			g.answerAbout(now, from.Contact, q)
 		}
 	case kindQuery:
 		if q := readQuery(r); r.OK() {
@@ -138,7 +149,7 @@ func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 			return
 		}
 	case kindPage:
-		if p := readPage(r); r.OK() && (g.receivePage(now, from, p) || g.receiveVerdict(now, from, p)) {
+		if p := readPage(r); r.OK() && (g.receivePage(now, from, p) || g.receiveShort(now, from, p) || g.receiveAbout(now, from, p) || g.receiveVerdict(now, from, p)) {
 			return
 		}
 	case kindSheet:
@@ -169,17 +180,20 @@ func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 }
 
 func (g *Gossip) newPage(now peer.Time, nonce uint32, to ring.ID) page {
-	return page{nonce: nonce, informed: g.Informed(now), lacking: g.downloading(), has: g.book.takedowns(), lead: g.leadFor(to)}
+	return page{nonce: nonce, informed: g.Informed(now), lacking: g.downloading() || g.vetting.isBehind, crowded: g.book.isCrowded() || g.vetting.isBehind, has: g.book.takedowns(), lead: g.leadFor(to)}
 }
 
 func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 	p, lacks := g.newPage(now, a.nonce, asker.ID), false
-	p.rung = len(a.ladder)
+	if p.rung = len(a.ladder); a.isShort {
+		p.informed, p.lacking = g.Briefed(now), !g.vouchesForTakedowns(now)
+	}
 	for i, theirs := range a.ladder {
-		mine := g.book.in(theirs.span)
+		b := g.bookFor(theirs.span, a.isShort)
+		mine := b.in(theirs.span)
 		same, known := false, true
 		if len(mine) == theirs.count {
-			same, known = g.matches(now, theirs)
+			same, known = g.matches(now, b, theirs)
 		}
 		if same && p.agreed == i {
 			p.agreed++
@@ -187,7 +201,7 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 		if !same && known && len(mine) >= theirs.count && i < p.rung {
 			p.rung = i
 		}
-		_, hasCut := g.book.find(theirs.low)
+		_, hasCut := b.find(theirs.low)
 		lacks = lacks || !same && len(mine) <= theirs.count || !hasCut && theirs.low != middle && theirs.low != bottom
 	}
 	if p.rung < len(a.ladder) && a.ladder[p.rung].count == 0 {
@@ -196,7 +210,7 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 		if a.tight || !g.hasRoom(now, a.ladder[p.rung].span) || !g.informed && g.downloading() {
 			most = 1
 		}
-		p.orders, p.more = g.book.page(a.ladder[p.rung:], most)
+		p.orders, p.more = g.bookFor(a.ladder[p.rung].span, a.isShort).page(a.ladder[p.rung:], most)
 		if most == 1 && slices.ContainsFunc(p.orders, isLarge) {
 			if g.trickle.Allows(now) {
 				g.trickle.Spend(now, len(p.orders[0].Marshal()))
@@ -212,8 +226,8 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 }
 
 // matches reports whether this node has the very same rung, unless it has hashed too much for others to find out.
-func (g *Gossip) matches(now peer.Time, theirs rung) (same, known bool) {
-	if mine, ok := g.book.summed(theirs.span); ok {
+func (g *Gossip) matches(now peer.Time, b *book, theirs rung) (same, known bool) {
+	if mine, ok := b.summed(theirs.span); ok {
 		return mine == theirs, true
 	}
 	if theirs.count > cheapRung {
@@ -222,7 +236,7 @@ func (g *Gossip) matches(now peer.Time, theirs rung) (same, known bool) {
 		}
 		g.hashing.Spend(now, theirs.count)
 	}
-	return g.book.rung(theirs.span) == theirs, true
+	return b.rung(theirs.span) == theirs, true
 }
 
 // take submits a page's orders, and returns those that are new. It stops at a forgery.
@@ -271,6 +285,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 	*among = slices.Delete(*among, i, i+1)
 	g.noteLeads(now, from.Contact, p)
 	g.noteAnswer(now, asked, p)
+	g.noteBacklog(now, from.Contact, asked, p)
 	// A download ends here unless this page shows that there is more. A partner that is itself behind is no judge of that.
 	if asked.download && (p.informed && !p.lacking || p.rung < len(asked.ladder) || !g.isPatient(now)) {
 		g.missing, g.settleAt, g.witnessed = span{}, now+settleTime, nil
@@ -287,20 +302,22 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 			g.missing = s
 		} else if asked.whole && s.low == bottom && (g.downloading() || g.canWait() && (!g.maySearch(now, s) || g.searching(now))) {
 			break
+		} else if asked.whole && s.low == middle && p.crowded && g.fetchesMembers() { // the search would end in the download's span
+			break
 		}
 		// A partner that keeps saying so, and gives nothing, holds the node up only for a while.
 		next.download, next.promised = asked.download, g.isPatient(now)
 		next.ladder = g.book.split(s)
 		g.ask(now, next)
-	case p.more && len(p.orders) == 0: // the partner has no room for a large takedown
-		if s := asked.ladder[p.rung].span; s.ofTakedowns() && g.believes(now) {
+	case p.more && len(p.orders) == 0: // the partner has no room for a large order
+		if s := asked.ladder[p.rung].span; (s.ofTakedowns() || p.crowded) && g.believes(now) {
 			g.download(now, next, s, 0)
 		}
 	case news > 0 && p.more && g.overtakes(asked) && g.mayHurry(now):
 		g.ask(now, next)
 	case news > 0 && p.more:
 		g.download(now, next, span{asked.ladder[p.rung].low, placeOf(p.orders[0])}, news)
-	case slices.ContainsFunc(learnt, isLarge) && !g.downloading() && asked.ladder[p.rung].low != bottom && g.hasRoom(now, asked.ladder[p.rung].span):
+	case slices.ContainsFunc(learnt, isLarge) && asked.ladder[p.rung].ofTakedowns() && !g.downloading() && asked.ladder[p.rung].low != bottom && g.hasRoom(now, asked.ladder[p.rung].span):
 		// Queries leave a large takedown full of holes. To look just below the last is far cheaper than a search for each.
 		next.probe, next.ladder = true, g.book.gapsBelow(asked.ladder[p.rung].low)
 		g.ask(now, next)
@@ -330,19 +347,28 @@ func (g *Gossip) noteAnswer(now peer.Time, asked pendingAsk, p page) {
 		g.answered[asked.to.ID] = true
 	}
 	if asked.whole && p.informed {
-		g.witness(now, asked.to.ID, asked.ladder, p.agreed)
+		g.witness(now, asked, p)
 	}
+}
+
+// agreesOnOthers reports whether the answer to a whole ladder shows just the same orders, but for the takedowns.
+func (a pendingAsk) agreesOnOthers(p page) bool {
+	return p.agreed >= len(a.ladder) || a.ladder[p.agreed].ofTakedowns()
+}
+
+// hidesTakedowns reports whether an answer shows other orders that take more than one exchange to fetch.
+func (a pendingAsk) hidesTakedowns(p page) bool {
+	return p.rung < len(a.ladder) && !a.ladder[p.rung].ofTakedowns() && (p.more || a.ladder[p.rung].count > 0)
 }
 
 // peek asks for the newest takedowns alone. A partner names only the first rung that differs, so a backlog of other orders hides them.
 func (g *Gossip) peek(now peer.Time, asked pendingAsk, p page, hadNews bool) {
 	short := p.has - g.book.takedowns()
-	isHidden := p.rung < len(asked.ladder) && !asked.ladder[p.rung].ofTakedowns() && (p.more || asked.ladder[p.rung].count > 0)
 	gap := calmPeriod // as many takedowns need not be the same ones
 	if short > 0 {
 		gap = pulse
 	}
-	if isHidden && p.has > 0 && now-g.peekedAt >= gap || asked.peek && hadNews && short > 0 && short <= recent {
+	if asked.hidesTakedowns(p) && p.has > 0 && now-g.peekedAt >= gap || asked.peek && hadNews && short > 0 && short <= recent {
 		g.peekedAt = now
 		newest := slices.DeleteFunc(slices.Clone(g.book.ladder()), func(r rung) bool { return !r.ofTakedowns() || r.count > 2*recent })
 		g.ask(now, pendingAsk{to: asked.to, ladder: newest, follows: true, induced: asked.induced, peek: true})

@@ -15,12 +15,14 @@ const (
 	kindPage  = 2
 	kindQuery = 3
 	// These four are about lists. Each is a key, but for the sheet itself.
-	kindWant    = 4
-	kindSheet   = 5
-	kindIsWhole = 6
-	kindWhole   = 7
-	kindLater   = 8 // "I have that sheet, and no room for it"
-	kindProof   = 9 // a sheet, in answer to a query
+	kindWant     = 4
+	kindSheet    = 5
+	kindIsWhole  = 6
+	kindWhole    = 7
+	kindLater    = 8  // "I have that sheet, and no room for it"
+	kindProof    = 9  // a sheet, in answer to a query
+	kindShortAsk = 10 // an ask that leaves out the orders about members
+	kindAbout    = 11 // a memberQuery
 
 	pageHeader = 1 + 4 + 1 + 1 + 1 + 3 + 1
 	// pageRoom holds the largest order, or ten revocations.
@@ -28,6 +30,8 @@ const (
 	maxPageOrders = pageRoom / len(member.Signature{})
 	// maxMarks fill a query.
 	maxMarks = 100
+	// maxMemberMarks fill what the members leave of a memberQuery.
+	maxMemberMarks = 8
 	// maxHas is as many keys as the three bytes of a page's header count.
 	maxHas = 1<<21 - 1
 )
@@ -38,10 +42,14 @@ type ask struct {
 	follows bool // it goes on with an exchange, and so is no reason to ask in turn
 	tight   bool // the asker has no room for a full page
 	ladder  ladder
+	isShort bool // see shortcut.go
 }
 
 func (a ask) encode() []byte {
 	w := wire.Writer{kindAsk}
+	if a.isShort {
+		w[0] = kindShortAsk
+	}
 	w.U32(a.nonce)
 	w.Flags(a.follows, a.tight)
 	w.Uvarint(uint64(len(a.ladder)))
@@ -64,7 +72,7 @@ func readAsk(r *wire.Reader) (a ask) {
 	for range rungs {
 		next := rung{span: span{readPlace(r), high}}
 		count := r.Uvarint()
-		if count > MaxOrders || next.low.compare(high) >= 0 {
+		if count > maxHas || next.low.compare(high) >= 0 {
 			r.Fail()
 		} else if next.count = int(count); count > 0 {
 			r.Fill(next.digest[:])
@@ -94,10 +102,7 @@ func (q query) encode() []byte {
 	w.U32(q.nonce)
 	w.Raw(q.tag[:])
 	w.Uvarint(uint64(q.sheets))
-	w.Uvarint(uint64(len(q.has)))
-	for _, m := range q.has {
-		w.Raw(m[:])
-	}
+	writeMarks(&w, q.has)
 	return w
 }
 
@@ -105,11 +110,50 @@ func readQuery(r *wire.Reader) (q query) {
 	q.nonce = r.U32()
 	r.Fill(q.tag[:])
 	q.sheets = int(min(r.Uvarint(), maxHas))
-	q.has = make([]mark, r.Count(maxMarks))
-	for i := range q.has {
-		r.Fill(q.has[i][:])
-	}
+	q.has = readMarks(r)
 	return q
+}
+
+// memberQuery asks for the orders about some members.
+type memberQuery struct {
+	nonce   uint32
+	members []ring.ID
+	has     []mark
+}
+
+func (q memberQuery) encode() []byte {
+	w := wire.Writer{kindAbout}
+	w.U32(q.nonce)
+	w.Uvarint(uint64(len(q.members)))
+	for _, id := range q.members {
+		w.U64(uint64(id))
+	}
+	writeMarks(&w, q.has)
+	return w
+}
+
+func readMemberQuery(r *wire.Reader) (q memberQuery) {
+	q.nonce = r.U32()
+	for range r.Count(member.MaxNamed) {
+		q.members = append(q.members, ring.ID(r.U64()))
+	}
+	q.has = readMarks(r)
+	return q
+}
+
+func writeMarks(w *wire.Writer, marks []mark) {
+	w.Uvarint(uint64(len(marks)))
+	for _, m := range marks {
+		w.Raw(m[:])
+	}
+}
+
+func readMarks(r *wire.Reader) []mark {
+	marks := make([]mark, r.Count(maxMarks))
+	for i := range marks {
+		r.Fill(marks[i][:])
+	}
+	return marks
 }
 
 // page answers an ask or a query. Between nodes that agree it has no orders.
@@ -118,13 +162,14 @@ type page struct {
 	informed bool // the answerer is not itself catching up
 	lacking  bool // it knows of orders that it has yet to fetch
 	more     bool // it has left orders out
+	crowded  bool // it has many orders about members or knows that it lacks them, and answers short asks
 	has      int  // keys taken down, in the answerer's book
 	agreed   int  // how many of the first rungs it has just the same
 	// rung is the first in which it has an order that the asker lacks, or else the number of rungs.
 	// If the asker has none there, these are the highest of them.
 	rung   int
 	orders []member.Order
-	lead   lead // one of the answerer's, or zero. A page with orders has none.
+	lead   lead // one of the answerer's, or zero. A page with orders has none. For a memberQuery it is the answerer's source.
 }
 
 // highest returns as many of the last orders as one page holds, and no more than most.
@@ -145,7 +190,7 @@ func highest(orders []member.Order, most int) []member.Order {
 func (p page) encode() []byte {
 	w := wire.Writer{kindPage}
 	w.U32(p.nonce)
-	w.Flags(p.informed, p.lacking, p.more)
+	w.Flags(p.informed, p.lacking, p.more, p.crowded)
 	w.U8(uint8(p.agreed))
 	w.U8(uint8(p.rung))
 	w.Uvarint(uint64(len(p.orders)))
@@ -172,7 +217,7 @@ func (l lead) write(w *wire.Writer) {
 
 func readPage(r *wire.Reader) (p page) {
 	p.nonce = r.U32()
-	r.Flags(&p.informed, &p.lacking, &p.more)
+	r.Flags(&p.informed, &p.lacking, &p.more, &p.crowded)
 	p.agreed, p.rung = int(r.U8()), int(r.U8())
 	for range r.Count(maxPageOrders) {
 		p.orders = append(p.orders, member.ReadOrder(r))

@@ -1,14 +1,16 @@
 // Package orders brings the authority's signed orders to every node, by anti-entropy with a burst of
 // rumour when there is news (Demers et al., "Epidemic algorithms for replicated database maintenance").
 //
-// The orders are a set that only grows, and each proves itself. So a member can withhold an order
+// The orders are a set that only grows, but for those whose place a Lapse takes, and each proves itself. So a member can withhold an order
 // from one partner for one exchange, and can neither forge nor undo any. A node that has started,
 // slept or been cut off knows that it may have missed some: see Informed.
+//
+// It waits only for the general orders, which are few. Those about certain keys or members come by the thousand, at the pace of upkeep,
+// and meanwhile it asks its partners about each key (query.go) and each member (vetting.go) that it deals with.
 package orders
 
 import (
 	"cmp"
-	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -61,6 +63,7 @@ const (
 
 // Config joins a Gossip to its surroundings.
 type Config struct {
+	Self    ring.ID
 	Network member.Network
 	Sender  peer.Sender
 	Rand    *rand.Rand
@@ -86,10 +89,11 @@ type Config struct {
 
 // Gossip is one node's set of orders. It is a peer.Layer.
 type Gossip struct {
-	config Config
-	book   book
-	lists  lists
-	asks   []pendingAsk
+	config  Config
+	book    book
+	general book // the book's general orders
+	lists   lists
+	asks    []pendingAsk
 
 	overdue  []pendingAsk  // nothing waits for these any more
 	trip     time.Duration // the longest that an answer has lately taken, at tripAt
@@ -107,6 +111,8 @@ type Gossip struct {
 	trickle  peer.Allowance // bytes of large takedowns that it sends though either side has no room
 	hashing  peer.Allowance // orders that are hashed for others
 
+	short       shortcut
+	vetting     vetting
 	inquiries   map[tag]*inquiry
 	leads       leads
 	clientBytes int64
@@ -120,8 +126,8 @@ type Gossip struct {
 
 	alone      bool // a founder that has never had a partner
 	informed   bool
-	hadAll     bool // it has been informed, with every list, at some time since awakeSince
-	briefed    bool
+	hadAll     bool      // it has been informed, with every list, at some time since awakeSince
+	briefed    bool      // it has caught up with all but the takedowns
 	briefers   tally     // the informed partners that had nothing more but takedowns, while it was behind
 	briefAt    peer.Time // when to make do without them
 	learntAt   peer.Time // when it last got a new order, or fell behind
@@ -179,6 +185,9 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 }
 
 func (g *Gossip) obey(now peer.Time, order member.Order) {
+	if order.IsGeneral() {
+		g.general.add(order)
+	}
 	if order.Kind == member.TakedownList {
 		g.beginList(now, order.Key())
 	} else {
@@ -193,26 +202,34 @@ func (g *Gossip) Orders() []member.Order {
 	return all
 }
 
-// OfKind yields the orders of one kind, oldest first.
-func (g *Gossip) OfKind(kind member.OrderKind) iter.Seq[member.Order] {
-	return func(yield func(member.Order) bool) {
-		section := span{middle, top}
-		if (member.Order{Kind: kind}).IsTakedown() {
-			section = span{bottom, middle}
-		}
-		for _, order := range g.book.in(section) {
-			if order.Kind == kind && !yield(order) {
-				return
-			}
+// General returns the general orders, oldest first. The caller must not change them.
+func (g *Gossip) General() []member.Order { return g.general.orders }
+
+// Room is how many more orders of a kind the node takes. For revocations it counts the members.
+func (g *Gossip) Room(kind member.OrderKind) int {
+	if kind == member.Revoke {
+		return max(0, MaxOrders-g.book.counts[kind]-g.book.named)
+	}
+	return MaxOrders - g.book.counts[kind]
+}
+
+// Ended is the latest end of a revocation that has passed by some time, or NeverExpires. A Lapse that names it drops them all.
+func (g *Gossip) Ended(by time.Time) (end member.Expiry) {
+	for _, order := range g.book.in(span{middle, top}) {
+		if order.Kind == member.Revoke && order.Ends().Passed(by) {
+			end = max(end, order.Ends())
 		}
 	}
+	return end
 }
 
 // Len is how many orders the node has.
 func (g *Gossip) Len() int { return len(g.book.orders) }
 
-// Subjects is Len, but counts a takedown once for each of its keys.
-func (g *Gossip) Subjects() int { return g.Len() + g.book.extra + g.lists.keys - len(g.lists.all) }
+// Subjects is Len, but counts an order once for each key that it takes down, or each member that it expels.
+func (g *Gossip) Subjects() int {
+	return g.Len() + g.book.extra + g.book.named + g.lists.keys - len(g.lists.all)
+}
 
 // Informed reports whether the node has caught up since it last started, slept or was cut off.
 func (g *Gossip) Informed(now peer.Time) bool {
@@ -225,10 +242,10 @@ func (g *Gossip) notice(now peer.Time) {
 	switch {
 	case now > g.nextPulse+oversleep:
 		g.wake(now)
-	case (g.informed || g.briefed) && now-g.heardAt > staleAfter:
+	case (g.informed || g.isBriefed()) && now-g.heardAt > staleAfter:
 		g.fallBehind(now)
 	case !g.informed:
-		if !g.briefed {
+		if g.reviewShortcut(now); !g.isBriefed() {
 			g.lists.hurry(now)
 			g.lists.catchUp(now + g.stretch(listPatience))
 		}
@@ -240,7 +257,7 @@ func (g *Gossip) notice(now peer.Time) {
 		settled = now >= g.settleAt && !g.expects(bottom) && (len(g.witnessed) > 0 || now >= g.slowUntil && !owed)
 		g.informed = !g.hasLeads(now) && !g.downloading() && (len(g.witnessed) == witnesses || settled)
 	}
-	g.hadAll = g.hadAll || g.informed && !g.lists.isBehind(now)
+	g.hadAll = g.hadAll || !g.alone && g.hasTakedowns(now)
 }
 
 // believes reports whether a partner's mere word that it has more takedowns still holds the node up.
@@ -267,13 +284,16 @@ func (g *Gossip) heard(now peer.Time) {
 }
 
 func (g *Gossip) fallBehind(now peer.Time) {
+	g.short, g.vetting = shortcut{}, vetting{}
 	g.hastened, g.owing, g.answered = 0, map[ring.ID]peer.Time{}, map[ring.ID]bool{}
 	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
 	g.briefed, g.briefers, g.briefAt, g.inquiries, g.learntAt = false, tally{}, peer.Never, map[tag]*inquiry{}, now
 }
 
 // Deadline implements peer.Layer.
-func (g *Gossip) Deadline() peer.Time { return min(g.nextPulse, g.nextAsk, g.lists.deadline()) }
+func (g *Gossip) Deadline() peer.Time {
+	return min(g.nextPulse, g.nextAsk, g.lists.deadline(), g.short.deadline(), g.vetting.deadline())
+}
 
 // Tick implements peer.Layer.
 func (g *Gossip) Tick(now peer.Time) {
@@ -282,10 +302,12 @@ func (g *Gossip) Tick(now peer.Time) {
 	g.expire(now)
 	g.forgetInquiries(now)
 	g.seekSheets(now)
+	g.takeShortcut(now)
+	g.vet(now)
 	if g.resume(now); now < g.nextAsk {
 		return
 	}
-	behind, partners := !g.informed && !g.hearsNobody(now) && !(g.briefed && g.lacks()), 1
+	behind, partners := !g.informed && !g.hearsNobody(now) && !(g.isBriefed() && g.lacks()), 1
 	if behind && !g.downloading() && g.mayHurry(now) {
 		partners = witnesses + 1 // one to spare
 	}
@@ -334,11 +356,12 @@ func (g *Gossip) askAnybody(now peer.Time) {
 }
 
 // witness notes how much of the whole book an informed partner has just the same.
-func (g *Gossip) witness(now peer.Time, id ring.ID, whole ladder, agreed int) {
-	if agreed >= len(whole) || whole[agreed].ofTakedowns() {
+func (g *Gossip) witness(now peer.Time, asked pendingAsk, p page) {
+	id := asked.to.ID
+	if asked.agreesOnOthers(p) {
 		g.briefers.add(now, id)
 	}
-	if agreed >= len(whole) && len(g.witnessed) < witnesses && !slices.Contains(g.witnessed, id) {
+	if p.agreed >= len(asked.ladder) && len(g.witnessed) < witnesses && !slices.Contains(g.witnessed, id) {
 		g.witnessed, g.settleAt = append(g.witnessed, id), min(g.settleAt, now+witnessTime)
 	}
 }

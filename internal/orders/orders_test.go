@@ -75,7 +75,7 @@ func (n *node) start(founder bool) {
 	f := n.fleet
 	n.obeyed = nil
 	n.Gossip = New(f.now, Config{
-		Network: issuer.Network(), Sender: n, Rand: f.dice, Ceiling: new(upkeep.Ceiling), Founder: founder,
+		Self: n.id, Network: issuer.Network(), Sender: n, Rand: f.dice, Ceiling: new(upkeep.Ceiling), Founder: founder,
 		Partner: func() (peer.Info, bool) {
 			others := len(f.nodes) - 1
 			id := (int(n.id) + 1 + f.dice.IntN(max(others, 1))) % len(f.nodes)
@@ -389,6 +389,8 @@ func FuzzReceive(f *testing.F) {
 	f.Add(encodeKey(kindWant, blob.Key{1}))
 	f.Add([]byte{kindSheet, 0, 1})
 	f.Add(query{tag: tag{3}}.encode())
+	f.Add(memberQuery{members: []ring.ID{7}, has: []mark{{1}}}.encode())
+	f.Add(ask{isShort: true, ladder: new(book).ladder()}.encode())
 	f.Add(page{more: true, rung: 1, orders: known[:2]}.encode())
 	f.Fuzz(func(t *testing.T, message []byte) {
 		fleet := newFleet(2)

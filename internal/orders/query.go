@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -58,11 +57,25 @@ func (t *tally) enough(now peer.Time) bool {
 	return len(t.ids) == witnesses || len(t.ids) > 0 && now-t.firstAt >= witnessTime
 }
 
-// Briefed reports whether the node has caught up with all orders but takedowns.
-func (g *Gossip) Briefed(now peer.Time) bool { return g.Informed(now) || g.briefed }
+// Briefed reports whether the node has caught up with the general orders. See InformedOf and InformedAbout for the others.
+func (g *Gossip) Briefed(now peer.Time) bool { return g.Informed(now) || g.isBriefed() }
+
+func (g *Gossip) isBriefed() bool { return g.briefed || g.short.hasGeneral }
+
+// hasTakedowns reports whether the node has caught up with the takedowns and their lists. Call notice first.
+func (g *Gossip) hasTakedowns(now peer.Time) bool {
+	return (g.informed || g.alone || g.short.hasTakedowns) && !g.lists.isBehind(now)
+}
+
+// vouchesForTakedowns reports whether others may count on that: the node is not fetching new ones either.
+func (g *Gossip) vouchesForTakedowns(now peer.Time) bool {
+	return g.hasTakedowns(now) && (!g.downloading() || g.fetchesMembers() && len(g.leads.all()) == 0)
+}
 
 // HasAll reports whether the node is informed, and has every list of takedowns too.
-func (g *Gossip) HasAll(now peer.Time) bool { return g.Informed(now) && !g.lists.isBehind(now) }
+func (g *Gossip) HasAll(now peer.Time) bool {
+	return g.Informed(now) && g.hasMembers() && !g.lists.isBehind(now)
+}
 
 // InformedOf reports whether the node would have a key's takedown, if there were one. If not, it tries to find out,
 // so the caller should soon call again.
@@ -70,7 +83,7 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 	if !g.Briefed(now) {
 		return false
 	}
-	if g.HasAll(now) {
+	if g.hasTakedowns(now) {
 		return true
 	}
 	q := g.inquiries[tagOf(key)]
@@ -141,16 +154,9 @@ func (g *Gossip) forgetInquiries(now peer.Time) {
 }
 
 func (g *Gossip) answerQuery(now peer.Time, asker peer.Contact, q query) (cost int) {
-	var found []member.Order
-	for _, at := range g.book.tagged[q.tag] {
-		if i, _ := g.book.find(at); len(found) <= maxPageOrders && !slices.Contains(q.has, at.mark()) {
-			found = append(found, g.book.orders[i])
-		}
-	}
 	p := g.newPage(now, q.nonce, asker.ID)
-	p.orders = highest(found, maxPageOrders)
-	p.more = len(p.orders) < len(found)
-	p.lacking = p.lacking || g.lists.isBehind(now)
+	p.orders, p.more = g.book.others(g.book.tagged[q.tag], q.has)
+	p.informed, p.lacking = p.informed || g.short.hasTakedowns, !g.vouchesForTakedowns(now)
 	if len(g.lists.leaves[q.tag]) > q.sheets { // it must ask again, which shows that they have arrived
 		p.more = true
 		for _, sheet := range g.lists.proofsOf(q.tag) {

@@ -94,7 +94,7 @@ func (g *Gossip) MayServeCached(now peer.Time, key blob.Key) bool {
 }
 
 // Guard returns a layer that hears nothing until the node is briefed, unless it keeps up. To others it is still asleep,
-// which is always safe. The layer must hand out no blob without MayOffer.
+// which is always safe. It then hears each member once that is vetted. The layer must hand out no blob without MayOffer.
 func (g *Gossip) Guard(layer peer.Layer) peer.Layer { return guarded{layer, g} }
 
 type guarded struct {
@@ -105,14 +105,21 @@ type guarded struct {
 func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
 	g := l.gossip
 	if g.Briefed(now) {
-		g.heard(now)
-	} else if g.Overhear(now, from.Contact); !g.keepsUp(now) {
-		if g.config.Unread != nil {
-			g.config.Unread(from.Cost)
+		if g.heard(now); !g.InformedAbout(now, from.ID) {
+			g.hold(now, l.Layer, from, message)
+			return
 		}
+	} else if g.Overhear(now, from.Contact); !g.keepsUp(now) {
+		g.unread(from)
 		return
 	}
 	l.Layer.Receive(now, from, message)
+}
+
+func (g *Gossip) unread(from peer.Identity) {
+	if g.config.Unread != nil {
+		g.config.Unread(from.Cost)
+	}
 }
 
 // SeemsAlone reports that nobody has spoken for some seconds, and the node will be Offline unless a first answer is on its way.

@@ -42,7 +42,7 @@ A node that may have missed orders stays deaf to storage messages until it has a
 
 The price is a round trip after each start or wake, and about 2 s when everybody restarts together. A newcomer must also fetch every order before it serves:
 1,000 takedowns took 137 KB and 6.6 s (simulated, 50 ms round trip), a page at a time. At ten times that, pages should be asked for in parallel, and revocations
-of long-expired members dropped. Neither is built.
+of long-expired members dropped. [Both were later solved otherwise](revocations-by-the-thousand.md).
 
 ## Enrolment
 

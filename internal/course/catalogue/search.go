@@ -149,7 +149,7 @@ func (c *Catalogue) askAfterEach(ctx context.Context, all Results) Results {
 	standing := Results{Total: all.Total, Freshness: all.Freshness}
 	for i, answer := range answers {
 		standing.Freshness = cmp.Or(standing.Freshness, answer.Freshness)
-		if answer.Total == 0 && answer.Freshness == Complete {
+		if answer.Total == 0 && answer.Freshness == Complete || !c.reader.isMember(all.Cards[i].Name.Publisher) {
 			standing.Total--
 		} else {
 			standing.Cards = append(standing.Cards, all.Cards[i])

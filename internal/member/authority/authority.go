@@ -8,6 +8,7 @@
 //	unfounded        there until the network is founded
 //	members/ID       the invitation that a member came by
 //	orders/          every order that was signed, the founding among them
+//	orders/ended/    the revocations that nodes no longer need, which still forbid renewals
 //
 // Any number of processes may use one folder at once, but only one to redeem invitations. They need no lock,
 // since a file is either created whole by exactly one of them, or appended to a line at a time.

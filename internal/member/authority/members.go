@@ -57,12 +57,6 @@ func (a *Authority) MayStore() (map[string][]ring.ID, error) {
 	return byCampus, nil
 }
 
-// HasAdmitted reports whether the list of members has an id. A folder that was restored lacks the later ones.
-func (a *Authority) HasAdmitted(id ring.ID) (bool, error) {
-	text, err := textfile.Read(filepath.Join(a.dir, logFile))
-	return strings.Contains(string(text), " node="+id.String()), err
-}
-
 // log must succeed before a certificate leaves the authority, so that no crash can hide a member from MayStore.
 func (a *Authority) log(c member.Certificate, how string) error {
 	line := fmt.Sprintf(logFormat+"%s %s\n", time.Now().UTC().Format(time.RFC3339), c.ID, c.Campus, c.MayPublish, c.MayStore, c.Expires, how)

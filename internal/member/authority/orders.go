@@ -14,7 +14,6 @@ import (
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
-	"driftwood/internal/ring"
 )
 
 // Order is Sign for an order that names no list.
@@ -48,15 +47,6 @@ func (a *Authority) Kept(name string) (member.Writ, error) {
 	return writ, nil
 }
 
-// HasRevoked reports whether it has signed the order that expels a member.
-func (a *Authority) HasRevoked(id ring.ID) (bool, error) {
-	_, err := os.Stat(a.orderPath(member.Revocation(id)))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 // Found signs the order that founds the network, and has deliver put it where the first node will find
 // it. Once that has succeeded it never does so again. A deliver that fails must leave no trace of the order.
 // A folder that may be a copy from before a founding takes the operator's word that it is not.
@@ -77,9 +67,6 @@ func (a *Authority) Found(now time.Time, notRestored bool, deliver func(member.O
 	return os.RemoveAll(unfounded)
 }
 
-// Revocations returns all that it has signed.
-func (a *Authority) Revocations() ([]member.Order, error) { return a.signed("revoke") }
-
 // WriteOffs returns all that it has signed.
 func (a *Authority) WriteOffs() ([]member.Order, error) { return a.signed("write") }
 
@@ -92,15 +79,15 @@ func (a *Authority) StandingVouches() (names []int64, _ error) {
 	return names, err
 }
 
-// Final returns the names of its revocations, takedowns and withdrawals, sorted. Those mean the same whenever they are given, so every node
+// Final returns the names of its revocations, takedowns, withdrawals and lapses, sorted. Those mean the same whenever they are given, so every node
 // must have them. A vouch or a write-off is the operator's word about one moment, and is not among them.
 func (a *Authority) Final() ([]string, error) {
-	return a.names("revoke", "takedown", "takedowns", "withdrawal")
+	return a.namesIn("", "revoke", "revocations", "lapse", "takedown", "takedowns", "withdrawal")
 }
 
-// signed returns every order whose name begins with a word, or an error: an order that cannot be read still binds.
-func (a *Authority) signed(word string) (orders []member.Order, _ error) {
-	names, err := a.names(word)
+// signed returns every order whose name begins with one of some words, or an error: an order that cannot be read still binds.
+func (a *Authority) signed(words ...string) (orders []member.Order, _ error) {
+	names, err := a.namesIn("", words...)
 	for _, name := range names {
 		writ, err := a.Kept(name)
 		if err != nil {
@@ -111,9 +98,9 @@ func (a *Authority) signed(word string) (orders []member.Order, _ error) {
 	return orders, err
 }
 
-// names lists the orders whose names begin with one of some words, sorted.
-func (a *Authority) names(words ...string) (names []string, _ error) {
-	entries, err := os.ReadDir(filepath.Join(a.dir, "orders"))
+// namesIn lists the orders whose names begin with one of some words, sorted. The folder is "" or endedDir.
+func (a *Authority) namesIn(dir string, words ...string) (names []string, _ error) {
+	entries, err := os.ReadDir(filepath.Join(a.dir, "orders", dir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, unreadable(err)
 	}

@@ -1,0 +1,223 @@
+package orders
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// A node that is briefed by the shortcut may lack any order about a member. So it vets each member that it meets: it asks its
+// partners for the orders about that one, as query.go does for a key. Their word holds until the node next falls behind,
+// since later orders reach it as they reach any running node. The bytes are upkeep, and do not wait.
+
+const (
+	// vetGap gathers the members that are met together into one inquiry.
+	vetGap = 10 * time.Millisecond
+	// vetAhead is how many of its partners a node adds to an inquiry. In a small network those are whom it meets next,
+	// and there each inquiry may have to wait for witnesses.
+	vetAhead = 8
+	// maxVetted is more than the consortium. Beyond it they are vetted again.
+	maxVetted = 1 << 16
+	// maxVettings is the inquiries under way. Further members wait.
+	maxVettings = 32
+	// maxHeld is the messages that wait for their senders to be vetted. Further ones are lost, and sent again.
+	maxHeld = 256
+)
+
+type vetting struct {
+	// isBehind holds from when a node that is catching up meets the backlog until it agrees with a partner that has it all.
+	// Those may have no room to send it for minutes, so it lasts for as long as any shows that it has more, which one last did at shownAt.
+	isBehind bool
+	shownAt  peer.Time
+	// source is the latest partner that had it all, or one that another has named. Newcomers are mostly each other's partners.
+	source peer.Contact
+
+	vetted    map[ring.ID]bool
+	inquiries []*memberInquiry
+	held      []heldMessage
+}
+
+// A memberInquiry is the queries about some members. It takes more of them until it is first sent.
+type memberInquiry struct {
+	nonce   uint32
+	members []ring.ID
+	askAt   peer.Time
+	beganAt peer.Time
+	asked   []ring.ID
+	whole   tally // the partners that have every order about members
+	heard   tally // those, and the partners that are still fetching them too
+}
+
+type heldMessage struct {
+	layer   peer.Layer
+	from    peer.Identity
+	message []byte
+	at      peer.Time
+}
+
+// InformedAbout reports whether the node would have the orders about a member, if there were any. If not, it tries to find out,
+// so the caller should soon call again.
+func (g *Gossip) InformedAbout(now peer.Time, id ring.ID) bool {
+	v := &g.vetting
+	switch {
+	case !g.Briefed(now):
+		return false
+	case g.hasMembers() || id == g.config.Self || v.vetted[id] || g.isRevoked(id):
+		return true
+	case slices.ContainsFunc(v.inquiries, func(q *memberInquiry) bool { return slices.Contains(q.members, id) }):
+		return false
+	}
+	if i := slices.IndexFunc(v.inquiries, func(q *memberInquiry) bool { return q.asked == nil && len(q.members) < member.MaxNamed }); i >= 0 {
+		v.inquiries[i].members = append(v.inquiries[i].members, id)
+	} else if len(v.inquiries) < maxVettings {
+		q := &memberInquiry{nonce: g.config.Rand.Uint32(), members: []ring.ID{id}, askAt: now + vetGap, beganAt: now}
+		for _, partner := range g.drawPartners(vetAhead, func(other ring.ID) bool { return other == id || v.vetted[other] }) {
+			q.members = append(q.members, partner.ID)
+		}
+		v.inquiries = append(v.inquiries, q)
+	}
+	return false
+}
+
+// hasMembers reports whether the node has caught up with the orders about members.
+func (g *Gossip) hasMembers() bool {
+	return (g.informed || g.alone || g.briefed) && !g.vetting.isBehind
+}
+
+func (v *vetting) deadline() peer.Time {
+	first := peer.Never
+	for _, q := range v.inquiries {
+		first = min(first, q.askAt)
+	}
+	return first
+}
+
+// vet ends the inquiries that have their witnesses, and goes on with the rest.
+func (g *Gossip) vet(now peer.Time) {
+	v := &g.vetting
+	v.inquiries = slices.DeleteFunc(v.inquiries, func(q *memberInquiry) bool {
+		witnessed := g.isWitnessed(now, q)
+		if witnessed {
+			v.clear(q.members)
+		}
+		return witnessed || g.hasMembers() || now-q.beganAt > staleAfter
+	})
+	for _, q := range v.inquiries {
+		if now >= q.askAt {
+			q.askAt = now + max(eagerPeriod, g.trip/4)
+			for _, partner := range g.drawPartners(witnesses+1, func(id ring.ID) bool { return slices.Contains(q.heard.ids, id) }) {
+				g.askAbout(now, q, partner)
+			}
+			if v.source.Addr.IsValid() && len(q.whole.ids) == 0 {
+				g.askAbout(now, q, v.source)
+			}
+		}
+	}
+	g.release(now)
+}
+
+func (g *Gossip) isWitnessed(now peer.Time, q *memberInquiry) bool {
+	patience := inquiryPatience // while those orders spread, there may be nobody in reach who has them all
+	if g.vetting.source.Addr.IsValid() {
+		patience = leadPatience
+	}
+	return q.whole.enough(now) || len(q.whole.ids) > 0 && len(q.heard.ids) == witnesses ||
+		len(q.heard.ids) > 0 && now-q.heard.firstAt >= g.stretch(patience)
+}
+
+// release hands over the messages whose senders are vetted, and drops those of the revoked.
+func (g *Gossip) release(now peer.Time) {
+	v := &g.vetting
+	held := v.held
+	v.held = nil
+	for _, h := range held {
+		switch {
+		case g.isRevoked(h.from.ID) || now-h.at > reachTime:
+			g.unread(h.from)
+		case g.InformedAbout(now, h.from.ID):
+			h.layer.Receive(now, h.from, h.message)
+		default:
+			v.held = append(v.held, h)
+		}
+	}
+}
+
+func (v *vetting) clear(members []ring.ID) {
+	if v.vetted == nil || len(v.vetted) >= maxVetted {
+		v.vetted = map[ring.ID]bool{}
+	}
+	for _, id := range members {
+		v.vetted[id] = true
+	}
+}
+
+// hold keeps a message from its layer until its sender is vetted.
+func (g *Gossip) hold(now peer.Time, layer peer.Layer, from peer.Identity, message []byte) {
+	if len(g.vetting.held) == maxHeld {
+		g.unread(from)
+		return
+	}
+	g.vetting.held = append(g.vetting.held, heldMessage{layer, from, slices.Clone(message), now})
+}
+
+func (g *Gossip) askAbout(now peer.Time, q *memberInquiry, to peer.Contact) {
+	m := memberQuery{nonce: q.nonce, members: q.members}
+	for _, at := range g.book.placesAbout(q.members) {
+		m.has = append(m.has, at.mark())
+	}
+	if m.has = m.has[:min(len(m.has), maxMemberMarks)]; !slices.Contains(q.asked, to.ID) {
+		q.asked = append(q.asked, to.ID)
+	}
+	g.charge(now, g.config.Sender.Send(now, to, m.encode()), false)
+}
+
+func (g *Gossip) answerAbout(now peer.Time, asker peer.Contact, q memberQuery) {
+	p := g.newPage(now, q.nonce, asker.ID)
+	p.informed, p.lacking, p.lead = g.hasMembers(), g.fetchesMembers(), lead{}
+	if g.vetting.isBehind && g.vetting.source.Addr.IsValid() {
+		p.lead = lead{Contact: g.vetting.source, has: 1}
+	}
+	p.orders, p.more = g.book.others(g.book.placesAbout(q.members), q.has)
+	g.charge(now, g.config.Sender.Send(now, asker, p.encode()), true)
+}
+
+// receiveAbout reports whether the page answers a query about members.
+func (g *Gossip) receiveAbout(now peer.Time, from peer.Identity, p page) bool {
+	i := slices.IndexFunc(g.vetting.inquiries, func(q *memberInquiry) bool { return q.nonce == p.nonce && slices.Contains(q.asked, from.ID) })
+	if i < 0 {
+		return false
+	}
+	q := g.vetting.inquiries[i]
+	g.charge(now, from.Cost, false)
+	news, genuine := g.take(now, p.orders, false)
+	q.members = slices.DeleteFunc(q.members, g.isRevoked) // nothing more need be known of those
+	switch {
+	case !genuine:
+		q.asked = slices.DeleteFunc(q.asked, func(id ring.ID) bool { return id == from.ID })
+	case p.more && len(news) > 0:
+		g.askAbout(now, q, from.Contact)
+	case !p.more:
+		if q.heard.add(now, from.ID); p.informed && !p.lacking {
+			q.whole.add(now, from.ID)
+			g.vetting.source = from.Contact
+		} else if !g.vetting.source.Addr.IsValid() && p.lead.ID != g.config.Self {
+			g.vetting.source = p.lead.Contact
+		}
+	}
+	return true
+}
+
+func (g *Gossip) isRevoked(id ring.ID) bool { return !g.RevokedAt(id).IsZero() }
+
+// RevokedAt is when the authority first expelled a member, by the orders that the node has, or the zero time.
+func (g *Gossip) RevokedAt(id ring.ID) (at time.Time) {
+	for _, p := range g.book.about[id] {
+		if order := g.book.at(p); order.Kind == member.Revoke && (at.IsZero() || order.Time().Before(at)) {
+			at = order.Time()
+		}
+	}
+	return at
+}
