@@ -283,6 +283,9 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		return true
 	}
 	*among = slices.Delete(*among, i, i+1)
+	if news > 0 && p.more && p.has > g.book.takedowns()+recent { // it has shown that, and the next page may wait long for room
+		g.backlogUntil = now + slowLife
+	}
 	g.noteLeads(now, from.Contact, p)
 	g.noteAnswer(now, asked, p)
 	g.noteBacklog(now, from.Contact, asked, p)

@@ -124,22 +124,23 @@ type Gossip struct {
 	rumours   int // partners yet to be told
 	hastened  int // asks, since it last fell behind
 
-	alone      bool // a founder that has never had a partner
-	informed   bool
-	hadAll     bool      // it has been informed, with every list, at some time since awakeSince
-	briefed    bool      // it has caught up with all but the takedowns
-	briefers   tally     // the informed partners that had nothing more but takedowns, while it was behind
-	briefAt    peer.Time // when to make do without them
-	learntAt   peer.Time // when it last got a new order, or fell behind
-	slowUntil  peer.Time // a large takedown may be on its way until then, though no order comes
-	heardAt    peer.Time // when it last had a sign that it is not cut off
-	behindAt   peer.Time // when it was last not informed
-	awakeSince peer.Time
-	calledAt   peer.Time // when it was first seen to have called anybody since then, if hasCalled
-	hasCalled  bool
-	oldPongs   int64     // those from before awakeSince
-	witnessed  []ring.ID // the informed partners that had nothing more, while it was behind
-	settleAt   peer.Time // when to make do with the answers so far
+	alone        bool // a founder that has never had a partner
+	informed     bool
+	hadAll       bool      // it has been informed, with every list, at some time since awakeSince
+	briefed      bool      // it has caught up with all but the takedowns
+	briefers     tally     // the informed partners that had nothing more but takedowns, while it was behind
+	briefAt      peer.Time // when to make do without them
+	learntAt     peer.Time // when it last got a new order, or fell behind
+	slowUntil    peer.Time // a large takedown may be on its way until then, though no order comes
+	backlogUntil peer.Time // and so may a long row of separate ones
+	heardAt      peer.Time // when it last had a sign that it is not cut off
+	behindAt     peer.Time // when it was last not informed
+	awakeSince   peer.Time
+	calledAt     peer.Time // when it was first seen to have called anybody since then, if hasCalled
+	hasCalled    bool
+	oldPongs     int64     // those from before awakeSince
+	witnessed    []ring.ID // the informed partners that had nothing more, while it was behind
+	settleAt     peer.Time // when to make do with the answers so far
 }
 
 // New returns a Gossip that knows no orders.
@@ -262,7 +263,7 @@ func (g *Gossip) notice(now peer.Time) {
 
 // believes reports whether a partner's mere word that it has more takedowns still holds the node up.
 func (g *Gossip) believes(now peer.Time) bool {
-	return g.isPatient(now) || now < g.slowUntil
+	return g.isPatient(now) || now < g.slowUntil || now < g.backlogUntil
 }
 
 // lacks reports whether the node knows that there are orders which it has yet to fetch.

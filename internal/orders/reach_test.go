@@ -2,6 +2,7 @@ package orders
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,17 +103,21 @@ func TestANodeThatKeepsFreezingHearsOthersAndStillLearnsOrders(t *testing.T) {
 
 // The node's other partners are near, and as far behind as it is.
 func TestALeadThatHasBecomeSlowIsAwaited(t *testing.T) {
-	f := amidTakedowns(0)
-	n, order := f.nodes[1], backlog()[1000]
-	for _, other := range f.nodes[1:] {
-		if other.book.has(order) {
-			t.Fatal("the order has spread already")
-		}
-	}
-	f.nodes[0].delay = 1200 * time.Millisecond
-	f.await(t, 10*time.Second, func(m *node) bool { return m != n || n.InformedOf(f.now, order.Key()) })
-	if !n.book.has(order) {
-		t.Error("it would serve a blob that is down")
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := amidTakedowns(seed)
+		unspread := slices.DeleteFunc(slices.Clone(backlog()[1000:]), func(o member.Order) bool {
+			return slices.ContainsFunc(f.nodes[1:], func(n *node) bool { return n.book.has(o) })
+		})
+		f.nodes[0].delay = 1200 * time.Millisecond
+		f.awaitEach(t, 10*time.Second, func(n *node) bool {
+			order := unspread[10*n.id]
+			serves := n.InformedOf(f.now, order.Key())
+			if serves && !n.book.has(order) {
+				t.Errorf("seed %d: node %d would serve a blob that is down", seed, n.id)
+			}
+			return serves
+		})
 	}
 }
 

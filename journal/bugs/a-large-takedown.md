@@ -48,3 +48,6 @@ While a node lacks many takedowns its gets take a round trip more, at the reader
 But the list took 8.9 s to spread in place of 3.3, where ten are allowed, and a list that came late never spread. The mean node receives and sends 128 KB each, which with a calm is over the limit however it is shared.
 
 **Since then.** `TestThousandsOfTakedownsReachEveryNodeInSeconds` passes unmarked. Thousands of separate orders are still slow.
+
+**Leads lapsed amid separate orders too.** A node that had no room for a page in ten seconds took its leads for boasters, dropped them, and served a key that was down: 2 of 64 nodes over eight seeds (simulated), also in v0.3.1.
+Only a large order had made them hold for two minutes. Now any new order does that comes from a partner with many more. `TestALeadThatHasBecomeSlowIsAwaited` asks at every node, and held on 40 seeds.
