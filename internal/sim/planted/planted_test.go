@@ -130,6 +130,13 @@ var scriptedPlants = map[string]scriptedPlant{
 	"delete the last surplus copies together": {
 		bug{"storage/repair/shed.go", "\tif placement.Hash(key, to) < ", "\treturn true\n\tif placement.Hash(key, to) < "},
 		"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
+	// These tests miss on some seeds anyway, and are judged by their rate.
+	"lists of keepers are copied too seldom": {
+		bug{"overlay/keepers/serve.go", "minPause = 2 * time.Second", "minPause = 12 * time.Second"},
+		"overlay", "TestWhenAllKeepersDieTheListsEmptyAndFillAgain", "misses its limits more often"},
+	"a rated story acknowledges at two copies": {
+		bug{"storage/placement/rank.go", "SafeCopies = 3", "SafeCopies = 2"},
+		"sim/storm", "TestNoGetTakesOverEightDatagramsOfOffers", `no seed may ("` + string(whole.ThreeCopies)},
 }
 
 func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
