@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/mark/marktest"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -22,6 +23,9 @@ func knows(m *whole.Machine, b *whole.Blob) bool {
 }
 
 func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 20, Symptom: `knew the key when it was acknowledged|knows a key that it does not keep`, Never: `, 0 knew the key`}) {
+		return
+	}
 	s := story(t, shape{Size: 60, Campuses: 5})
 	s.Run(2 * time.Minute)
 	const puts = 20
