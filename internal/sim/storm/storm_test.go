@@ -18,17 +18,22 @@ const usualMisses = 1.0 / 150
 // storms is off because each costs five core-seconds. `make test` sets it. See journal/decisions/tests-on-many-seeds.md.
 var storms = flag.Int("storms", 0, "how many of the usual storms to play, beside two in fifteen with later kinds of network")
 
-// judgeStorms demands safety of every storm, and no more misses than usual. It returns those.
+// missesIn fails the test for each storm that was unsafe, and returns all that broke a promise.
+func missesIn(t *testing.T, sweep Summary) (misses []string) {
+	for _, failure := range sweep.Failures {
+		line := fmt.Sprintf("seed %d: %v", failure.Seed, failure.Broken)
+		if misses = append(misses, line); (luck.Play{Output: line}).Unsafe() != "" {
+			t.Error(line)
+		}
+	}
+	return misses
+}
+
+// judgeStorms is missesIn that also allows no more misses than usual.
 func judgeStorms(t *testing.T, sweeps ...Summary) (misses []string) {
 	played := 0
 	for _, sweep := range sweeps {
-		played += sweep.Seeds
-		for _, failure := range sweep.Failures {
-			line := fmt.Sprintf("seed %d: %v", failure.Seed, failure.Broken)
-			if misses = append(misses, line); (luck.Play{Output: line}).Unsafe() != "" {
-				t.Error(line)
-			}
-		}
+		played, misses = played+sweep.Seeds, append(misses, missesIn(t, sweep)...)
 	}
 	if (luck.Rate{Missed: len(misses), Of: played}).Exceeds(usualMisses) {
 		t.Errorf("%d of %d storms failed, which is more than chance explains:\n%s", len(misses), played, strings.Join(misses, "\n"))
@@ -88,11 +93,11 @@ func TestStormsAreSafeOnEverySeedAndSeldomLate(t *testing.T) {
 		t.Skip("give -storms")
 	}
 	play := func(first uint64, count int) Summary { return Sweep(first, count, runtime.GOMAXPROCS(0), t.Output()) }
-	sweeps := []Summary{play(1, *storms), play(networkSeeds, *storms*2/15)}
-	for _, onceLate := range []uint64{90000155, 92000025, 92000349} {
-		sweeps = append(sweeps, play(onceLate, 1))
+	misses := judgeStorms(t, play(1, *storms), play(networkSeeds, *storms*2/15))
+	for _, onceLate := range []uint64{90000155, 92000025, 92000349} { // they were chosen for missing, so they say nothing of the rate
+		misses = append(misses, missesIn(t, play(onceLate, 1))...)
 	}
-	if misses := judgeStorms(t, sweeps...); len(misses) > 0 && !t.Failed() {
+	if len(misses) > 0 && !t.Failed() {
 		t.Skipf("known issue, at its usual rate:\n%s", strings.Join(misses, "\n"))
 	}
 }
