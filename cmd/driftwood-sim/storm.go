@@ -16,6 +16,7 @@ type stormCommand struct {
 	Seeds     int    `default:"1" help:"How many seeds to play. One alone tells its whole story."`
 	Threads   int    `help:"Seeds to play at a time, by default one for each core."`
 	MaxEvents uint64 `help:"Give a single seed up after so many simulated events."`
+	Digests   bool   `help:"With --seeds, print a checksum of the datagrams of each. A change that only moves code leaves them all as they were."`
 	Profile   string `type:"path" placeholder:"FILE" help:"Write a CPU profile."`
 }
 
@@ -40,6 +41,9 @@ func (c *stormCommand) play() error {
 	}
 	debug.SetGCPercent(800) // a seed's heap is a few megabytes, and collecting it took a third of the time
 	summary := storm.Sweep(c.Seed, c.Seeds, cmp.Or(c.Threads, runtime.GOMAXPROCS(0)), os.Stderr)
+	if c.Digests {
+		summary.PrintDigests(os.Stdout)
+	}
 	summary.Print(os.Stdout)
 	if len(summary.Failures) > 0 {
 		return fmt.Errorf("a promise was broken: replay it with `driftwood-sim storm --seed %d`", summary.Failures[0].Seed)

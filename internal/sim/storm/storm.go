@@ -37,6 +37,7 @@ type Outcome struct {
 	whole.Verdict
 	// Counts says how often each fault struck and each answer was given, to show what was tested.
 	Counts map[string]int
+	Digest uint32 // see whole.World
 }
 
 type storm struct {
@@ -83,7 +84,7 @@ func Run(seed, maxEvents uint64, trace io.Writer) (outcome Outcome) {
 			s.Break(NoPanic, "%v\n%s", cause, debug.Stack())
 		}
 		s.countWriteOffs()
-		outcome = Outcome{seed, s.Verdict, s.counts}
+		outcome = Outcome{seed, s.Verdict, s.counts, s.Digest}
 	}()
 	s.assemble()
 	s.rage()

@@ -19,11 +19,12 @@ type Summary struct {
 	Counts       map[string]int
 	Excused      map[whole.Excuse]int
 	SeedsExcused map[whole.Excuse]int
+	Digests      map[uint64]uint32 // by seed
 }
 
 // Sweep plays count seeds from first on, so many at a time. It tells news of each that fails, at once.
 func Sweep(first uint64, count, parallel int, news io.Writer) Summary {
-	sum := Summary{Seeds: count, Counts: map[string]int{}, Excused: map[whole.Excuse]int{}, SeedsExcused: map[whole.Excuse]int{}}
+	sum := Summary{Seeds: count, Counts: map[string]int{}, Excused: map[whole.Excuse]int{}, SeedsExcused: map[whole.Excuse]int{}, Digests: map[uint64]uint32{}}
 	var (
 		workers sync.WaitGroup
 		adding  sync.Mutex
@@ -47,6 +48,7 @@ func Sweep(first uint64, count, parallel int, news io.Writer) Summary {
 }
 
 func (sum *Summary) add(outcome Outcome) {
+	sum.Digests[outcome.Seed] = outcome.Digest
 	if outcome.Broken != nil {
 		sum.Failures = append(sum.Failures, outcome)
 	}
@@ -56,6 +58,13 @@ func (sum *Summary) add(outcome Outcome) {
 	for excuse, count := range outcome.Excused {
 		sum.Excused[excuse] += count
 		sum.SeedsExcused[excuse]++
+	}
+}
+
+// PrintDigests writes each seed's checksum of all its datagrams.
+func (sum *Summary) PrintDigests(w io.Writer) {
+	for _, seed := range slices.Sorted(maps.Keys(sum.Digests)) {
+		fmt.Fprintf(w, "seed %d sent %08x\n", seed, sum.Digests[seed])
 	}
 }
 

@@ -3,6 +3,8 @@ package whole
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"hash/crc32"
 	"net/netip"
 	"slices"
 	"time"
@@ -115,9 +117,16 @@ func delayBetween(a, b int) time.Duration {
 	return leastDelay + time.Duration((a+1)*(b+1)*7%(delaySpreadMS+1))*time.Millisecond
 }
 
+func (w *World) digest(from *Machine, to netip.AddrPort, datagram []byte) {
+	header := binary.AppendVarint(binary.AppendVarint(w.digested[:0], int64(w.now)), int64(from.number))
+	header, _ = to.AppendBinary(header)
+	w.Digest, w.digested = crc32.Update(crc32.Update(w.Digest, crc32.IEEETable, header), crc32.IEEETable, datagram), header
+}
+
 func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	size, cause := int64(link.Cost(addr, datagram)), w.cause
 	from.noteWire(datagram, size)
+	w.digest(from, addr, datagram)
 	from.charge(datagramCost)
 	w.Profile[cause.Cause].Datagrams++
 	w.Profile[cause.Cause].Bytes += size

@@ -43,6 +43,8 @@ type World struct {
 	Profile [Causes]Cost
 	// Queries counts the hops of lookups, and ClientQueries those whose origin is no keeper, and so has no upkeep to look up for.
 	Queries, ClientQueries int64
+	// Digest is a checksum of every datagram so far, with its time and its ends. A change that only moves code leaves it as it was.
+	Digest uint32
 	// Accusations are what nodes would log of members that misbehave.
 	Accusations []string
 	WriteOffs   WriteOffCounts
@@ -51,6 +53,7 @@ type World struct {
 	waits          reconfig.Waits
 	cause          label    // of what is being done now
 	sender         *Machine // of the datagram that is being read
+	digested       []byte   // a buffer for Digest
 	way            [2]*Uplink
 	crossed        map[int]int64 // by campus
 	agenda         agenda
