@@ -38,11 +38,11 @@ const (
 type Priority uint8
 
 const (
-	Vital   Priority = iota // never waits, and so must be rare or small
+	Vital   Priority = iota // never waits, and so must be rare or small, or give a machine its vote back
 	Ring                    // the nearest neighbours, the keepers' views, and the authority's new orders
 	Holders                 // finding out that a copy is gone, and the ring's outer neighbours
 	Puts                    // configurations for which puts wait
-	Absence                 // configurations for which 404s or votes wait
+	Absence                 // configurations for which 404s wait
 	Routine                 // comparing what is thought to be the same already, fingers, samples and old orders
 	priorities
 )

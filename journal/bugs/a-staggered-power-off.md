@@ -1,4 +1,4 @@
-# A staggered power-off cost a list its full margin (open for quick waves)
+# A staggered power-off cost a list its full margin
 
 Found by an independent check of puts and gets under faults, on real processes.
 
@@ -36,7 +36,8 @@ At 9 s the deaths come as fast as a list can follow. On real processes a62d44f i
 
 **Tests.** `TestLabsThatDieAFewAtATimeKeepTheir404s` and `TestAFullMarginOutlastsAPowerOffInAnyOrder` fail without the fix.
 
-**Still open** at 9 s, on 4 of 4 seeds (simulated). A write-off then leaves a gap (4 of 4). `TestLabsThatDieThreeEveryNineSecondsKeepTheir404s` is expected to fail.
+It stayed open at 9 s, on 4 of 4 seeds (simulated), until a configuration that has lost three members [ceased to wait for room or for a still list](../decisions/votes-before-the-ceiling.md).
+`TestLabsThatDieThreeEveryNineSecondsKeepTheir404s` then passed on 20 seeds of 20. That was not run on real processes.
 
 ## An attempt at nine seconds, which was undone
 

@@ -13,3 +13,7 @@ A keeper's tasks now share one request, and a refusal leaves the ticket good. `T
 
 **Still open.** A former keeper brings one span after another, with a lookup for each. With round trips of 600 ms, 404s take over two minutes. `TestACallUpEndsInTimeThoughFormerKeepersAreFarAway` is marked.
 Meanwhile every leader waits at the root, at about 200 B/s each, which was 6 KB/s there among thirty. To bring several spans at once was not tried, since that work does not wait for room.
+
+**The leaders' searches waited for room.** Where former keepers have only some of the records, each leader must search what they bring. Among 30 labs and 20 former keepers that took 145 s to over five minutes.
+[It no longer waits](../decisions/votes-before-the-ceiling.md), and takes 19 to 21 s on two seeds of four. On the other two it takes 80 s, with room or without: all records are brought within ten, and a few keepers' tasks then wait for a minute. That is not traced.
+`TestACallUpEndsThoughUpkeepHasNoRoom` allows two minutes.

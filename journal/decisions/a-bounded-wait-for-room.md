@@ -1,6 +1,6 @@
 # A bounded wait for room
 
-All figures are simulated.
+All figures are simulated. Work that gives votes back [no longer waits at all](votes-before-the-ceiling.md).
 
 ## The problem
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 )
@@ -375,9 +374,8 @@ func TestLaptopsThatRestartWhileAllLabsAreClosedForgetNoLabs(t *testing.T) {
 	})
 }
 
-// The list cannot follow so fast, and the dead become a quorum of it.
+// If the list waited for stillness, the dead would become a quorum of it.
 func TestLabsThatDieThreeEveryNineSecondsKeepTheir404s(t *testing.T) {
-	known.Issue(t, `an absent key gets "cannot tell`)
 	campuses(t, slices.Repeat([]int{3}, 9), func(t *testing.T, s *storm) {
 		for i := range 18 {
 			if s.onCampus(3 + i%6)[i/6].ShutDown(); i%3 == 2 {

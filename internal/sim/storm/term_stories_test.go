@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -78,7 +77,6 @@ func TestFourthCopiesDoNotWaitWhileLabsDieOnFewCampuses(t *testing.T) {
 
 // Spread keepers need no operator after one campus's power cut, and here each cut comes nine seconds after the last has ended.
 func TestQuickPowerCutsOfOneCampusAtATimeNeedNoVouch(t *testing.T) {
-	known.Issue(t, "puts were acknowledged")
 	university(t, 24, 3, func(t *testing.T, s *storm) {
 		for cut := 0; cut < 15 && s.Broken == nil; cut++ {
 			s.cutPowerAndLoseOne(cut % 3)

@@ -1,7 +1,7 @@
 // Package antientropy spreads key records among their keepers. New ones are relayed at once, unreliably.
 // A pull makes sure: it takes over all that another keeper has of a span, by range-based set reconciliation.
 //
-// Records that a keeper lacked come as fast as the link allows. Only the search for them is upkeep, and waits a while for room.
+// Records that a keeper lacked come as fast as the link allows. Only the search for them is upkeep, and waits a while for room, unless a vote hangs on it.
 // A pull compares keys alone, for a 404 waits for it. Locations are hints, of which a repair can change a whole
 // store's at once, so a second pull brings them up to date at its leisure.
 package antientropy
@@ -191,7 +191,7 @@ func (next *pull) isOverdue(now peer.Time) bool {
 	return next.depth == keyset.KeysAlone && now-next.startAt >= longestWait
 }
 
-// priority is the one that the source has named, but none that would need no room.
+// priority is that of a pull that needs room: the one that the source has named, or the highest that it could have.
 func (next *pull) priority(now peer.Time) upkeep.Priority {
 	if next.isOverdue(now) {
 		return min(max(next.Priority, upkeep.Holders), upkeep.Puts)
@@ -199,9 +199,14 @@ func (next *pull) priority(now peer.Time) upkeep.Priority {
 	return max(next.Priority, upkeep.Holders)
 }
 
+// isVital reports whether a vote waits for a pull, which then needs no room. The source says so, and is believed within a quota.
+func (p *Puller) isVital(now peer.Time, next *pull) bool {
+	return next.Priority == upkeep.Vital && p.Budget.Left(now, next.ID, budget.Searches) > 0
+}
+
 // mayCall reports whether both ends have room for a pull's next call. One that is flowing needs none.
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
-	room := next.flowing || p.Calls.MayMaintain(now, next.Contact, next.priority(now), stepBytes)
+	room := next.flowing || p.isVital(now, next) || p.Calls.MayMaintain(now, next.Contact, next.priority(now), stepBytes)
 	if next.depth == keyset.KeysAlone {
 		return room || next.wasted < freeWaste ||
 			next.isOverdue(now) && p.Ceiling.MayOverdraw(now, stepBytes) && p.Ceiling.Welcomes(now, next.ID, upkeep.Puts)
@@ -383,6 +388,9 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 	next.calls, next.turn = next.calls-1, next.turn+took
 	next.wasted += wasted
 	p.Ceiling.Grant(now, next.priority(now), wasted) // only now is the price known
+	if p.isVital(now, next) {
+		p.Budget.Charge(now, next.ID, budget.Searches, wasted)
+	}
 	if next.depth == keyset.WithValues {
 		p.locateAt = max(p.locateAt, now) + time.Duration(wasted)*time.Second/locateRate
 	}

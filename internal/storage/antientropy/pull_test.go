@@ -27,6 +27,7 @@ type pair struct {
 	alarms       rpc.Alarms
 	taker, giver *keeper
 	endedAt      peer.Time
+	priority     upkeep.Priority
 	keysAlone    bool // no pull of locations follows
 }
 
@@ -39,7 +40,7 @@ type keeper struct {
 }
 
 func newPair() *pair {
-	p := &pair{taker: new(keeper), giver: new(keeper)}
+	p := &pair{taker: new(keeper), giver: new(keeper), priority: upkeep.Absence}
 	p.taker.other, p.giver.other = p.giver, p.taker
 	for i, k := range []*keeper{p.taker, p.giver} {
 		self := peer.Identity{Contact: peer.Contact{ID: ring.ID(1 + i)}, MayStore: true}
@@ -72,7 +73,7 @@ func (k *keeper) Send(now peer.Time, _ peer.Contact, frame []byte) int {
 // pull has the taker pull everything, with a beat as a node has.
 func (p *pair) pull(t *testing.T) (ok bool) {
 	ends, theirs := 0, p.giver.index
-	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial, Priority: upkeep.Absence}
+	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial, Priority: p.priority}
 	source.Keys, source.Located = theirs.Digest(ring.Whole, keyset.KeysAlone), theirs.Digest(ring.Whole, keyset.WithValues)
 	if p.keysAlone {
 		source.Located = keyset.Digest{}
@@ -163,14 +164,15 @@ func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	}
 }
 
-func TestASearchEndsThoughThereIsNeverRoom(t *testing.T) {
+// withoutRoom is a pair that must search for one key in so many, while the taker's ceiling is full.
+func withoutRoom(every int) *pair {
 	p := newPair()
 	p.keysAlone = true
 	for i := range 20_000 { // each lacks what the other has, so no count shows where to look
-		if i%400 != 0 {
+		if i%every != 0 {
 			p.taker.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
 		}
-		if i%400 != 1 {
+		if i%every != 1 {
 			p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
 		}
 	}
@@ -180,9 +182,25 @@ func TestASearchEndsThoughThereIsNeverRoom(t *testing.T) {
 		p.alarms.Set(now+time.Second, spend)
 	}
 	spend(0)
+	return p
+}
+
+func TestASearchEndsThoughThereIsNeverRoom(t *testing.T) {
+	p := withoutRoom(400)
 	p.mustPull(t)
 	if p.endedAt > budget.Refresh {
 		t.Errorf("fifty keys took %v of simulated time", p.endedAt)
+	}
+}
+
+func TestASearchForWhichAVoteWaitsNeedsNoRoomWithinItsSourcesQuota(t *testing.T) {
+	for used, waits := range map[int]bool{0: false, 1 << 30: true} {
+		p := withoutRoom(40)
+		p.priority = upkeep.Vital
+		p.taker.Budget.Charge(0, p.giver.Self.ID, budget.Searches, used)
+		if p.mustPull(t); p.endedAt > budget.Call != waits {
+			t.Errorf("with %d bytes of the quota used, the search took %v of simulated time", used, p.endedAt)
+		}
 	}
 }
 

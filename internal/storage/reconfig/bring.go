@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -26,6 +27,11 @@ func (m *receipt) Read(r *wire.Reader) { r.Flags(&m.taken, &m.refused) }
 
 // bringTries is how often a list may fail to take some records, before it counts as out of reach.
 const bringTries = peer.WindowSize / 2
+
+// bringForCallUp calls done after the next round of bringing, which is then vital: heirs have their votes once it is over.
+func (r *Reconfigurer) bringForCallUp(now peer.Time, done func(peer.Time)) {
+	r.vitalRound = r.join(now, &r.bringing, 0, done)
+}
 
 // bringFrom has the leaders pull this node's records of all that it does not keep, from a partition on.
 func (r *Reconfigurer) bringFrom(now peer.Time, from partition.ID, tries int, done func(peer.Time)) {
@@ -66,7 +72,11 @@ func (r *Reconfigurer) bringFrom(now peer.Time, from partition.ID, tries int, do
 		if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return k.ID == r.lastTaker }); i >= 0 && tries == 0 {
 			to = found.Keepers[i]
 		}
-		mine := r.offerOf(partition.LedFrom(first, found.Keepers[0].ID))
+		priority := upkeep.Absence
+		if r.bringing.ended < r.vitalRound {
+			priority = upkeep.Vital
+		}
+		mine := r.offerOf(partition.LedFrom(first, found.Keepers[0].ID), priority)
 		span = mine.span
 		rpc.Call(r.Calls, now, to.Contact, rpc.Bring, mine, next)
 	}
@@ -74,20 +84,20 @@ func (r *Reconfigurer) bringFrom(now peer.Time, from partition.ID, tries int, do
 }
 
 // offerOf is a report of keys alone.
-func (r *Reconfigurer) offerOf(span partition.Span) report {
+func (r *Reconfigurer) offerOf(span partition.Span, priority upkeep.Priority) report {
 	m := r.compose(span, nil)
-	m.located, m.runs = keyset.Digest{}, []run{{Span: m.span}}
+	m.located, m.runs, m.priority = keyset.Digest{}, []run{{Span: m.span}}, priority
 	return m
 }
 
 // passOn answers for records that this keeper has taken once their leader has them too, if that is in reach. It is the leader that counts the heirs.
-func (r *Reconfigurer) passOn(now peer.Time, from ring.ID, span partition.Span, respond rpc.Respond) {
-	own := r.Role.Ranges().At(span.First)
-	if own == nil || leaderOf(own.Keepers).ID == r.Self.ID || placement.Includes(own.Keepers, from) {
+func (r *Reconfigurer) passOn(now peer.Time, theirs *report, respond rpc.Respond) {
+	own := r.Role.Ranges().At(theirs.span.First)
+	if own == nil || leaderOf(own.Keepers).ID == r.Self.ID || placement.Includes(own.Keepers, theirs.member.ID) {
 		respond(now, receipt{taken: true})
 		return
 	}
-	rpc.Call(r.Calls, now, leaderOf(own.Keepers).Contact, rpc.Bring, r.offerOf(span), func(now peer.Time, m receipt, reply rpc.Reply) {
+	rpc.Call(r.Calls, now, leaderOf(own.Keepers).Contact, rpc.Bring, r.offerOf(theirs.span, theirs.priority), func(now peer.Time, m receipt, reply rpc.Reply) {
 		respond(now, receipt{taken: m.taken || m.refused || !reply.OK})
 	})
 }
@@ -127,8 +137,9 @@ func (r *Reconfigurer) serveBring(now peer.Time, from peer.Identity, body rpc.Ra
 	case !ok || r.Role.Ranges().At(theirs.span.First) == nil || r.Role.Ranges().At(theirs.span.Last) == nil:
 		respond(now, receipt{refused: true})
 	case r.pulled[pulled{theirs.keys, r.Index.Serial}]:
-		r.passOn(now, from.ID, theirs.span, respond)
+		r.passOn(now, &theirs, respond)
 	case r.Puller.Pulling(from.Contact, theirs.span):
+		r.Puller.Hasten(theirs.source(from.Contact))
 		respond(now, receipt{})
 	default:
 		these := pulled{theirs.keys, r.Index.Serial}
@@ -137,7 +148,7 @@ func (r *Reconfigurer) serveBring(now peer.Time, from peer.Identity, body rpc.Ra
 				clear(r.pulled)
 			}
 			if r.pulled[these] = ok; ok {
-				r.passOn(now, from.ID, theirs.span, respond)
+				r.passOn(now, &theirs, respond)
 			} else {
 				respond(now, receipt{refused: true})
 			}

@@ -118,10 +118,10 @@ func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
 	case t.level == 1:
 		r.assign(now, ring.Arc{First: r.Self.ID, Last: r.Self.ID}, task{last: r.Self.ID - 1}, done)
 	case t.last == r.Self.ID: // it asks nobody, or two that took each other for no keepers would wait for each other
-		r.join(now, &r.bringing, 0, done)
+		r.bringForCallUp(now, done)
 	default:
 		one := rpc.Countdown(now, 2+arcParts, done)
-		r.join(now, &r.bringing, 0, one)
+		r.bringForCallUp(now, one)
 		r.askNeighbours(now, one)
 		width := ring.ID(r.Self.ID.DistanceTo(t.last) / arcParts)
 		for i, after := ring.ID(arcParts), r.Self.ID; i > 0; i-- {

@@ -183,10 +183,7 @@ func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
 		r.deputy.unfit[id] = now
 	}
 	if _, inView := r.Directory.InView(id); inView {
-		before := r.deputy.restarts[id][0]
-		if r.deputy.restarts[id] = [2]peer.Time{now, before}; before != 0 && now-before < budget.Settle {
-			r.loopSeenAt = now
-		}
+		r.deputy.restarts[id] = [2]peer.Time{now, r.deputy.restarts[id][0]}
 	}
 	if r.isDeputyOf(id) {
 		r.deputy.restartedAt = now
@@ -227,6 +224,6 @@ func (x *exchanger) hasLeftView(id ring.ID) bool {
 }
 
 // countGone counts the members that have left the view.
-func (r *Reconfigurer) countGone(members []quorum.Member) int {
-	return len(slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool { return !r.hasLeftView(m.ID) }))
+func (x *exchanger) countGone(members []quorum.Member) int {
+	return len(slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool { return !x.hasLeftView(m.ID) }))
 }

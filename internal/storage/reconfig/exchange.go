@@ -36,16 +36,15 @@ type Parts struct {
 type exchanger struct {
 	Parts
 	// StartedAt is when this run began.
-	StartedAt  peer.Time
-	writeOffs  writeOffs
-	orderedAt  peer.Time // when the last fresh write-off came
-	growth     growth
-	loopSeenAt peer.Time                 // when a keeper last restarted twice in a row
-	met        map[ring.ID]quorum.Member // see belief.go
-	fellows    map[ring.ID]bool          // see fellows.go
-	outbox     map[peer.Contact]*letter  // see pair.go
-	inquiries  []*rumour                 // under way
-	meeting    bool                      // see meetAnother
+	StartedAt peer.Time
+	writeOffs writeOffs
+	orderedAt peer.Time // when the last fresh write-off came
+	growth    growth
+	met       map[ring.ID]quorum.Member // see belief.go
+	fellows   map[ring.ID]bool          // see fellows.go
+	outbox    map[peer.Contact]*letter  // see pair.go
+	inquiries []*rumour                 // under way
+	meeting   bool                      // see meetAnother
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// renewed is told when a report on any partition shows that its sender has become another member.

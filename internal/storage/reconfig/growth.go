@@ -11,7 +11,6 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/upkeep"
 )
 
 // While keepers multiply, every list would change again and again, and each old member would be called by all the
@@ -264,7 +263,7 @@ func (l *leader) guessCounts() {
 
 // standBy is all that it does meanwhile. It gets a history, so that clients are led to the members.
 func (l *leader) standBy(now peer.Time) {
-	l.priority = upkeep.Vital
+	l.priority = urgent
 	if l.anyHistory(l.span, quorum.History.Empty) {
 		l.scout(now)
 	} else {

@@ -144,7 +144,7 @@ func (m *member) report(now peer.Time) {
 	}
 	first, dueAt, priority := m.next(now)
 	if priority == upkeep.Puts && m.spoken.At(first).at <= m.orderedAt { // its first word in this run, or since an order
-		priority = upkeep.Vital
+		priority = urgent
 	}
 	if dueAt > now || !m.mayReport(now, priority) {
 		m.lookAt = min(max(dueAt, now+budget.Answer), now+budget.Call)
@@ -231,8 +231,8 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 	listed := m.Role.Ranges().At(p) != nil
 	ordered := !listed && last.at < m.orderedAt
 	switch {
-	case m.awaited(h):
-		return upkeep.Puts
+	case m.lacksVote(h, listed):
+		return upkeep.Vital
 	case m.Role.Draining && last.gap == budget.Refresh: // it has tried often, and its leader may have had no room to hear
 		return upkeep.Puts
 	case ordered && !h.Awaits(m.Index.Member) && !m.Role.Draining && !m.Overlay.Keepers().Arc.Contains(p.Start()):
@@ -241,8 +241,6 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 		return upkeep.Puts
 	case listed && h.Empty() && m.movedAt < m.readyAt+budget.Refresh: // it may have lost its disk, and its leader not know
 		return upkeep.Puts
-	case listed && m.mayMissRetirement(h, last):
-		return upkeep.Absence
 	case listed, m.isOnlyPushedOut(h, last):
 		return upkeep.Routine
 	}
@@ -252,9 +250,7 @@ func (m *member) urgencyOf(p partition.ID) upkeep.Priority {
 // mayMissRetirement reports whether this node has handed off for its former run, and has not heard from the leader since the list
 // last moved. It does not count as voting until it knows of the retirement, and to a leader that is routine news.
 func (m *member) mayMissRetirement(h quorum.History, last spoken) bool {
-	return last.gap != 0 && last.at < m.movedAt && slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
-		return !c.Settled() && slices.ContainsFunc(c.Members, m.Index.Member.HeirOf)
-	})
+	return last.gap != 0 && last.at < m.movedAt && hasFormerRun(h, m.Index.Member)
 }
 
 // isOnlyPushedOut reports whether newcomers have this node's place in a list, as its leader knows.
@@ -317,6 +313,10 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.orderedAt
 	case listed && m.mayMissRetirement(h, last):
 		return m.movedAt + budget.Settle
+	case listed && last.gap == 0 && m.lacksVote(h, listed):
+		return m.calledBy(h, m.movedAt)
+	case listed && last.at < m.readyAt+budget.Refresh && m.lacksVote(h, listed) && m.seemsOutdated(h): // the leader may have been away as long
+		return last.at + budget.Settle
 	case listed && last.gap == 0 && !m.growth.small: // its leader may be waiting for room
 		return m.calledBy(h, m.movedAt) + afterGrowth
 	case listed && last.gap == 0: // a newcomer: the leader is about to call

@@ -127,7 +127,7 @@ func (l *leader) fetchHistory(now peer.Time) {
 	fetch := func(now peer.Time, poster peer.Contact) {
 		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Equal(had) {
 			mine := l.compose(l.span, nil)
-			mine.asLeader, mine.priority = true, upkeep.Vital
+			mine.asLeader, mine.priority = true, urgent
 			l.exchange(now, poster, mine, func(peer.Time, *report) {})
 		}
 	}
@@ -186,9 +186,12 @@ func (l *leader) hasOutrun(c quorum.Config) bool {
 
 // priorityFor is that of a call to one follower. All puts wait for a member that its lists have left behind.
 func (l *leader) priorityFor(f *follower) upkeep.Priority {
+	if f.awaitsVote() {
+		return upkeep.Vital
+	}
 	leftBehind := func(c quorum.Config) bool { return hasID(c.Pending(), f.ID) && len(l.listed(c)) < quorum.MinMembers }
 	if !f.listed && l.mayBeThronged(f) && l.anyHistory(l.span, func(h quorum.History) bool { return slices.ContainsFunc(h.Active, leftBehind) }) {
-		return upkeep.Vital
+		return min(l.priority, urgent)
 	}
 	if !f.listed && f.silent && f.tries > 2 { // it reports by itself if it returns
 		return upkeep.Routine

@@ -194,7 +194,10 @@ func (m *report) epoch() (highest uint32) {
 }
 
 func (m *report) source(at peer.Contact) antientropy.Source {
-	priority := min(max(m.priority, upkeep.Puts), upkeep.Absence) // a leader's whole round waits for it
+	priority := m.priority
+	if priority != upkeep.Vital {
+		priority = min(max(priority, upkeep.Puts), upkeep.Absence) // a leader's whole round waits for it
+	}
 	return antientropy.Source{Contact: at, Span: m.span, Keys: m.keys, Located: m.located, Serial: m.serial, Priority: priority, Shared: m.asLeader}
 }
 

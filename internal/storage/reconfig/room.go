@@ -10,12 +10,16 @@ import (
 	"driftwood/internal/upkeep"
 )
 
-// Reports wait for room under the ceiling on upkeep, however urgent. Work that has waited may take what the rest must leave, and at last
-// a small floor, so that other work cannot keep puts, 404s and votes away for their 40 rounds.
+// Work that restores votes (votes.go) is upkeep.Vital, and never waits for the ceiling on upkeep. All other reports wait for room under it.
+// Work that has waited may take what the rest must leave, and at last a small floor, so that puts and 404s are back within their 40 rounds.
 // A change is priced whole before it begins, and is then seen through, since half of one refuses puts.
 
-// exchangeBytes is about what one takes.
-const exchangeBytes = 300
+const (
+	// exchangeBytes is about what one exchange of reports takes.
+	exchangeBytes = 300
+	// urgent is the highest priority that still waits. It may take all the room that gossip does not need.
+	urgent = upkeep.Ring
+)
 
 // A shortfall is one line of work's wait for room.
 type shortfall struct {
@@ -27,15 +31,17 @@ type shortfall struct {
 type demand struct {
 	priority upkeep.Priority
 	bytes    int
-	spare    int       // that it also leaves, unless it is vital
+	spare    int       // that it also leaves, unless it is urgent
 	callee   ring.ID   // who must have room too, if any
 	movedAt  peer.Time // when its list last changed
-	harmless bool      // no puts, 404s or votes are known to wait for it
+	harmless bool      // no puts or 404s are known to wait for it
 }
 
 func (x *exchanger) hasRoom(now peer.Time, d demand, p upkeep.Priority) bool {
 	switch {
-	case p > upkeep.Vital:
+	case p == upkeep.Vital:
+		return true
+	case p > urgent:
 		return x.Ceiling.Fits(now, p, d.bytes+d.spare) && x.Ceiling.Welcomes(now, d.callee, p)
 	case x.isStarting(now):
 		return x.Ceiling.Fits(now, upkeep.Holders, d.bytes) && x.Ceiling.Welcomes(now, d.callee, upkeep.Holders)
@@ -68,8 +74,6 @@ func (x *exchanger) hasEarned(now peer.Time, s *shortfall, d demand) bool {
 	switch waited := now - s.since; {
 	case d.priority <= upkeep.Puts && x.orderedAt != 0 && now-x.orderedAt < budget.Refresh:
 		return s.floor.Lasts(now, budget.Deepest)
-	case d.priority == upkeep.Vital && x.loopSeenAt != 0 && now-x.loopSeenAt < 2*budget.Settle: // the loop takes all the room, and others' reboots would add up to a gap
-		return s.floor.Lasts(now, budget.Deep)
 	case d.priority <= upkeep.Puts && x.isStarting(now) && x.hasRunBefore(): // its former run has spent the room, and all may have restarted
 		return s.floor.Lasts(now, budget.Deepest)
 	case d.priority == upkeep.Routine:
@@ -78,13 +82,13 @@ func (x *exchanger) hasEarned(now peer.Time, s *shortfall, d demand) bool {
 		return waited >= budget.Settle && x.hasRoom(now, d, upkeep.Puts)
 	default:
 		isDue := !d.harmless && min(waited, now-d.movedAt) >= 2*budget.Settle || waited >= budget.Refresh // the 40 rounds begin anew with each move
-		return waited >= budget.Call && x.hasRoom(now, d, upkeep.Vital) || isDue && s.floor.Lasts(now, budget.Deep)
+		return waited >= budget.Call && x.hasRoom(now, d, urgent) || isDue && s.floor.Lasts(now, budget.Deep)
 	}
 }
 
 func (l *leader) claimRoom(now peer.Time, d demand) bool {
 	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
-	d.movedAt, d.harmless = l.movedAt, d.priority != upkeep.Vital && l.refusing+l.doubting == 0 && !unheard
+	d.movedAt, d.harmless = l.movedAt, d.priority > urgent && l.refusing+l.doubting == 0 && !unheard
 	return l.grant(now, &l.shortfall, d)
 }
 

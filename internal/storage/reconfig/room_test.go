@@ -31,7 +31,7 @@ func spend(p upkeep.Priority, others func(time.Duration, *upkeep.Ceiling) int) (
 }
 
 func TestNoReportsTakeAMinutePastTheLimitBesideACalm(t *testing.T) {
-	for _, p := range []upkeep.Priority{upkeep.Vital, upkeep.Puts, upkeep.Absence, upkeep.Routine} {
+	for _, p := range []upkeep.Priority{urgent, upkeep.Puts, upkeep.Absence, upkeep.Routine} {
 		if worst, _ := spend(p, func(time.Duration, *upkeep.Ceiling) int { return 1150 }); worst > upkeep.Limit {
 			t.Errorf("priority %d: %d B/s", p, worst)
 		}
@@ -40,7 +40,7 @@ func TestNoReportsTakeAMinutePastTheLimitBesideACalm(t *testing.T) {
 
 func TestOtherWorkCannotKeepAChangeAwayForItsFortyRounds(t *testing.T) {
 	takesAll := func(now time.Duration, c *upkeep.Ceiling) int { return max(0, c.Room(now, upkeep.Ring)) }
-	for _, p := range []upkeep.Priority{upkeep.Vital, upkeep.Puts, upkeep.Absence} {
+	for _, p := range []upkeep.Priority{urgent, upkeep.Puts, upkeep.Absence} {
 		if _, firstAt := spend(p, takesAll); firstAt == 0 || firstAt > 30*time.Second {
 			t.Errorf("priority %d: it first goes at %v", p, firstAt)
 		}
@@ -64,11 +64,12 @@ var waits = []struct {
 	taken upkeep.Priority
 	want  time.Duration
 }{
-	{demand{priority: upkeep.Vital}, upkeep.Holders, 0},
+	{demand{priority: upkeep.Vital}, upkeep.Vital, 0},
+	{demand{priority: urgent}, upkeep.Holders, 0},
 	{demand{priority: upkeep.Puts}, upkeep.Puts, 2 * time.Second},
 	{demand{priority: upkeep.Absence}, upkeep.Absence, 10 * time.Second},
 	{demand{priority: upkeep.Routine}, upkeep.Routine, 40 * time.Second},
-	{demand{priority: upkeep.Vital}, upkeep.Vital, 20 * time.Second},
+	{demand{priority: urgent}, upkeep.Vital, 20 * time.Second},
 	{demand{priority: upkeep.Puts}, upkeep.Vital, 20 * time.Second},
 	{demand{priority: upkeep.Absence}, upkeep.Vital, 20 * time.Second},
 	{demand{priority: upkeep.Absence, harmless: true}, upkeep.Vital, time.Minute},
@@ -115,7 +116,7 @@ func TestAShortageLongAgoExcusesNoWait(t *testing.T) {
 func TestNoReportsTakeAMinutePastTheLimitBesideOtherWork(t *testing.T) {
 	known.Issue(t, `a minute takes 5\d\d\d B/s`)
 	takesAll := func(now time.Duration, c *upkeep.Ceiling) int { return 1150 + max(0, c.Room(now, upkeep.Ring)-1150) }
-	for _, p := range []upkeep.Priority{upkeep.Vital, upkeep.Puts, upkeep.Absence, upkeep.Routine} {
+	for _, p := range []upkeep.Priority{urgent, upkeep.Puts, upkeep.Absence, upkeep.Routine} {
 		if worst, _ := spend(p, takesAll); worst > upkeep.Limit {
 			t.Errorf("priority %d: a minute takes %d B/s", p, worst)
 		}

@@ -64,10 +64,12 @@ func (l *leader) judgeUrgency(now peer.Time) {
 	founds := l.isHead() || l.anyHistory(l.span, l.isUnfounded)
 	l.pressed = founds || l.anyHistory(l.span, l.hasRebooted) || l.anyHistory(l.span, l.hasHeirless) // a few more reboots would cost an order
 	switch {
+	case l.anyHistory(l.span, l.restoresVotes):
+		l.priority = upkeep.Vital
 	case l.anyHistory(l.span, quorum.History.Empty) && !l.growth.small && !l.growth.lately(now, budget.Refresh):
 		l.priority = upkeep.Puts // just after a cut, a view can make it the leader of far too much
 	case l.pressed, l.anyHistory(l.span, l.cannotWait):
-		l.priority = upkeep.Vital
+		l.priority = urgent
 	case now < l.busyUntil: // half of a change refuses puts
 		l.priority = min(l.priority, upkeep.Puts)
 	default:
@@ -75,11 +77,10 @@ func (l *leader) judgeUrgency(now peer.Time) {
 	}
 }
 
-// cannotWait reports whether a history waits for a member that has rebooted or is written off, or for ones that are far from the list.
+// cannotWait reports whether a history waits for a member that is written off, or for ones that are far from the list.
 func (l *leader) cannotWait(h quorum.History) bool {
-	hasHeir := func(m quorum.Member) bool { return l.met[m.ID].HeirOf(m) }
 	return l.isSparse(oldest(h)) || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
-		return !c.Settled() && (l.writeOffs.gone.Among(c) != 0 || slices.ContainsFunc(c.Pending(), hasHeir))
+		return !c.Settled() && l.writeOffs.gone.Among(c) != 0
 	})
 }
 
@@ -143,7 +144,7 @@ func (l *leader) hasHeirless(h quorum.History) bool {
 
 // isFrail reports whether a few more deaths would cost a write-off, and a change would prevent that.
 func (l *leader) isFrail(c quorum.Config, gone int) bool {
-	return gone > deadMembers || gone > 0 && len(c.Members) < largeConfig || len(c.Members) < min(smallestConfig, len(l.list))
+	return isDepleted(c, gone) || len(c.Members) < min(smallestConfig, len(l.list))
 }
 
 // seemsGone reports whether a member has lost its disk, is silent, or has left the view and not been heard of since.
@@ -184,7 +185,7 @@ func (l *leader) waitsForList(now peer.Time) bool {
 		return true
 	}
 	small := func(h quorum.History) bool { return !h.Newest().Open || len(h.Newest().Members) < smallestConfig }
-	pressing := l.pressed || l.refusing > 0
+	pressing := l.pressed || l.refusing > 0 || l.anyHistory(l.span, l.isEndangered) // deaths may keep coming
 	return now < l.stillAt(l.Waits) && !pressing && !l.anyHistory(l.span, small)
 }
 
@@ -214,7 +215,7 @@ func (l *leader) awaitsCampus(now peer.Time, c quorum.Config) (awaits bool) {
 	for _, m := range c.Members {
 		sharesCut := func(other quorum.Member) bool { return other.Campus == m.Campus && l.met[other.ID].HeirOf(other) }
 		f := find(l.followers, m.ID)
-		if f == nil || !f.listed || now-l.outgrownAt >= l.Waits.Still || sharesCut(m) || !slices.ContainsFunc(c.Members, sharesCut) {
+		if f == nil || !f.listed || now-l.outgrownAt >= l.Waits.Still/3 || sharesCut(m) || !slices.ContainsFunc(c.Members, sharesCut) {
 			continue
 		}
 		f.stale = f.stale || !f.silent && max(f.heardAt, f.overheardAt) < l.outgrownAt-budget.Answer

@@ -19,6 +19,7 @@ type standingVouch struct {
 	awaiting map[ring.ID][]func(peer.Time)
 
 	bringing         rounds // see bring.go
+	vitalRound       ticket // the last round of that for which a call-up waits
 	lastTaker        ring.ID
 	lastView         []peer.Info
 	vouchedUntil     peer.Time // see BringRecords
