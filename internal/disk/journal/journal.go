@@ -74,7 +74,7 @@ func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, dam
 	if !known {
 		mark, synced = 0, size // in doubt, nonsense is damage
 	}
-	j.settled, damaged = scan(io.NewSectionReader(file, 0, size), size, synced, replay)
+	j.settled, damaged = scan(io.NewSectionReader(vfs.ReadingWhole(file, size), 0, size), size, synced, replay)
 	if j.settled < mark { // its end is missing, and zeros will stand for that
 		j.settled, damaged = mark, damaged+mark-j.settled
 	}

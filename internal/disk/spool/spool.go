@@ -129,6 +129,7 @@ func (s *Spool) LoadToSend(source vfs.File, key blob.Key, size int64) (*Body, er
 }
 
 func (s *Spool) load(source vfs.File, key blob.Key, size int64, known *Outline) (*Body, error) {
+	source = vfs.ReadingWhole(source, size)
 	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size, known: known}
 	switch {
 	case w.body.claimWhole(size, maxInMemory):

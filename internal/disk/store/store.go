@@ -266,7 +266,7 @@ func hashCheck(key blob.Key) check {
 		defer file.Close()
 		hasher, buffer := blob.NewHasher(), disk.NewBuffer()
 		defer buffer.Release()
-		if _, err := io.CopyBuffer(hasher, io.NewSectionReader(file, 0, size), buffer[:]); err != nil || hasher.Matches(key) {
+		if _, err := io.CopyBuffer(hasher, io.NewSectionReader(vfs.ReadingWhole(file, size), 0, size), buffer[:]); err != nil || hasher.Matches(key) {
 			return err
 		}
 		return spool.ErrCorrupt

@@ -65,3 +65,35 @@ func (f cachedFile) Close() error {
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, f.fd, 0, 0) // nothing was written
 	return nil
 }
+
+// isCached reports whether all of a file's pages are in memory. Unlike a read, it asks the disk for none that are not.
+func (p peeker) isCached(name string, size int64) bool {
+	file, ok := p.open(name)
+	if !ok {
+		return false
+	}
+	defer file.Close()
+	mapped, err := unix.MmapPtr(int(file.(cachedFile).fd), 0, nil, uintptr(size), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return size == 0
+	}
+	defer unix.MunmapPtr(mapped, uintptr(size))
+	pages := make([]byte, (int(size)-1)/os.Getpagesize()+1)
+	_, _, errno := unix.RawSyscall(unix.SYS_MINCORE, uintptr(mapped), uintptr(size), uintptr(unsafe.Pointer(&pages[0])))
+	return errno == 0 && !slices.ContainsFunc(pages, func(page byte) bool { return page&1 == 0 })
+}
+
+// askAhead has the disk begin on a stretch of a file, and leaves the file's time of access alone. Both are only advice.
+func askAhead(file *os.File, from, to int64) {
+	const step = 128 << 10 // the kernel cuts longer advice down to the disk's read-ahead or its largest request
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) {
+		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_NOATIME)
+		for at := from; at < to; at += step {
+			_ = unix.Fadvise(int(fd), at, min(step, to-at), unix.FADV_WILLNEED)
+		}
+	})
+}
