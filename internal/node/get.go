@@ -37,7 +37,7 @@ func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 
 // Local implements api.Node. It tells what is on the disk, and so waits for no order.
 func (n *Node) Local(ctx context.Context, key blob.Key) (io.ReadSeekCloser, error) {
-	body, err := n.shelf.OpenDurable(key)
+	body, err := n.shelf.OpenDurable(ctx, key)
 	if spool.Passes(err) {
 		return nil, explain(err)
 	} else if err != nil {
@@ -98,7 +98,7 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 	if err := n.catchUpOn(ctx, key); err != nil {
 		return nil, api.Fetched{}, err
 	}
-	if body, err := n.shelf.Open(key); err == nil {
+	if body, err := n.shelf.Open(ctx, key); err == nil {
 		n.counts.localGets.Add(1)
 		n.counts.origins.machine.Add(body.Size())
 		return body, api.Fetched{}, nil

@@ -187,6 +187,7 @@ func (h *host) Check(key blob.Key, done func(peer.Time, bool)) {
 	}
 }
 
+func (h *host) Scrub(key blob.Key, done func(peer.Time, bool)) { h.Check(key, done) }
 func (h *host) Touch(key blob.Key, done func(peer.Time, bool)) { h.Check(key, done) }
 
 func (h *host) Fetch(key blob.Key, _ int64, purpose env.Purpose, _ env.Source, done func(peer.Time, env.Fetched)) env.Transfer {

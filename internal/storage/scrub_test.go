@@ -20,7 +20,7 @@ type hashLog struct {
 	hashed map[blob.Key]bool
 }
 
-func (l hashLog) Check(key blob.Key, done func(peer.Time, bool)) {
+func (l hashLog) Scrub(key blob.Key, done func(peer.Time, bool)) {
 	l.hashed[key] = true
 	l.host.Check(key, done)
 }

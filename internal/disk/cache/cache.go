@@ -120,6 +120,12 @@ func (c *Cache) OpenCached(key blob.Key, size int64) (io.ReadCloser, bool) {
 	return vfs.Watch(c.fs).OpenCached(entry{key, size}.fileName())
 }
 
+// IsCached is vfs.Watchdog.IsCached for a copy.
+func (c *Cache) IsCached(key blob.Key) bool {
+	size, ok := c.Size(key)
+	return ok && vfs.Watch(c.fs).IsCached(entry{key, size}.fileName(), size)
+}
+
 // Welcomes reports whether a body of that size is worth adding now. It does not touch the disk.
 func (c *Cache) Welcomes(size int64) bool {
 	copies, used := c.Usage()

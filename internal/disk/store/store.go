@@ -244,6 +244,12 @@ func (s *Store) OpenCached(key blob.Key, size int64) (io.ReadCloser, bool) {
 	return vfs.Watch(s.fs).OpenCached(fileName(key, size))
 }
 
+// IsCached is vfs.Watchdog.IsCached for a copy.
+func (s *Store) IsCached(key blob.Key) bool {
+	size, stored := s.Size(key)
+	return stored && vfs.Watch(s.fs).IsCached(fileName(key, size), size)
+}
+
 // Check is Get without the body. It needs no room in the spool, so a busy node never doubts a sound copy.
 func (s *Store) Check(key blob.Key) error { return s.inspect(key, hashCheck(key)) }
 

@@ -140,6 +140,12 @@ func (w *Watchdog) OpenCached(name string) (io.ReadCloser, bool) {
 	return nil, false
 }
 
+// IsCached reports whether a file of that size can be read without the disk. It does not block.
+func (w *Watchdog) IsCached(name string, size int64) bool {
+	folder, isReal := w.FS.(osFS)
+	return isReal && folder.peeker.isCached(name, size)
+}
+
 func (o osFS) Create(name string) (File, error) {
 	return o.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 }

@@ -77,7 +77,7 @@ func (p peeker) isCached(name string, size int64) bool {
 	if err != nil {
 		return size == 0
 	}
-	defer unix.MunmapPtr(mapped, uintptr(size))
+	defer func() { _ = unix.MunmapPtr(mapped, uintptr(size)) }()
 	pages := make([]byte, (int(size)-1)/os.Getpagesize()+1)
 	_, _, errno := unix.RawSyscall(unix.SYS_MINCORE, uintptr(mapped), uintptr(size), uintptr(unsafe.Pointer(&pages[0])))
 	return errno == 0 && !slices.ContainsFunc(pages, func(page byte) bool { return page&1 == 0 })

@@ -11,6 +11,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
+	"driftwood/internal/disk/schedule"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
@@ -144,7 +145,7 @@ func (f *fetch) intoHand() (*Handle, error) {
 		return nil, errOtherSize
 	}
 	defer f.leave(f.arrival)
-	handle, err := f.Open(f.key)
+	handle, err := f.Open(f.ctx, f.key)
 	if err == nil {
 		f.shares = []env.Share{{ID: f.Self, Bytes: handle.Size()}}
 	} else {
@@ -162,7 +163,7 @@ func (f *fetch) intoHand() (*Handle, error) {
 func (f *fetch) fill(a *arrival) (*Handle, error) {
 	handle, had, err := f.makeRoom(a)
 	if errors.Is(err, errDropped) { // another fetch may just have finished it
-		return f.Open(f.key)
+		return f.Open(f.ctx, f.key)
 	} else if err != nil {
 		return nil, f.blame(err)
 	}
@@ -187,13 +188,13 @@ func (f *fetch) forStore(done func(peer.Time, env.Fetched)) {
 }
 
 func (f *fetch) intoStore() error {
-	if f.hasSoundCopy(f.key) {
+	if f.hasSoundCopy(f.key, schedule.OfWrite(f.purpose.Class())) {
 		return nil
 	}
-	if local, err := f.Open(f.key); err == nil {
+	if local, err := f.Open(f.ctx, f.key); err == nil {
 		defer local.Close()
 		f.shares = []env.Share{{ID: f.Self, Bytes: f.size}}
-		return f.blame(f.Store.Put(f.key, local.Body))
+		return f.sync(func() error { return f.Store.Put(f.key, local.Body) })
 	}
 	w, err := f.Store.Receive(f.key, f.size)
 	if err != nil {
@@ -203,7 +204,12 @@ func (f *fetch) intoStore() error {
 	if err := f.pull(w, 0); err != nil {
 		return err
 	}
-	return f.blame(w.Commit())
+	return f.sync(w.Commit)
+}
+
+// sync ends the writing of a copy in its turn. A fetch that has all its bytes is not called off.
+func (f *fetch) sync(commit func() error) error {
+	return f.blame(f.turns.run(f.Shelf.ctx, schedule.Job{Class: schedule.OfWrite(f.purpose.Class()), Write: true, Size: f.size}, commit))
 }
 
 // pull writes the chain's pieces to w, but for those that it had before.

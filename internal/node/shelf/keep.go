@@ -5,6 +5,8 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
+	"driftwood/internal/disk/schedule"
+	"driftwood/internal/disk/spool"
 	"driftwood/internal/peer"
 )
 
@@ -16,13 +18,24 @@ func (s *Shelf) Size(key blob.Key) int64 {
 
 // Check implements env.Bodies.
 func (s *Shelf) Check(key blob.Key, done func(now peer.Time, sound bool)) {
+	s.check(key, schedule.Put, done)
+}
+
+// Scrub implements env.Bodies.
+func (s *Shelf) Scrub(key blob.Key, done func(now peer.Time, sound bool)) {
+	s.check(key, schedule.Scrub, done)
+}
+
+func (s *Shelf) check(key blob.Key, class schedule.Class, done func(now peer.Time, sound bool)) {
 	deleted := s.deletion(key)
 	s.work.Go(func() {
 		_ = deleted() // or else keeps says no
-		if cached, err := s.Cache.Get(key); err == nil {
-			cached.Close()
+		if size, cached := s.Cache.Size(key); cached {
+			if body, err := s.read(s.ctx, schedule.Job{Class: class, Size: size}, func() (*spool.Body, error) { return s.Cache.Get(key) }); err == nil {
+				body.Close()
+			}
 		}
-		s.report(key, s.hasSoundCopy(key), done)
+		s.report(key, s.hasSoundCopy(key, class), done)
 	})
 }
 
@@ -44,8 +57,12 @@ func (s *Shelf) report(key blob.Key, found bool, done func(peer.Time, bool)) {
 	})
 }
 
-func (s *Shelf) hasSoundCopy(key blob.Key) bool {
-	err := s.Store.Check(key)
+func (s *Shelf) hasSoundCopy(key blob.Key, class schedule.Class) bool {
+	size, stored := s.Store.Size(key)
+	if !stored {
+		return false
+	}
+	err := s.turns.run(s.ctx, schedule.Job{Class: class, Size: size}, func() error { return s.Store.Check(key) })
 	s.noteDamage(key, err)
 	return err == nil
 }

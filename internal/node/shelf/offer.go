@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/disk/schedule"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/traffic"
@@ -113,7 +114,7 @@ func (s *Shelf) encloses(key blob.Key, most int64) bool {
 }
 
 func (s *Shelf) readSmall(key blob.Key) ([]byte, error) {
-	handle, err := s.Open(key)
+	handle, err := s.Open(s.ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -127,9 +128,9 @@ func (s *Shelf) readSmall(key blob.Key) ([]byte, error) {
 func (s *Shelf) UploadRate() int64 { return s.Transport.UploadRate() }
 
 // Upload is bulk.Config.Open.
-func (s *Shelf) Upload(_ context.Context, key blob.Key, _ traffic.Class) (bulk.Body, int64, error) {
+func (s *Shelf) Upload(ctx context.Context, key blob.Key, class traffic.Class) (bulk.Body, int64, error) {
 	part := s.arrivingBody(key) // first, for it may become whole and leave the hand at any moment
-	handle, err := s.open(key, toSend)
+	handle, err := s.open(ctx, wanted{key, schedule.OfRead(class)}, toSend)
 	switch {
 	case part == nil && err != nil:
 		return nil, 0, err

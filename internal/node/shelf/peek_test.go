@@ -39,7 +39,7 @@ func TestABodyThatIsReadInRangesStaysInHandOnlyForAMoment(t *testing.T) {
 		}
 		readings := map[*shared]bool{}
 		for range 30 {
-			handle, err := b.Open(key)
+			handle, err := b.Open(t.Context(), key)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -240,7 +240,7 @@ func TestAClientSharesNoBodyOfWhichOnlyTheChecksumsAreRight(t *testing.T) {
 		t.Fatalf("the upload hashed the body: %v", err)
 	}
 	defer upload.Close()
-	if _, err := holder.Open(lectureKey); !errors.Is(err, spool.ErrCorrupt) {
+	if _, err := holder.Open(t.Context(), lectureKey); !errors.Is(err, spool.ErrCorrupt) {
 		t.Errorf("a client's read gave %v", err)
 	}
 }

@@ -7,9 +7,7 @@ package shelf
 
 import (
 	"context"
-	"errors"
 	"io"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -57,6 +55,7 @@ type Config struct {
 type Shelf struct {
 	Config
 	disk       *vfs.Watchdog
+	turns      turns
 	ctx        context.Context
 	stop       context.CancelFunc
 	work       sync.WaitGroup
@@ -77,7 +76,7 @@ type Shelf struct {
 	inHand   map[blob.Key]*shared
 	arriving map[blob.Key]*arrival
 	parked   []*arrival // oldest first; some may have moved on
-	opening  map[blob.Key]*opening
+	opening  map[wanted]*opening
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
 	doomed   []deletion                 // in order; the first is under way
 	banned   map[blob.Key]bool
@@ -93,7 +92,7 @@ func New(config Config) *Shelf {
 		lingering: make(chan struct{}, maxLingering),
 		inHand:    map[blob.Key]*shared{},
 		arriving:  map[blob.Key]*arrival{},
-		opening:   map[blob.Key]*opening{},
+		opening:   map[wanted]*opening{},
 		deleting:  map[blob.Key]chan struct{}{},
 		banned:    map[blob.Key]bool{},
 	}
@@ -204,166 +203,4 @@ func (s *Shelf) use(key blob.Key, entry *shared) *Handle {
 			entry.body.Close()
 		}
 	})}
-}
-
-// A use is what a body is opened for.
-type use uint8
-
-const (
-	toRead use = iota
-	toSend     // to a node that will hash it
-)
-
-// Open returns a sound body from anywhere on this node. If the error spool.Passes, there may be one.
-func (s *Shelf) Open(key blob.Key) (*Handle, error) {
-	handle, err := s.open(key, toRead)
-	if err != nil {
-		return nil, err
-	}
-	if err := handle.Hash(); err != nil { // an upload had it in hand
-		s.Spoil(key, handle)
-		return nil, errors.Join(err, handle.Close())
-	}
-	return handle, nil
-}
-
-func (s *Shelf) open(key blob.Key, purpose use) (*Handle, error) {
-	if s.IsBanned(key) {
-		return nil, fs.ErrNotExist
-	}
-	if handle := s.InHand(key); handle != nil {
-		return handle, nil
-	}
-	s.mu.Lock()
-	o, underWay := s.opening[key]
-	if !underWay {
-		o = &opening{handles: make(chan *Handle)}
-		s.opening[key] = o
-	}
-	o.users++
-	s.mu.Unlock()
-	if underWay {
-		handle := <-o.handles
-		return handle, o.err
-	}
-	began := time.Now()
-	handle, err := s.load(key, purpose)
-	if took := time.Since(began); err == nil && took > slowOpening && handle.Size() >= largeBody {
-		s.linger(key, handle, leastLinger+took)
-	}
-	s.share(key, o, handle, err)
-	return handle, err
-}
-
-// A large body that takes over slowOpening to read and hash may come too late for those who asked. It stays in hand
-// for their next try, or a slow disk would never send it. No more than maxLingering do.
-const largeBody, slowOpening, leastLinger, maxLingering = 4 << 20, time.Second, time.Minute, 8
-
-func (s *Shelf) linger(key blob.Key, first *Handle, span time.Duration) {
-	select {
-	case s.lingering <- struct{}{}:
-	default:
-		return
-	}
-	handle := s.Share(key, first)
-	go func() {
-		select {
-		case <-time.After(span):
-		case <-s.ctx.Done():
-		}
-		handle.Close()
-		<-s.lingering
-	}()
-}
-
-// ReadInPart keeps a body in hand for a moment, since its next range would otherwise have all of it read and hashed again.
-// That happens once for each reading from the disk, so rot is still found.
-func (s *Shelf) ReadInPart(key blob.Key) {
-	const least, span = 256 << 10, 2 * time.Second
-	handle := s.InHand(key)
-	if handle == nil {
-		return
-	}
-	defer handle.Close()
-	if handle.Size() < least || len(s.lingering) >= maxLingering/2 {
-		return
-	}
-	s.mu.Lock()
-	first := !handle.entry.readInPart
-	handle.entry.readInPart = true
-	s.mu.Unlock()
-	if first {
-		s.linger(key, handle, span)
-	}
-}
-
-// An opening is a read of the disk that all who ask meanwhile wait for.
-type opening struct {
-	users   int
-	handles chan *Handle // closed after an error
-	err     error
-}
-
-// share ends an opening, whose first user still has the body in hand.
-func (s *Shelf) share(key blob.Key, o *opening, first *Handle, err error) {
-	s.mu.Lock()
-	delete(s.opening, key)
-	s.mu.Unlock()
-	defer close(o.handles)
-	for o.err = err; err == nil && o.users > 1; o.users-- {
-		o.handles <- s.Share(key, first)
-	}
-}
-
-func (s *Shelf) load(key blob.Key, purpose use) (*Handle, error) {
-	if body := s.glance(key, purpose); body != nil {
-		return s.take(key, shared{body: body}), nil
-	}
-	how := s.Spool.Load
-	if purpose == toSend {
-		how = s.Spool.LoadToSend
-	}
-	body, err := s.loadDurable(key, how)
-	if _, cached := s.spareSize(key); cached && err != nil && !spool.Passes(err) {
-		body, err = s.read(key, func(key blob.Key) (*spool.Body, error) { return s.loadSpare(key, how) })
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.take(key, shared{body: body}), nil
-}
-
-// OpenDurable reads the store's own copy afresh, and has it replaced if it is bad.
-func (s *Shelf) OpenDurable(key blob.Key) (*spool.Body, error) {
-	return s.loadDurable(key, s.Spool.Load)
-}
-
-func (s *Shelf) loadDurable(key blob.Key, how spool.Loader) (*spool.Body, error) {
-	if _, stored := s.Store.Size(key); !stored {
-		return nil, fs.ErrNotExist
-	}
-	return s.read(key, func(key blob.Key) (*spool.Body, error) {
-		body, err := s.Store.GetBy(key, how)
-		s.noteDamage(key, err)
-		return body, err
-	})
-}
-
-// read gives up on a disk that hangs, since the network may still have the body in time.
-func (s *Shelf) read(key blob.Key, get func(blob.Key) (*spool.Body, error)) (*spool.Body, error) {
-	return vfs.Await(s.disk, func() (*spool.Body, error) { return get(key) }, func(late *spool.Body) { late.Close() })
-}
-
-func (s *Shelf) noteDamage(key blob.Key, err error) {
-	switch {
-	case errors.Is(err, spool.ErrCorrupt):
-		s.Log.Warn("dropped a bad copy, which will be replaced; if this recurs, check the disk", "key", key, "why", err)
-		s.Enter(func(now peer.Time) {
-			if !s.keeps(key) { // else it has been replaced already
-				s.Changed(now, key, false)
-			}
-		})
-	case err != nil && !errors.Is(err, fs.ErrNotExist) && !spool.Passes(err):
-		s.Log.Error("cannot read the store", "err", err)
-	}
 }

@@ -153,7 +153,7 @@ func TestALossIsReportedUnlessTheCopyIsBackAlready(t *testing.T) {
 			t.Errorf("a put over a bad copy: %d losses, and the check gives %v", b.lost, b.Store.Check(key))
 		}
 		rot()
-		b.Open(key)
+		b.Open(t.Context(), key)
 		if b.letIn(); b.lost != 1 {
 			t.Errorf("a read of a bad copy: %d losses", b.lost)
 		}
@@ -211,7 +211,7 @@ func TestACrowdThatComesAtOnceCostsOneRead(t *testing.T) {
 		handles := make(chan *Handle, crowd)
 		for range crowd {
 			go func() {
-				handle, _ := b.Open(key)
+				handle, _ := b.Open(t.Context(), key)
 				handles <- handle
 			}()
 		}
@@ -249,7 +249,7 @@ func TestACopyThatCannotBeReadCountsAgainOnceItCan(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.mustStore(t)
 		b.disk.Inject(vfs.FailEvery(vfs.OpRead))
-		b.Open(key)
+		b.Open(t.Context(), key)
 		if b.audit(); b.lost != 1 || b.back != 0 {
 			t.Errorf("while it cannot be read: %d lost, %d back", b.lost, b.back)
 		}
@@ -275,7 +275,7 @@ func TestASweptStoreIsNoticed(t *testing.T) {
 				b.audit()
 				b.disk.List("store", func(name string) { b.disk.Remove("store/" + name) })
 				if read {
-					b.Open(last)
+					b.Open(t.Context(), last)
 				} else {
 					time.Sleep(leastAuditGap)
 				}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/disk/schedule"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
 )
@@ -20,6 +21,7 @@ type bodies struct {
 	cache    []blob.Key // the same, the oldest first
 	rotten   []blob.Key // those of them that will turn out bad when they are sent
 	banned   []blob.Key
+	queue    schedule.Queue // of a disk that is Spinning
 }
 
 // A handle is an env.Body.
@@ -182,9 +184,13 @@ func (s *bodies) Touch(key blob.Key, done func(peer.Time, bool)) {
 	s.p.later(0, func(now peer.Time) { done(now, s.p.m.disk.store[key] != nil) })
 }
 
-func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) {
+func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) { s.check(key, schedule.Put, done) }
+
+func (s *bodies) Scrub(key blob.Key, done func(peer.Time, bool)) { s.check(key, schedule.Scrub, done) }
+
+func (s *bodies) check(key blob.Key, class schedule.Class, done func(peer.Time, bool)) {
 	if b := s.p.m.w.byKey[key]; b != nil && s.p.m.Stores(b) {
-		s.readFile(b, func() { s.hash(key, done) })
+		s.inTurn(&schedule.Job{Class: class, Size: b.Size}, func() { s.hash(key, done) })
 	} else {
 		s.hash(key, done)
 	}
@@ -218,7 +224,7 @@ func (s *bodies) Writable() bool { return !s.p.m.DiskFails && !s.p.m.StoreFails 
 
 func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	m, b, own := s.p.m, s.p.m.w.byKey[key], s.read(key)
-	t := &transfer{p: s.p, blob: b, cause: label{Cause: Bodies, repairs: purpose.IsRepair()}, done: done}
+	t := &transfer{p: s.p, blob: b, purpose: purpose, cause: label{Cause: Bodies, repairs: purpose.IsRepair()}, done: done}
 	if purpose == env.ForClient {
 		s.deliverToClient(t, s.expect(key, size))
 	} else {
@@ -261,7 +267,8 @@ func (s *bodies) deliverToStore(t *transfer, a *arrival, purpose env.Purpose) {
 	t.body = a
 	t.done = func(now peer.Time, result env.Fetched) {
 		if result.Err == nil {
-			s.writeFile(t.blob, func() { s.commit(t.blob, a.content(t.blob), purpose, result, done) })
+			job := &schedule.Job{Class: schedule.OfWrite(purpose.Class()), Write: true, Size: t.blob.Size}
+			s.inTurn(job, func() { s.commit(t.blob, a.content(t.blob), purpose, result, done) })
 		} else {
 			done(now, result)
 		}

@@ -3,6 +3,7 @@ package whole
 import (
 	"time"
 
+	"driftwood/internal/disk/schedule"
 	"driftwood/internal/storage/env"
 )
 
@@ -10,8 +11,8 @@ import (
 const seekTime, diskRate = 10 * time.Millisecond, 150e6
 
 const (
-	// readAhead is what the kernel asks of a disk at once, for a file that is read from start to end.
-	readAhead = 256 << 10
+	// readAhead is what the node asks of a disk at once: see vfs.ReadingWhole.
+	readAhead = 8 << 20
 	// A read fetches the file's inode first. A new copy has its name, its inode and the file system's log written.
 	seeksToOpen, seeksToCommit = 1, 4
 )
@@ -50,21 +51,32 @@ func (m *Machine) spin(a *access, done func()) {
 	m.w.After(s.freeAt-m.w.now, func() { m.spin(a, done) })
 }
 
-// readFile calls done once a copy has been read, which takes time only on a disk that is Spinning.
-func (s *bodies) readFile(b *Blob, done func()) {
-	if m := s.p.m; m.Spinning {
-		m.spin(&access{seeksToOpen, b.Size}, done)
-	} else {
+// inTurn has the node's own schedule give a job to the disk, and calls done after it. Only a disk that is Spinning takes any time.
+// Until the job has started, drop takes it back.
+func (s *bodies) inTurn(job *schedule.Job, done func()) (drop func()) {
+	m, started := s.p.m, false
+	if !m.Spinning {
 		done()
+		return func() {}
 	}
-}
-
-// writeFile is readFile for a new copy.
-func (s *bodies) writeFile(b *Blob, done func()) {
-	if m := s.p.m; m.Spinning {
-		m.spin(&access{seeksToCommit, b.Size}, done)
-	} else {
-		done()
+	job.Start = func() {
+		started = true
+		a := &access{seeksToOpen, job.Size}
+		if job.Write {
+			a.seeks = seeksToCommit
+		}
+		m.spin(a, func() {
+			if !s.p.dead {
+				s.queue.End(m.w.now, job)
+			}
+			done()
+		})
+	}
+	s.queue.Add(m.w.now, job)
+	return func() {
+		if !started {
+			s.queue.End(m.w.now, job)
+		}
 	}
 }
 
@@ -75,25 +87,31 @@ func (s *bodies) isOnDisk(b *Blob) bool {
 
 // awaitDisk begins to pull once the source has read the body. A reader gives up on a source that takes as long as the real transport allows.
 func (s *stream) awaitDisk() {
-	const ofAClient, ofARepair = time.Second, 10 * time.Second
+	const ofAClient, ofARepair, lookAgain = time.Second, 10 * time.Second, 25 * time.Millisecond
 	if !s.connected() || !s.from.Process.bodies.isOnDisk(s.blob) {
 		s.pull()
 		return
 	}
-	patience, waits := ofAClient, true
-	if s.cause.repairs {
-		patience = ofARepair
+	w, read := s.from.w, false
+	limit := w.now + ofAClient
+	if s.purpose.IsRepair() {
+		limit = w.now + ofARepair
 	}
-	s.from.w.After(patience, func() {
-		if waits {
-			waits = false
-			s.fail(0, env.Silent)
-		}
-	})
-	s.from.Process.bodies.readFile(s.blob, func() {
-		if waits {
-			waits = false
+	drop := s.from.Process.bodies.inTurn(&schedule.Job{Class: schedule.OfRead(s.purpose.Class()), Size: s.blob.Size}, func() {
+		if read = w.now < limit; read {
 			s.pull()
 		}
 	})
+	var look func()
+	look = func() {
+		switch {
+		case read:
+		case s.over || w.now >= limit:
+			drop()
+			s.fail(0, env.Silent)
+		default:
+			w.After(lookAgain, look)
+		}
+	}
+	look()
 }

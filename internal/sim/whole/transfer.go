@@ -16,11 +16,12 @@ import (
 // has sent its last, and at the end doubles a piece that another is slow with. Links are first come,
 // first served. There is no congestion control, and a lost datagram does not slow a body.
 type transfer struct {
-	p     *Process
-	blob  *Blob
-	body  *arrival
-	cause label
-	done  func(peer.Time, env.Fetched)
+	p       *Process
+	blob    *Blob
+	body    *arrival
+	purpose env.Purpose
+	cause   label
+	done    func(peer.Time, env.Fetched)
 
 	asked    []uint8 // how many sources are sending each piece
 	received int64

@@ -43,6 +43,8 @@ type Bodies interface {
 	// Check hashes this node's copies of a blob again, and reports whether it found a sound one in the store.
 	// If that one is bad it is dropped, and the node is told so first. One that cannot be read just now stays.
 	Check(key blob.Key, done func(now peer.Time, sound bool))
+	// Scrub is Check for one who can wait for the disk to have nothing better to do.
+	Scrub(key blob.Key, done func(now peer.Time, sound bool))
 	// Touch is Check without the hash: it reports whether the copy's file can be read now.
 	Touch(key blob.Key, done func(now peer.Time, there bool))
 	// Delete removes a blob from the store, before any later Fetch or Check of it takes effect.

@@ -43,7 +43,7 @@ func (r *Repairer) scrub(now peer.Time) {
 	key := append(copies.Keys(s.next, 1), copies.Keys(blob.Key{}, 1)...)[0]
 	due := min(max(s.at, now-budget.Call), now) // neither the wait for a beat nor the hashing makes the cycle longer
 	s.next, s.at, s.owed = keyset.After(key), peer.Never, max(0, s.owed-1)
-	copies.Check(key, func(now peer.Time, _ bool) {
+	r.Bodies.Scrub(key, func(now peer.Time, _ bool) {
 		if s.checks++; s.checks%checksPerRecord == 0 {
 			s.Snapshot(r.Log.Append)
 		}

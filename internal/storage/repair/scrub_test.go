@@ -20,7 +20,7 @@ type hashing struct {
 	done func(peer.Time, bool)
 }
 
-func (h *hashing) Check(_ blob.Key, done func(peer.Time, bool)) { h.done = done }
+func (h *hashing) Scrub(_ blob.Key, done func(peer.Time, bool)) { h.done = done }
 
 type noJournal struct{ env.Journal }
 
@@ -29,7 +29,7 @@ func (noJournal) Append([]byte) {}
 func TestTheScrubOfAFullStoreTakesNoLongerThanItsCycle(t *testing.T) {
 	const copies = 500_000
 	store, log := new(hashing), wal.New(noJournal{})
-	r := &Repairer{Parts: Parts{Log: log, Inventory: inventory.New(store, log)}, scrubber: scrubber{next: blob.Key{1}}}
+	r := &Repairer{Parts: Parts{Env: &env.Env{Bodies: store}, Log: log, Inventory: inventory.New(store, log)}, scrubber: scrubber{next: blob.Key{1}}}
 	for i := range copies {
 		r.Inventory.Stored(keyset.FirstAt(ring.ID(i + 1)))
 	}
