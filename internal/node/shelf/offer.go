@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"context"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/schedule"
@@ -13,6 +14,9 @@ import (
 
 // maxEnclosing bounds the small bodies that wait for the disk. Further readers get tickets.
 const maxEnclosing = 128
+
+// So do readers whose offers would wait over longestEnclosing for it, or they would take this node for silent.
+const longestEnclosing = 100 * time.Millisecond
 
 // Rest stops offering bodies to others, with two exceptions. The user's own puts must still leave.
 // And a durable copy may be the last within reach, so it is offered to those whom nobody else can help.
@@ -59,6 +63,10 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 	}
 	offer := env.Offer{Size: holding.Size, Arriving: !holding.Whole(), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}
 	offer.Engaged = s.Transport.Engaged()
+	if relay == nil {
+		offer.Wait, offer.Swamped = s.diskWait(key, holding.Size)
+		offer.Busy = offer.Busy || offer.Swamped
+	}
 	if relay != nil {
 		s.noteOffered(key)
 		offer.Ticket = relay.Grant(reader)
@@ -66,6 +74,18 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 		offer.Ticket = s.Transport.Grant(key, blob.ChainSize(holding.Size), reader)
 	}
 	return offer, true
+}
+
+// diskWait is env.Offer's Wait and Swamped. A crowd shares one read, so a body that is being read is refused to nobody.
+func (s *Shelf) diskWait(key blob.Key, size int64) (wait time.Duration, swamped bool) {
+	s.mu.Lock()
+	inHand, beingRead := s.inHand[key] != nil, s.opening[wanted{key, schedule.Get}] != nil
+	s.mu.Unlock()
+	if inHand {
+		return 0, false
+	}
+	backlog, own := s.delay(key, size)
+	return backlog + own, backlog > schedule.Swamped && !beingRead
 }
 
 func (s *Shelf) reluctant(key blob.Key) bool {
@@ -109,8 +129,11 @@ func (s *Shelf) Enclose(now peer.Time, key blob.Key, reader peer.Identity, most 
 func (s *Shelf) encloses(key blob.Key, most int64) bool {
 	holding, relay, ok := s.find(key)
 	small := ok && relay == nil && holding.Size > 0 && holding.Size <= most
-	prompt := s.enclosing.Load() < maxEnclosing && !s.disk.Hangs()
-	return small && prompt && !s.reluctant(key) && s.Transport.Enclose(holding.Size)
+	if !small || s.enclosing.Load() >= maxEnclosing || s.disk.Hangs() || s.reluctant(key) {
+		return false
+	}
+	wait, _ := s.diskWait(key, holding.Size)
+	return wait <= longestEnclosing && s.Transport.Enclose(holding.Size)
 }
 
 func (s *Shelf) readSmall(key blob.Key) ([]byte, error) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -20,7 +19,7 @@ type spinningFleet struct {
 func spinningFleetOf(t *testing.T, besideLabs bool) *spinningFleet {
 	const labs, campuses = 8, 4
 	f := &spinningFleet{storm: story(t, shape{Size: labs, Campuses: campuses, AlwaysOn: 1})}
-	f.labs, f.unread = slices.Clone(f.Machines), f.Stock(12_000, 2_000_000)
+	f.labs, f.unread = slices.Clone(f.Machines), f.Stock(14_000, 2_000_000)
 	each(f.labs, func(m *whole.Machine) { m.Spinning, m.CacheSize = true, 0 })
 	for i := range 2 * labs {
 		spec := whole.Spec{Campus: campuses + i, Reader: true, Private: true}
@@ -72,9 +71,13 @@ func (f *spinningFleet) offer(rate float64, span time.Duration) func() spell {
 }
 
 func TestSpinningDisksServeThePeakAndOutlastAFlood(t *testing.T) {
-	known.Issue(t, "the flood: ")
-	f := spinningFleetOf(t, false)
-	peak, flood := f.offer(10, 20*time.Second), f.offer(30, 20*time.Second)
+	t.Parallel()
+	t.Run("readers elsewhere", func(t *testing.T) { spinningFleetOf(t, false).outlastAFlood(t) })
+	t.Run("readers beside the labs", func(t *testing.T) { spinningFleetOf(t, true).outlastAFlood(t) })
+}
+
+func (f *spinningFleet) outlastAFlood(t *testing.T) {
+	peak, flood := f.offer(10, 20*time.Second), f.offer(45, 20*time.Second)
 	f.offer(10, 10*time.Second)
 	after := f.offer(10, 20*time.Second)
 	f.Run(10 * time.Second)
@@ -82,7 +85,7 @@ func TestSpinningDisksServeThePeakAndOutlastAFlood(t *testing.T) {
 	if s := peak(); s.p99 > 500*time.Millisecond {
 		t.Errorf("the peak: %+v", s)
 	}
-	if s := flood(); s.inTime < 15 || s.neglected > 0.05 {
+	if s := flood(); s.inTime < 25 || s.neglected > 0.05 {
 		t.Errorf("the flood: %+v", s)
 	}
 	if s := after(); s.p99 > 500*time.Millisecond {

@@ -122,6 +122,11 @@ func (s *bodies) describe(key blob.Key) (env.Offer, bool) {
 	offer := env.Offer{Size: held.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove, Arriving: !held.Whole()}
 	offer.Busy = offer.Busy || s.p.Storage.Role.Resting
 	offer.Engaged = m.uplink.freeAt > m.w.now && m.uplink.rate < twoReaders
+	if s.isOnDisk(m.w.byKey[key]) {
+		backlog := s.queue.Backlog(m.w.now)
+		offer.Wait, offer.Swamped = backlog+s.queue.ReadTime(held.Size), backlog > schedule.Swamped
+		offer.Busy = offer.Busy || offer.Swamped
+	}
 	if m.Conduct.boasts() && m.w.Chance(0.25) {
 		offer.Size = blob.MaxSize
 	}

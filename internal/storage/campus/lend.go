@@ -101,7 +101,7 @@ func (c *Campus) lend(now peer.Time, r request) {
 		v.lent = true
 	}
 	c.Fetcher.Offer(now, r.key, r.from, func(now peer.Time, offer env.Offer, ok bool) {
-		if ok {
+		if ok && !offer.Swamped {
 			r.answer(now, answer{verdict: offered, offer: offer, afar: afar})
 		} else {
 			r.answer(now, answer{verdict: declined})

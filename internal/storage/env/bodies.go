@@ -2,6 +2,7 @@ package env
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -63,10 +64,37 @@ type Offer struct {
 	Busy     bool   // its uplink has a backlog: use it only if nobody else will do
 	Engaged  bool   // it is sending to others, and has less than a laptop's link left for one more
 	Arriving bool   // the source is still fetching it
+	// Wait is about how long its disk would take over a get of the body, or zero if that is prompt.
+	// Each source reads all of a body, so one that has a Wait is not worth adding to a transfer.
+	Wait time.Duration
+	// Swamped says that its disk has so many reads waiting that a get would be late. Wait is then unknown.
+	Swamped bool
+}
+
+// waits are the values that Offer.Wait can have in a message, where it takes four bits. The last code is for Swamped.
+var waits = [...]time.Duration{0, 15e6, 25e6, 40e6, 60e6, 80e6, 110e6, 150e6, 200e6, 270e6, 360e6, 480e6, 640e6, 850e6, 1500e6}
+
+func (m Offer) waitCode() int {
+	if m.Swamped {
+		return len(waits)
+	}
+	code, _ := slices.BinarySearch(waits[:len(waits)-1], m.Wait)
+	return code
+}
+
+func (m *Offer) setWaitCode(bits [4]bool) {
+	code := 0
+	for i, set := range bits {
+		if set {
+			code |= 1 << i
+		}
+	}
+	m.Swamped, m.Wait = code == len(waits), waits[min(code, len(waits)-1)]
 }
 
 func (m Offer) Write(w *wire.Writer) {
-	w.Flags(m.Busy, m.Arriving, len(m.Body) > 0, m.Engaged)
+	code := m.waitCode()
+	w.Flags(m.Busy, m.Arriving, len(m.Body) > 0, m.Engaged, code&1 != 0, code&2 != 0, code&4 != 0, code&8 != 0)
 	w.Uvarint(uint64(m.Size))
 	if len(m.Body) > 0 {
 		w.Bytes(m.Body)
@@ -78,7 +106,9 @@ func (m Offer) Write(w *wire.Writer) {
 func (m *Offer) Read(r *wire.Reader) {
 	const maxTicket = 128
 	var enclosed bool
-	r.Flags(&m.Busy, &m.Arriving, &enclosed, &m.Engaged)
+	var code [4]bool
+	r.Flags(&m.Busy, &m.Arriving, &enclosed, &m.Engaged, &code[0], &code[1], &code[2], &code[3])
+	m.setWaitCode(code)
 	size := r.Uvarint()
 	if size > blob.MaxSize {
 		r.Fail()

@@ -28,6 +28,7 @@ type asking struct {
 	onLaptops bool      // its likeliest holder is no lab machine
 	searching bool
 	exists    bool // somebody has the body
+	swamped   bool // and a disk that would be late with it
 	late      bool // it has had its usualTime
 	deserted  bool // and has had no answer in as long again
 	passes    map[ring.ID]Pass
@@ -144,7 +145,9 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 		f.Follow(a.Others)
 	}
 	f.exists = f.exists || a.Has || a.Withheld
-	if a.Has {
+	if a.Has && a.Offer.Swamped && f.purpose == env.ForClient && reply.From.MayStore {
+		f.swamped, f.FirstOffer = true, cmp.Or(f.FirstOffer, now)
+	} else if a.Has {
 		f.take(now, env.Source{Contact: reply.From.Contact, Offer: a.Offer, RTT: reply.RTT, UsualRTT: 2 * f.n.Peers.OneWay(reply.From.Campus), Campus: reply.From.Campus, Near: reply.From.Campus == f.n.Self.Campus})
 	}
 }
@@ -192,7 +195,7 @@ func (f *Fetch) widen(now peer.Time) {
 		hopeful = false
 	}
 	// Under congestion every body is slow, and more sources would only add to the work. A transfer that stalls still ends.
-	slow := f.late && (f.transfer == nil || !f.n.Peers.Congested(now))
+	slow := f.late && (f.transfer == nil || !f.n.Peers.Congested(now) && !f.awaitsDisk(now))
 	if slow || !hopeful && !slices.ContainsFunc(f.offers, isIdle) && !slices.ContainsFunc(f.sources, isIdle) {
 		if !slow && f.askNearestLead(now) {
 			return

@@ -4,11 +4,16 @@
 package fetch
 
 import (
+	"errors"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
 )
+
+// ErrSwamped ends a client's fetch whose holders would all be late with the body.
+var ErrSwamped = errors.New("the disks of the machines that hold the blob are too busy: retry in a moment")
 
 // A Fetch collects offers, and gives the host's transfer the good ones.
 type Fetch struct {
@@ -67,6 +72,8 @@ func (f *Fetch) advance(now peer.Time) {
 		f.reinforce(now)
 	case len(f.offers) > 0 && f.Hedge == nil:
 		f.choose(now)
+	case len(f.asks.Expected()) == 0 && f.swamped && f.Hedge == nil: // to search on would only add to the overload
+		f.Finish(now, ErrSwamped)
 	case len(f.asks.Expected()) == 0:
 		f.search(now)
 		if !f.searching && len(f.asks.Waiting()) == 0 {

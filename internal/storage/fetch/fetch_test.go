@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/upkeep"
+	"driftwood/internal/wire"
 )
 
 // host notes who is given each transfer, and sends nothing.
@@ -120,5 +121,75 @@ func TestASecondSourceBeyondAFullUplinkWaitsUntilTheFirstStalls(t *testing.T) {
 	}
 	if len(h.sources) != 2 {
 		t.Errorf("a second after it stalled, the body is left to %v", h.sources)
+	}
+}
+
+// offerAfter is an offer of a usual blob from a disk that has others' reads to do first.
+func offerAfter(f *Fetch, now peer.Time, id ring.ID, wait time.Duration) {
+	offer(f, now, id, far)
+	last := &f.offers[len(f.offers)-1]
+	last.Size, last.Wait = 2_000_000, wait
+}
+
+func TestASecondDiskIsMadeToReadOnlyOnceTheFirstHasBrokenItsWord(t *testing.T) {
+	n, h := newFetcher()
+	f, now := n.New(blob.Key{}, env.ForClient), peer.Time(1)
+	offerAfter(f, now, 1, 600*time.Millisecond)
+	offerAfter(f, now, 2, 400*time.Millisecond)
+	offerAfter(f, now, 3, 500*time.Millisecond)
+	offerAfter(f, now, 4, 500*time.Millisecond)
+	f.late = true
+	f.Advance(now)
+	sourcesAt := func(at peer.Time) []ring.ID {
+		for ; now < at; now += time.Millisecond {
+			n.Alarms.Ring(now)
+		}
+		return h.sources
+	}
+	if sources := sourcesAt(700 * time.Millisecond); !slices.Equal(sources, []ring.ID{2}) {
+		t.Errorf("while the quickest disk is about on time, the body is left to %v", sources)
+	}
+	if sources := sourcesAt(time.Second); !slices.Equal(sources, []ring.ID{2, 3}) {
+		t.Errorf("once that is overdue, it is left to %v", sources)
+	}
+}
+
+func TestRepairHasOneDiskReadABody(t *testing.T) {
+	n, h := newFetcher()
+	f := n.New(blob.Key{}, env.ForThirdCopy)
+	for id := range ring.ID(3) {
+		offerAfter(f, 1, 1+id, 40*time.Millisecond)
+		f.Advance(1)
+	}
+	if len(h.sources) != 1 {
+		t.Errorf("the body is left to %v", h.sources)
+	}
+}
+
+func TestOnlyAClientsFetchEndsAtSwampedDisks(t *testing.T) {
+	for purpose, want := range map[env.Purpose]error{env.ForClient: ErrSwamped, env.ForLastCopy: nil} {
+		n, h := newFetcher()
+		f := n.New(blob.Key{}, purpose)
+		var got error
+		f.Done = func(_ peer.Time, err error) { got = err }
+		f.Consider(1, Answer{Has: true, Offer: env.Offer{Size: 1, Busy: true, Swamped: true}}, rpc.Reply{OK: true, From: peer.Identity{MayStore: true}})
+		if f.Advance(1); got != want || (len(h.sources) == 0) != (want != nil) {
+			t.Errorf("purpose %d: %v, with the sources %v", purpose, got, h.sources)
+		}
+	}
+}
+
+func TestAnOffersWaitIsRoundedUpAndTakesNoByte(t *testing.T) {
+	var plain wire.Writer
+	env.Offer{}.Write(&plain)
+	for _, sent := range []env.Offer{{}, {Wait: time.Millisecond}, {Wait: 33 * time.Millisecond}, {Wait: 700 * time.Millisecond}, {Swamped: true}} {
+		var w wire.Writer
+		sent.Write(&w)
+		var got env.Offer
+		got.Read(wire.NewReader(w))
+		isClose := got.Wait >= sent.Wait && got.Wait <= sent.Wait*3/2+15*time.Millisecond && (got.Wait == 0) == (sent.Wait == 0)
+		if len(w) != len(plain) || got.Swamped != sent.Swamped || !sent.Swamped && !isClose {
+			t.Errorf("%+v arrives as %+v, in %d bytes", sent, got, len(w))
+		}
 	}
 }

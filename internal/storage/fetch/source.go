@@ -115,14 +115,14 @@ func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question, done fun
 	})
 }
 
-// complete names the holders, unless the answer offers a durable copy.
+// complete names the holders, unless the answer offers a durable copy that a get can use.
 func (n *Fetcher) complete(now peer.Time, key blob.Key, a Answer) Answer {
 	if n.Inventory.Banned(key) {
 		return Answer{}
 	}
 	stored := n.Inventory.Has(key)
 	a.Durable, a.Withheld = stored && a.Has, !a.Has && (stored || n.IsAway != nil && n.IsAway(key))
-	if a.Durable {
+	if a.Durable && !a.Offer.Swamped {
 		return a
 	}
 	if location, known := n.Index.Locate(key); known {

@@ -25,6 +25,7 @@ type moving struct {
 	lostRace    bool
 	movedAt     peer.Time // when it began, or last ended a step with new bytes
 	joinedAt    peer.Time // when it last gained a source
+	readBy      peer.Time // when its sources' disks should have read the body; zero if they are prompt
 	attempts    int
 	received    int64 // by the transfers that have ended
 	fromHolders int64 // what the sources of the last of those have sent
@@ -46,6 +47,8 @@ const (
 	choosiness = 80 * time.Millisecond
 	// A body of up to smallBody comes soon enough from a source that is engaged.
 	smallBody = 512 << 10
+	// A disk's wait of over longWait is worth the round trips of asking the other holders.
+	longWait = 150 * time.Millisecond
 	// maxAttempts is more sources than fail any honest fetch, one after another.
 	maxAttempts = 16
 )
@@ -159,7 +162,7 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 	if c.Busy {
 		return busy
 	}
-	if c.Engaged && f.purpose == env.ForClient && c.Size > smallBody {
+	if f.purpose == env.ForClient && (c.Engaged && c.Size > smallBody || c.Wait > longWait) {
 		return engaged
 	}
 	return idle
@@ -168,7 +171,7 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 // choose begins a transfer with the best offer, unless a better one may be about to come.
 func (f *Fetch) choose(now peer.Time) {
 	slices.SortStableFunc(f.offers, func(a, b candidate) int {
-		return cmp.Or(f.rank(now, a)-f.rank(now, b), cmp.Compare(a.Size, b.Size))
+		return cmp.Or(f.rank(now, a)-f.rank(now, b), cmp.Compare(a.Size, b.Size), cmp.Compare(a.Wait, b.Wait))
 	})
 	first, wait := f.offers[0], f.FirstOffer+choosiness
 	if f.rank(now, first) > idle && len(f.asks.Expected()) > 0 && now < wait {
@@ -189,13 +192,41 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 	f.attempts++
 	f.Size, f.pace, f.yielding, f.movedAt = first.Size, pace{}, false, now
 	f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first, f.transferred)
-	if f.purpose == env.ForClient {
+	f.readBy = 0
+	f.expectRead(now, first)
+	switch t := f.transfer; {
+	case f.purpose != env.ForClient:
+	case f.readBy == 0:
 		f.watch(now)
+	default:
+		f.n.Alarms.SetUnless(f.readBy, func() bool { return f.Over() || f.transfer != t }, f.watch)
 	}
 	f.reinforce(now)
 	if f.Began != nil {
 		f.Began(now)
 	}
+}
+
+// expectRead allows a new source the time that it has said its disk needs, and half as much again.
+func (f *Fetch) expectRead(now peer.Time, source env.Source) {
+	if source.Wait == 0 {
+		return
+	}
+	f.readBy = max(f.readBy, now+source.Wait*3/2)
+	if f.purpose == env.ForClient {
+		f.n.Alarms.SetUnless(f.readBy+usualTime, f.Over, f.Advance)
+	}
+}
+
+// awaitsDisk reports whether a transfer is doing as well as a source that had to read the body could.
+func (f *Fetch) awaitsDisk(now peer.Time) bool {
+	return now < f.readBy || f.readBy != 0 && now < f.readBy+usualTime && !f.behind && !f.crawling
+}
+
+// needsRead reports whether it is worth having one more disk read all of the body. Repair can wait.
+func (f *Fetch) needsRead(now peer.Time) bool {
+	isSlow := f.late || f.behind || f.crawling
+	return len(f.sources) == 0 || f.racing || f.purpose == env.ForClient && isSlow && !f.awaitsDisk(now)
 }
 
 // keepsToCampus reports whether a client's body comes from a holder on this campus, and so need not cross at all.
@@ -218,11 +249,13 @@ func (f *Fetch) reinforce(now peer.Time) {
 			dissenters++
 			smaller = smaller || c.Size < f.Size && asGood(c)
 		case c.afar && f.keepsToCampus(), f.Borrows(c.ID):
+		case c.Wait > 0 && !f.needsRead(now):
 		case c.afar && c.queued && !f.crawling && f.transfer.Received() > 0:
 		case c.spare && len(f.sources) > 0 && !needsMore, f.racing && len(f.sources) == maxRacers:
 		case asGood(c), f.behind, f.crawling, f.late && f.rank(now, c) == engaged:
 			f.sources, f.joinedAt = append(f.sources, c), now
 			f.transfer.Add(c.Source)
+			f.expectRead(now, c.Source)
 			continue
 		}
 		left = append(left, c)
