@@ -14,8 +14,10 @@ const (
 	// Patience is how long an operation may take before the disk counts as hanging. It is long for the
 	// slowest disk that works, and leaves a client most of its ten seconds.
 	Patience = 3 * time.Second
-	// deadAfter is how long a read may take before the disk's files count as out of reach.
+	// deadAfter is how long a disk may finish no read, while one waits, before its files count as out of reach.
 	deadAfter = 10 * time.Second
+	// An operation that ends within leastDiskTime may have been answered from memory, and is no sign that the disk works.
+	leastDiskTime = 5 * time.Millisecond
 	// lookAgain is how often a caller who has run out of patience looks at the disk.
 	lookAgain = 100 * time.Millisecond
 	// maxStuck bounds the operations of each kind that wait for a disk of which only a part hangs, and
@@ -49,8 +51,10 @@ func (w *Watchdog) Hangs() bool {
 	return max(w.reads.longest(), w.writes.longest(), w.lookups.longest()) >= Patience
 }
 
-// Dead reports whether a read has not ended for so long that nobody should count on the files.
-func (w *Watchdog) Dead() bool { return max(w.reads.longest(), w.lookups.longest()) >= deadAfter }
+// Dead reports whether the disk has finished nothing for so long that nobody should count on the files. One that is only far behind is not.
+func (w *Watchdog) Dead() bool {
+	return min(max(w.reads.longest(), w.lookups.longest()), w.reads.sinceProgress()) >= deadAfter
+}
 
 // Wait receives from done, or gives up once it has waited for Patience and the disk hangs.
 func (w *Watchdog) Wait(done <-chan struct{}) error {
@@ -210,9 +214,10 @@ func (f watchedFile) Close() error {
 
 // operations are those of one kind that are under way.
 type operations struct {
-	mu      sync.Mutex
-	began   list.List // of time.Time, the oldest in front
-	endedAt time.Time // of the latest to end
+	mu       sync.Mutex
+	began    list.List // of time.Time, the oldest in front
+	endedAt  time.Time // of the latest to end
+	workedAt time.Time // the same, of those that took leastDiskTime
 }
 
 func (o *operations) begin() *list.Element {
@@ -224,8 +229,16 @@ func (o *operations) begin() *list.Element {
 func (o *operations) end(operation *list.Element) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.began.Remove(operation)
-	o.endedAt = time.Now()
+	began := o.began.Remove(operation).(time.Time)
+	if o.endedAt = time.Now(); o.endedAt.Sub(began) >= leastDiskTime {
+		o.workedAt = o.endedAt
+	}
+}
+
+func (o *operations) sinceProgress() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return time.Since(o.workedAt)
 }
 
 // longest is how long the oldest has taken so far.

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,4 +63,36 @@ func TestWorkThatIsWalkedAwayFromIsBoundedAndDiscarded(t *testing.T) {
 			t.Errorf("%d were begun, and %d discarded", len(begun), len(discarded))
 		}
 	})
+}
+
+func TestOnlyADiskThatFinishesNothingIsDead(t *testing.T) {
+	for name, c := range map[string]struct {
+		others time.Duration // what the other reads take
+		dead   bool
+	}{"they wait for the disk": {others: time.Second}, "they come from memory": {dead: true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				mem := NewMem(1 << 20)
+				w := Watch(mem)
+				file, _ := w.Create("file")
+				var overtaken atomic.Bool
+				defer mem.Hang(func(Op) bool {
+					if !overtaken.Swap(true) {
+						return true
+					}
+					time.Sleep(c.others)
+					return false
+				})()
+				go file.ReadAt(make([]byte, 1), 0)
+				synctest.Wait()
+				for range 15 {
+					_, _ = file.ReadAt(make([]byte, 1), 0)
+					time.Sleep(time.Second)
+				}
+				if w.Dead() != c.dead {
+					t.Errorf("dead: %v", w.Dead())
+				}
+			})
+		})
+	}
 }
