@@ -4,6 +4,7 @@
 //	format   the version of this layout
 //	network  the network that it belongs to
 //	store/   durable copies (package store)
+//	store.sizes  lets a large store start without listing them, and may be lost
 //	cache/   disposable copies (package cache)
 //	spool/   large bodies in transit (package spool)
 //	followed/ the courses that are kept whole (package pinned)
@@ -171,7 +172,7 @@ func (l Limits) CheckFloor(fsys vfs.FS, dir string, bytes int64) error {
 func Footprint(size int64) int64 { return max(1, (size+blockSize-1)/blockSize) * blockSize }
 
 // CopyName names the file that holds a blob's bare bytes. With the size in the name, the listing of
-// a directory is its whole index: there is no other to keep in step, and no file to stat at a start.
+// a directory is its whole index, and no file has to be looked at for it.
 func CopyName(key blob.Key, size int64) string {
 	return key.String() + "." + strconv.FormatInt(size, 10)
 }

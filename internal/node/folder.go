@@ -145,7 +145,7 @@ func (f *folder) openParts(config Config) (err error) {
 	if f.spool, err = spool.Open(f.fs, spoolMemory, disk.Limits{Size: spoolDisk, Floor: spoolFloor}); err != nil {
 		return err
 	}
-	if f.store, err = store.Open(f.fs, f.spool, disk.Limits{Size: config.StoreSize, Floor: storeFloor}); err != nil {
+	if f.store, err = store.OpenUnread(f.fs, f.spool, disk.Limits{Size: config.StoreSize, Floor: storeFloor}); err != nil {
 		return err
 	}
 	limits := disk.Limits{Size: config.CacheSize, Floor: cacheFloor}
@@ -161,4 +161,9 @@ func (f *folder) openParts(config Config) (err error) {
 	return nil
 }
 
-func (f *folder) close() error { return f.claim.Close() }
+func (f *folder) close() error {
+	if f.cache != nil {
+		f.cache.ListRest() // or it would hold its directory open
+	}
+	return f.claim.Close()
+}

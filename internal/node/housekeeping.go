@@ -47,6 +47,7 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 	h.mindManners()
 	h.serveCampus()
 	h.shelf.Rescue()
+	h.folder.cache.ListRest()
 	for n.chores.Set(h.last + chorePeriod); n.chores.Wait(); n.chores.Set(h.last + chorePeriod) {
 		h.doChores()
 	}
@@ -64,6 +65,7 @@ func (h *housekeeper) lookAtDisk() {
 	h.serveCampus()
 	h.shelf.MeasureSpace()
 	h.shelf.Audit()
+	h.shelf.SaveSizes()
 	h.shelf.Rescue()
 }
 

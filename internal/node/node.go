@@ -233,18 +233,16 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
 	n.core.Storage.Blobs.Fetcher.IsAway = func(key blob.Key) bool { return n.folder.isHidden() || n.shelf.IsAway(key) }
+	n.core.Storage.Outage.IsListing = n.shelf.IsListing
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.core.Storage.Restore)
 	if err != nil {
 		return err
 	}
-	for key := range n.folder.store.All() {
-		n.core.Storage.Inventory.Stored(key)
-		blank = false
+	if err := n.findCopies(damaged); err != nil {
+		return err
 	}
-	for key := range n.core.Storage.Inventory.Unfound() {
-		n.folder.store.SetVanished(key, true)
-	}
+	blank = blank && n.core.Storage.Inventory.Len() == 0
 	founding, err := readFounding(n.folder.fs, credential)
 	if err != nil {
 		return err
@@ -282,6 +280,22 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 		}
 	}
 	n.loop.layers, n.started = n.core, now
+	return nil
+}
+
+// findCopies compares the store with the log that has just been restored.
+func (n *Node) findCopies(logIsDamaged bool) error {
+	inventory, store := n.core.Storage.Inventory, n.folder.store
+	isLogged := func(key blob.Key) bool { return !logIsDamaged && inventory.IsLogged(key) }
+	if err := store.Recall(isLogged, inventory.Logged()); err != nil {
+		return err
+	}
+	for key := range store.All() {
+		inventory.Stored(key)
+	}
+	for key := range inventory.Unfound() {
+		store.SetVanished(key, true)
+	}
 	return nil
 }
 

@@ -113,14 +113,14 @@ func (l legacy) handOver(to *folder) error {
 	}
 	from := l.folder.fs
 	covered := vfs.IsCovered(from.FS) && to.fs.CheckPath() == nil
+	_ = to.store.List() // or else the start fails, when it tries again
 	to.store.Inherit(l.folder.store)
 	if from.Hangs() {
 		return vfs.ErrHung
 	}
 	var errs []error
 	if covered { // no takedown would reach it
-		_, cached := l.folder.cache.Usage()
-		errs = append(errs, from.Do(func() error { return l.folder.cache.Yield(cached) }))
+		errs = append(errs, from.Do(l.folder.cache.Clear))
 	}
 	if covered && l.folder.diskless { // so it was the mount point of this very disk
 		errs = append(errs, vfs.RemoveIfThere(to.fs, coversFile))

@@ -181,7 +181,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
 			"mend the disk, or delete those that the log names once `driftwood where` finds each on three other machines", files)
 	}
-	if files := n.folder.store.Stranded(); files > 0 {
+	if n.shelf.IsListing() {
+		add("listing", "this node has just started, and goes by its journal until it has listed its store, which takes a spinning disk some minutes: wait")
+	} else if files := n.folder.store.Stranded(); files > 0 {
 		add("vanished", "%d copies have yet to come from the former data folder, which only this process may be able to read: do not kill it, and see that the store has room and takes writes", files)
 	} else if n.folder.covers.Load() {
 		add("vanished", "a new disk covers the former data folder, whose copies this account can neither read nor take down: stop the node, unmount the disk, "+

@@ -76,6 +76,8 @@ func On(sum health.Sum, names map[peer.Campus]string) client.Health {
 	for _, t := range sum.Troubles {
 		if what := ownTroubles[t.Name]; what != "" {
 			r.find(client.Warning, t.Name, count(t.Count, "keeper has", "keepers have")+" "+what, "run `driftwood doctor` there", t.Some...)
+		} else if t.Name == "listing" && t.Count*usuallyUp > r.keepers() {
+			r.find(client.Warning, t.Name, count(t.Count, "keeper has", "keepers have")+" just started, and may count copies whose files are gone", "ask again in a few minutes", t.Some...)
 		}
 	}
 	return r.conclude()

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"path"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -38,6 +40,8 @@ type Cache struct {
 	floor int64
 	limit atomic.Int64
 
+	resume   func()
+	listed   chan struct{} // closed once the index has all the files
 	turnover *rate.Limiter
 	changing sync.Mutex // held across the disk I/O of adding and removing; readers do not wait for it
 
@@ -55,19 +59,64 @@ type entry struct {
 
 func (e entry) fileName() string { return path.Join(dir, disk.CopyName(e.key, e.size)) }
 
-// Open keeps as much of an earlier process's cache as the limit allows.
+// A listing of over quickListing names is put off once it has taken listingPatience, as it does on a spinning disk.
+const quickListing, listingPatience = 1024, 500 * time.Millisecond
+
+// Open keeps as much of an earlier process's cache as the limit allows. A large one may be left for ListRest, and until
+// that has ended it neither grows nor is resized.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Cache, error) {
-	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, entries: map[blob.Key]*list.Element{}, readers: map[blob.Key]int{}}
+	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, entries: map[blob.Key]*list.Element{}, readers: map[blob.Key]int{}, listed: make(chan struct{})}
 	c.limit.Store(limits.Size)
 	c.turnover = rate.NewLimiter(turnoverRate, turnoverBurst)
-	return c, vfs.ListAnyway(fsys, dir, func(name string) {
-		key, size, ok := disk.ParseCopyName(name)
-		if ok && c.entries[key] == nil && c.used+disk.Footprint(size) <= limits.Size {
-			c.index(entry{key, size})
-		} else if ok {
-			_ = fsys.Remove(path.Join(dir, name)) // else at the next start
-		}
+	outcome, began := make(chan error, 2), time.Now()
+	resumed := make(chan struct{})
+	c.resume = sync.OnceFunc(func() { close(resumed) })
+	putOff := sync.OnceFunc(func() {
+		outcome <- nil
+		<-resumed
 	})
+	go func() {
+		names := 0
+		err := vfs.ListAnyway(fsys, dir, func(name string) {
+			c.adopt(name, limits.Size)
+			if names++; names >= quickListing && time.Since(began) >= listingPatience {
+				putOff()
+			}
+		})
+		_, used := c.Usage()
+		c.limit.Store(max(c.Limit(), used)) // a limit that was set meanwhile went by a part of the cache
+		close(c.listed)
+		outcome <- err
+	}()
+	return c, <-outcome
+}
+
+// ListRest has a listing that was put off go on in the background. It must be called once the disk has nothing more urgent to do.
+func (c *Cache) ListRest() { c.resume() }
+
+// adopt indexes a file of an earlier process, or removes it if it is beyond a limit.
+func (c *Cache) adopt(name string, limit int64) {
+	key, size, ok := disk.ParseCopyName(name)
+	if !ok {
+		return
+	}
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	_, known := c.Size(key)
+	if _, used := c.Usage(); !known && used+disk.Footprint(size) <= limit {
+		c.index(entry{key, size})
+	} else {
+		_ = c.fs.Remove(path.Join(dir, name)) // else at the next start
+	}
+}
+
+func (c *Cache) isListed() bool {
+	select {
+	case <-c.listed:
+		return true
+	default:
+		return false
+	}
 }
 
 // Size reports whether there is a copy, without touching the disk.
@@ -135,6 +184,9 @@ func (c *Cache) Welcomes(size int64) bool {
 
 // Add keeps a copy of body at the cost of older ones, or returns disk.ErrFull if it cannot fit.
 func (c *Cache) Add(key blob.Key, body *spool.Body) error {
+	if !c.isListed() {
+		return disk.ErrFull
+	}
 	err := c.add(key, body)
 	c.Relieve(err)
 	return err
@@ -177,7 +229,9 @@ func (c *Cache) Free() (int64, error) { return c.fs.Free(dir) }
 
 // Resize changes the limit, and gives the disk its floor back. A cache that is far too large needs several calls to shrink.
 func (c *Cache) Resize(limit int64) error {
-	c.limit.Store(limit)
+	if c.limit.Store(limit); !c.isListed() {
+		return nil
+	}
 	_, used := c.Usage()
 	free, err := c.Free()
 	if err == nil {
@@ -201,6 +255,13 @@ func (c *Cache) Yieldable(free int64) int64 {
 func (c *Cache) Yield(bytes int64) error {
 	_, used := c.Usage()
 	return c.trim(max(0, used-bytes), maxCopies)
+}
+
+// Clear drops every copy, also those that have yet to be listed.
+func (c *Cache) Clear() error {
+	c.ListRest()
+	<-c.listed
+	return c.trim(0, math.MaxInt)
 }
 
 // Relieve drops the oldest copies if a write has found the disk full, and reports whether it has. Inodes and quotas run out while bytes are free.

@@ -21,7 +21,7 @@ func (s *Store) Suspect() bool { return s.missed.Load() }
 // Audit compares the index with the folder. It returns the copies whose files are gone, which it has dropped,
 // and those that can be read again: after they were set aside, after their volume was away, or after they could not be deleted.
 func (s *Store) Audit() (gone, back []blob.Key) {
-	defer s.missed.Store(false)
+	defer func() { s.missed.Store(!s.IsListed()) }()
 	wasAway := s.checkMount() != nil
 	unseen, strays, err := s.compare()
 	if spool.Passes(err) {
@@ -46,6 +46,7 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 		}
 	}
 	s.denied.Store(s.IsDenied())
+	s.stage.CompareAndSwap(int32(recalled), int32(listed))
 	return gone, back
 }
 
@@ -60,6 +61,8 @@ func (s *Store) compare() (unseen []blob.Key, strays map[blob.Key]int64, err err
 			seen = append(seen, maphash.Comparable(seed, key))
 		} else if ok {
 			strays[key] = size
+		} else if !s.IsListed() && s.isLeftOver(name) {
+			_ = s.fs.Remove(path.Join(dir, name)) // else at the next start
 		}
 	})
 	slices.Sort(seen)
@@ -78,6 +81,9 @@ func (s *Store) compare() (unseen []blob.Key, strays map[blob.Key]int64, err err
 // CheckIndexed returns nil if the folder has no copy that the store has yet to find, as one that was just put there by hand.
 // Otherwise an Audit is called for.
 func (s *Store) CheckIndexed() error {
+	if !s.IsListed() {
+		return errUnlisted
+	}
 	_, strays, err := s.compare()
 	for key := range strays {
 		s.lockName(key)() // a copy that is being committed is listed a moment before it is indexed

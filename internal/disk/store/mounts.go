@@ -81,6 +81,7 @@ func (s *Store) noteBuried() {
 		from := vfs.Watch(fsys)
 		return from.List(".", func(name string) {
 			if key, size, ok := disk.ParseCopyName(name); ok {
+				_ = s.List()     // or else the next call fails too
 				_ = s.Touch(key) // the index may still count the file that has been covered
 				s.strand(key, stranded{fs: from, name: name, size: size}, true)
 			}

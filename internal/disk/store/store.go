@@ -13,8 +13,8 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"math/rand/v2"
 	"path"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -57,22 +57,24 @@ type Store struct {
 	probing    sync.Mutex
 	committing sharingSyncs
 
-	mu       sync.Mutex
-	sizes    map[blob.Key]uint32
-	aside    map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
-	stuck    map[blob.Key]int64 // the sizes of files that could not be deleted. They are no copies until the next start
-	unwanted map[blob.Key]bool  // those of them that Delete was called for. The others were corrupt, and may have been mended
-	retaken  map[blob.Key]bool  // unwanted files that came back as copies. Each does so once, since it may never be deletable
-	vanished map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
-	stranded map[blob.Key]stranded
-	buried   map[blob.Key][]stranded
-	slow     map[blob.Key]respite // of files that are set aside
-	used     int64                // by copies, and by files that are stuck
-	reserved int64                // by Writers
-	serial   uint64
-	held     vfs.FS   // the directory at the last look, so that it stays in reach beneath a volume
-	unlisted []vfs.FS // covered directories
+	mu                  sync.Mutex
+	sizes               map[blob.Key]uint32
+	aside               map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
+	stuck               map[blob.Key]int64 // the sizes of files that could not be deleted. They are no copies until the next start
+	unwanted            map[blob.Key]bool  // those of them that Delete was called for. The others were corrupt, and may have been mended
+	retaken             map[blob.Key]bool  // unwanted files that came back as copies. Each does so once, since it may never be deletable
+	vanished            map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
+	stranded            map[blob.Key]stranded
+	buried              map[blob.Key][]stranded
+	slow                map[blob.Key]respite // of files that are set aside
+	used                int64                // by copies, and by files that are stuck
+	reserved            int64                // by Writers
+	saved               savedSizes
+	serial, firstSerial uint64   // the latest Writer's, and the one before this process's first
+	held                vfs.FS   // the directory at the last look, so that it stays in reach beneath a volume
+	unlisted            []vfs.FS // covered directories
 
+	stage    atomic.Int32
 	removing atomic.Int32
 	missed   atomic.Bool // a file was found gone, since the last Audit
 	away     atomic.Bool // its volume was found unmounted, and no Audit has had it back since
@@ -83,6 +85,15 @@ type Store struct {
 
 // Open finds the copies by their names alone, and clears away unfinished ones.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
+	s, err := OpenUnread(fsys, spool, limits)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.List()
+}
+
+// OpenUnread is Open, but may leave a large store's copies for Recall or List to find. One of those must come before the store is used.
+func OpenUnread(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	s := &Store{
 		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
 		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
@@ -92,13 +103,13 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
-	err := fsys.List(dir, func(name string) {
-		if key, size, ok := disk.ParseCopyName(name); ok {
-			s.index(key, size, 0)
-		} else if stem, _, _ := strings.Cut(name, "."); strings.HasSuffix(name, vfs.TempSuffix) && (disk.IsSerial(stem) || stem == probeFile) {
-			_ = fsys.Remove(path.Join(dir, name)) // else at the next start
-		}
-	})
+	s.stage.Store(int32(unread))
+	s.serial = uint64(rand.Uint32()) << 24 // an earlier process's unfinished copies may be found while this one makes its own
+	s.firstSerial = s.serial
+	var err error
+	if _, unsaved := vfs.ReadFile(fsys, sizesFile, 1); unsaved != nil {
+		err = s.List()
+	}
 	// A process that was killed between rename and sync left a name that is visible but not durable.
 	unsynced := errors.Join(fsys.SyncDir("."), fsys.SyncDir(dir))
 	if errors.Is(s.noteWrite(unsynced), syscall.EROFS) { // Probe syncs it before the store takes a copy
@@ -163,7 +174,7 @@ func (s *Store) HasRemains(key blob.Key) bool {
 func (s *Store) Empty() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.reserved == 0 && s.removing.Load() == 0 && len(s.sizes)+len(s.aside)+len(s.vanished) == 0
+	return s.IsListed() && s.reserved == 0 && s.removing.Load() == 0 && len(s.sizes)+len(s.aside)+len(s.vanished) == 0
 }
 
 // Capacity is how large the store could grow: its limit, or less if the disk is short.
@@ -348,7 +359,7 @@ func (s *Store) drop(key blob.Key, why error) error {
 	defer s.mu.Unlock()
 	s.stick(key)
 	s.unstick(key)
-	s.vanished[key] = true
+	s.vanished[key], s.saved.sound = true, false
 	return nil
 }
 
@@ -405,6 +416,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 	s.reserved -= reserved
 	if _, known := s.sizes[key]; !known {
 		s.used += disk.Footprint(size)
+		s.saved.note(key)
 	}
 	s.sizes[key] = uint32(size)
 	delete(s.aside, key)

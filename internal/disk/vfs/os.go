@@ -16,8 +16,8 @@ import (
 const (
 	// LockFile is what Lock locks.
 	LockFile = "lock"
-	// listBatch trades system calls against memory when a directory has 500,000 names.
-	listBatch = 4096
+	// listBatch is the names of a few blocks, which even a busy spinning disk reads well within Patience.
+	listBatch = 128
 )
 
 // OS returns the real folder at dir, which it makes if need be.

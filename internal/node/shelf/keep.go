@@ -77,7 +77,12 @@ func (s *Shelf) keeps(key blob.Key) bool {
 }
 
 // IsAway is fetch.Fetcher.IsAway. The store has a copy back a while before the inventory does.
-func (s *Shelf) IsAway(key blob.Key) bool { return s.Store.IsAway(key) || s.keeps(key) }
+func (s *Shelf) IsAway(key blob.Key) bool {
+	return s.IsListing() || s.Store.IsAway(key) || s.keeps(key)
+}
+
+// IsListing reports whether the layers have only the log's word for what is in the store.
+func (s *Shelf) IsListing() bool { return !s.Store.IsListed() || s.listing.Load() }
 
 type deletion struct {
 	key  blob.Key
@@ -162,6 +167,8 @@ func (s *Shelf) Audit() {
 			return
 		}
 		s.auditedAt = time.Now()
+		s.listing.Store(!s.Store.IsListed())
+		defer s.listing.Store(false)
 		gone, back := s.Store.Audit()
 		s.eraseBanned()
 		if len(gone) > 0 {
@@ -169,6 +176,19 @@ func (s *Shelf) Audit() {
 		}
 		for _, key := range append(gone, back...) {
 			s.Enter(func(now peer.Time) { s.Changed(now, key, s.keeps(key)) })
+		}
+	})
+}
+
+// SaveSizes has the store prepare for a quick start. It does not block.
+func (s *Shelf) SaveSizes() {
+	if !s.saving.CompareAndSwap(false, true) {
+		return
+	}
+	s.work.Go(func() {
+		defer s.saving.Store(false)
+		if time.Now().After(s.nextSaving) && s.Store.SaveSizes() != nil { // other writes will show what is wrong
+			s.nextSaving = time.Now().Add(time.Minute)
 		}
 	})
 }

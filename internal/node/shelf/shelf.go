@@ -68,7 +68,10 @@ type Shelf struct {
 	followed   atomic.Pointer[pinned.Folder]
 	space      atomic.Int64
 	auditing   atomic.Bool
-	auditedAt  time.Time // belongs to the audit that is running
+	auditedAt  time.Time   // belongs to the audit that is running
+	listing    atomic.Bool // that audit is the store's first listing
+	saving     atomic.Bool
+	nextSaving time.Time
 	rescuing   atomic.Bool
 	nextRescue time.Time
 

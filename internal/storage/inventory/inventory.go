@@ -72,6 +72,22 @@ func New(bodies env.Bodies, log *wal.Log) *Inventory {
 	return v
 }
 
+// IsLogged reports whether the log tells of a copy that was not given up. It is for the time between Restore and Stored.
+func (v *Inventory) IsLogged(key blob.Key) bool {
+	c, _ := v.copies.Get(key)
+	return c.heeded == logged
+}
+
+// Logged counts those copies.
+func (v *Inventory) Logged() (count int) {
+	for _, c := range v.copies.On(ring.Whole) {
+		if c.heeded == logged {
+			count++
+		}
+	}
+	return count
+}
+
 // Stored notes a copy that the store had at the start. The log has been restored.
 func (v *Inventory) Stored(key blob.Key) {
 	told, _ := v.copies.Get(key)
