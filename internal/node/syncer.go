@@ -70,6 +70,16 @@ func (s *syncer) settleDoubt(proved bool) {
 
 func (s *syncer) Sync(done func(peer.Time, error)) {
 	s.waiting = append(s.waiting, done)
+	s.rouse()
+}
+
+// Draft implements env.Drafter.
+func (s *syncer) Draft(records [][]byte) {
+	s.Journal.Draft(records)
+	s.rouse()
+}
+
+func (s *syncer) rouse() {
 	select {
 	case s.wake <- struct{}{}:
 	default:

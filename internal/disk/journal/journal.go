@@ -5,7 +5,6 @@
 package journal
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -33,20 +32,24 @@ type Journal struct {
 	fs   vfs.FS
 	name string
 
-	syncing  sync.Mutex // held by the one Sync that writes for all that wait
-	file     vfs.File   // nil until needed
-	tail     []byte     // the last bytes that were synced, by which the file is told from another
-	gone     bool       // see ErrGone
-	damaged  bool       // the file may lack synced records
-	unmarked bool
+	syncing   sync.Mutex // held by the one Sync that writes for all that wait
+	file      vfs.File   // nil until needed
+	tail      []byte     // the last bytes that were synced, by which the file is told from another
+	gone      bool       // see ErrGone
+	damaged   bool       // the file may lack synced records
+	unmarked  bool
+	drafted   *draft // the one that has draftFile
+	draftFile vfs.File
 
 	mu       sync.Mutex
 	replace  bool     // the next Sync makes a new file
-	snapshot [][]byte // that begins with these records
+	head     *draft   // that begins with this, if it is set,
+	snapshot [][]byte // and these records
 	settled  int64    // the length of those records' frames, or else of the file's durable part
 	backlog  []byte   // the frames that follow
 	overrun  bool
 	rewrites int
+	draft    *draft // for the next Rewrite
 }
 
 // Open replays the records of the file with that name, making it if need be. A record is only valid
@@ -82,6 +85,7 @@ func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, dam
 	if j.gone = j.secure(mark) != nil; known && !j.gone {
 		_ = j.setMark(j.settled) // a full disk must not stop a start
 	}
+	_ = fsys.Remove(name + draftSuffix)
 	return j, damaged, nil
 }
 
@@ -132,15 +136,15 @@ func (j *Journal) Append(record []byte) {
 	}
 }
 
-// Rewrite puts these records in place of all so far. The next Sync swaps the files in one step.
-// It keeps the records until then, and does not copy them: on a full lab machine they are 100 MB.
+// Rewrite puts the Draft and these records in place of all so far. The next Sync swaps the files in one step.
+// It keeps the records until then, and does not copy them.
 func (j *Journal) Rewrite(records [][]byte) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.replace, j.snapshot, j.settled, j.backlog, j.overrun = true, records, 0, nil, false
+	j.replace, j.snapshot, j.settled, j.backlog, j.overrun = true, records, framedSize(records), nil, false
 	j.rewrites++
-	for _, record := range records {
-		j.settled += headerSize + int64(len(record))
+	if j.head, j.draft = j.draft, nil; j.head != nil {
+		j.settled += j.head.size
 	}
 }
 
@@ -159,13 +163,17 @@ func (j *Journal) Sync() error {
 
 	j.mu.Lock()
 	replace, snapshot, offset, frames, overrun, rewrites := j.replace, j.snapshot, j.settled, j.backlog, j.overrun, j.rewrites
+	head, next := j.head, j.draft
 	j.mu.Unlock()
+	if next != nil {
+		defer j.writeDraft(next)
+	}
 	var err error
 	switch {
 	case overrun:
 		err = ErrOverrun
 	case replace:
-		err = j.writeAnew(snapshot, frames)
+		err = j.writeAnew(head, snapshot, frames)
 	case j.gone:
 		err = ErrGone
 	case len(frames) > 0:
@@ -183,34 +191,31 @@ func (j *Journal) Sync() error {
 	if j.rewrites == rewrites {
 		j.settled += int64(len(frames))
 		j.backlog = append([]byte(nil), j.backlog[len(frames):]...)
-		j.replace, j.snapshot = false, nil
+		j.replace, j.head, j.snapshot = false, nil, nil
 	}
 	return nil
 }
 
-func (j *Journal) writeAnew(snapshot [][]byte, frames []byte) error {
+func (j *Journal) writeAnew(head *draft, snapshot [][]byte, frames []byte) error {
 	_ = j.closeFile() // nothing in the old file matters any more
 	if err := j.lowerMark(); err != nil {
 		return err
 	}
 	var tail []byte
-	err := vfs.Replace(j.fs, j.name, func(file io.Writer) error {
-		w := bufio.NewWriter(file) // which keeps the first error for Flush
-		var frame []byte
-		var offset int64
-		for _, record := range snapshot {
-			frame = appendFrame(frame[:0], offset, record)
-			offset, tail = offset+int64(len(frame)), appendTail(tail, frame)
-			w.Write(frame)
-		}
-		w.Write(frames)
-		return w.Flush()
-	})
+	var err error
+	if head != nil {
+		tail, err = j.publishDraft(head, snapshot, frames)
+	} else {
+		err = vfs.Replace(j.fs, j.name, func(file io.Writer) (err error) {
+			tail, err = writeRecords(file, 0, nil, snapshot, frames)
+			return err
+		})
+	}
 	if err == nil && j.unmarked {
 		err = j.setMark(0)
 	}
 	if err == nil {
-		j.tail, j.gone, j.damaged, j.unmarked = appendTail(tail, frames), false, false, false
+		j.tail, j.gone, j.damaged, j.unmarked = tail, false, false, false
 	}
 	return err
 }
@@ -278,6 +283,7 @@ func (j *Journal) checkTail(file vfs.File, end int64, tail []byte) error {
 func (j *Journal) Close() error {
 	j.syncing.Lock()
 	defer j.syncing.Unlock()
+	j.closeDraft(errDraftLost)
 	return j.closeFile()
 }
 

@@ -52,7 +52,46 @@ func count(j *Journal) (synced int) {
 	return synced
 }
 
-func TestSyncedRecordsSurviveAFaultAtEveryOperation(t *testing.T) {
+// countWithDrafts is count, but each rewrite has the five numbers before it too, of which four were drafted as they came.
+func countWithDrafts(j *Journal) (synced int) {
+	j.Draft([][]byte{[]byte("77")})
+	_ = j.Sync()
+	j.DropDraft()
+	for n := 1; n <= 22; n++ {
+		record := []byte(strconv.Itoa(n))
+		j.Append(record)
+		if n > 5 && n%5 == 0 {
+			j.Rewrite([][]byte{record})
+		}
+		if n >= 5 {
+			j.Draft([][]byte{record})
+		}
+		if n%2 == 0 && j.Sync() == nil {
+			synced = n
+		}
+	}
+	return synced
+}
+
+func TestSyncedRecordsSurviveAFaultAtEveryOperation(t *testing.T) { failEveryOperation(t, count) }
+
+func TestSyncedRecordsSurviveAFaultAtEveryOperationOfADraft(t *testing.T) {
+	failEveryOperation(t, countWithDrafts)
+	disk := vfs.NewMem(1 << 20)
+	j, _, _ := open(t, disk)
+	countWithDrafts(j)
+	if len(j.draft.waiting) > 0 {
+		t.Error("a sync has left drafted records in memory")
+	}
+	if _, records, _ := open(t, disk); fmt.Sprint(records) != "[15 16 17 18 19 20 21 22]" {
+		t.Errorf("with no fault, it has %v", records)
+	}
+	if _, err := disk.Open(name + draftSuffix); err == nil {
+		t.Error("a start has left the unfinished draft")
+	}
+}
+
+func failEveryOperation(t *testing.T, count func(*Journal) int) {
 	for _, lasting := range []bool{true, false} {
 		for at, reached := 0, true; reached; at++ {
 			disk := vfs.NewMem(1 << 20)

@@ -90,6 +90,14 @@ type Journal interface {
 	Sync(done func(peer.Time, error))
 }
 
+// Drafter is a Journal that can take the first records of a Rewrite ahead of it, and need not keep those in memory.
+type Drafter interface {
+	// Draft adds to those records. It keeps them, and they count for nothing until the Rewrite.
+	Draft(records [][]byte)
+	// DropDraft forgets them.
+	DropDraft()
+}
+
 // RunNote holds a few bytes that outlive the process, but not the machine's boot, and that no copy of the disk has.
 type RunNote interface {
 	// Write replaces them, or else erases them, without waiting for a disk. It fails only if the old ones may still be there.

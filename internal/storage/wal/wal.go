@@ -59,10 +59,11 @@ type Table interface {
 
 // A rewrite is a new log in the making. The tables change while they are read, so what is appended meanwhile follows them.
 type rewrite struct {
-	tables []Table // still to be read
-	next   blob.Key
-	pages  [][]byte
-	rest   [][]byte // the snapshots from when it began, and all that was appended since
+	tables  []Table // still to be read
+	next    blob.Key
+	pages   [][]byte // that the journal has yet to be given
+	drafted int      // the bytes of those that it has
+	rest    [][]byte // the snapshots from when it began, and all that was appended since
 }
 
 // Log is one node's.
@@ -187,6 +188,9 @@ func (l *Log) Rewrite() {
 }
 
 func (l *Log) beginRewrite() {
+	if l.rewrite != nil && l.rewrite.drafted > 0 {
+		l.journal.(env.Drafter).DropDraft()
+	}
 	w := new(rewrite)
 	for _, k := range l.keepers {
 		k.Snapshot(func(record wire.Writer) { w.rest = append(w.rest, record) })
@@ -201,6 +205,7 @@ func (l *Log) advanceRewrite() {
 	w := l.rewrite
 	for pages := 0; len(w.tables) > 0; pages++ {
 		if pages == pagesPerStep {
+			l.draft(w)
 			return
 		}
 		last, found := w.tables[0].Page(w.next, func(record wire.Writer) { w.pages = append(w.pages, slices.Clone(record)) }) // without its spare room
@@ -212,10 +217,22 @@ func (l *Log) advanceRewrite() {
 	last := wire.Writer{position}
 	last.U64(l.appended)
 	records := append(append(w.pages, w.rest...), last)
-	l.bytes = 0
-	for _, record := range records {
-		l.bytes += len(record)
-	}
+	l.bytes = w.drafted + sizeOf(records)
 	l.rewrite, l.rewritten, l.retryAt = nil, l.bytes, 0
 	l.journal.Rewrite(records)
+}
+
+// draft hands over the pages so far, if the journal can take them. A full lab machine's are 70 MB.
+func (l *Log) draft(w *rewrite) {
+	if journal, drafts := l.journal.(env.Drafter); drafts {
+		journal.Draft(w.pages)
+		w.pages, w.drafted = nil, w.drafted+sizeOf(w.pages)
+	}
+}
+
+func sizeOf(records [][]byte) (bytes int) {
+	for _, record := range records {
+		bytes += len(record)
+	}
+	return bytes
 }

@@ -19,14 +19,20 @@ import (
 type disk struct {
 	records  [][]byte
 	waiting  []func(peer.Time, error)
+	drafted  [][]byte
 	rewrites int
 	number   uint64
 }
 
 func (d *disk) Append(record []byte)             { d.records = append(d.records, record) }
-func (d *disk) Rewrite(records [][]byte)         { d.records, d.rewrites = records, d.rewrites+1 }
+func (d *disk) Draft(records [][]byte)           { d.drafted = append(d.drafted, records...) }
+func (d *disk) DropDraft()                       { d.drafted = nil }
 func (d *disk) Sync(done func(peer.Time, error)) { d.waiting = append(d.waiting, done) }
 func (d *disk) Snapshot(emit func(wire.Writer))  { emit(entry(d.number)) }
+
+func (d *disk) Rewrite(records [][]byte) {
+	d.records, d.drafted, d.rewrites = append(d.drafted, records...), nil, d.rewrites+1
+}
 
 func (d *disk) Restore(kind Kind, r *wire.Reader) {
 	if kind == Records {
@@ -189,6 +195,9 @@ func TestALargeLogIsRewrittenInStepsAndLosesNothingThatChangesMeanwhile(t *testi
 		live.read = 0
 		if l.Tend(0, 0); live.read > pagesPerStep {
 			t.Fatalf("one step read %d pages", live.read)
+		}
+		if l.rewrite != nil && len(l.rewrite.pages) > 0 {
+			t.Fatalf("it keeps %d pages in memory", len(l.rewrite.pages))
 		}
 		d.endSyncs(0, nil)
 	}
