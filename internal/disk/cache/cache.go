@@ -3,7 +3,6 @@
 package cache
 
 import (
-	"container/list"
 	"errors"
 	"io"
 	"io/fs"
@@ -24,7 +23,7 @@ import (
 
 const (
 	dir = "cache"
-	// maxCopies bounds the index, to about 80 MB. It is a terabyte of usual blobs.
+	// maxCopies bounds the index, to about 50 MB. It is a terabyte of usual blobs.
 	maxCopies = 1 << 19
 	// maxTrimmed is how many copies one Resize drops, so that it does not look like a disk that hangs.
 	maxTrimmed = 512
@@ -46,8 +45,7 @@ type Cache struct {
 	changing sync.Mutex // held across the disk I/O of adding and removing; readers do not wait for it
 
 	mu      sync.Mutex
-	entries map[blob.Key]*list.Element
-	byUse   list.List // of entry, the most recent in front
+	entries recency
 	used    int64
 	readers map[blob.Key]int // open files
 }
@@ -65,7 +63,7 @@ const quickListing, listingPatience = 1024, 500 * time.Millisecond
 // Open keeps as much of an earlier process's cache as the limit allows. A large one may be left for ListRest, and until
 // that has ended it neither grows nor is resized.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Cache, error) {
-	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, entries: map[blob.Key]*list.Element{}, readers: map[blob.Key]int{}, listed: make(chan struct{})}
+	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, readers: map[blob.Key]int{}, listed: make(chan struct{})}
 	c.limit.Store(limits.Size)
 	c.turnover = rate.NewLimiter(turnoverRate, turnoverBurst)
 	outcome, began := make(chan error, 2), time.Now()
@@ -123,17 +121,15 @@ func (c *Cache) isListed() bool {
 func (c *Cache) Size(key blob.Key) (int64, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if element := c.entries[key]; element != nil {
-		return element.Value.(entry).size, true
-	}
-	return 0, false
+	e, ok := c.entries.get(key)
+	return e.size, ok
 }
 
 // Usage is how many copies there are, and the bytes that they count against the limit.
 func (c *Cache) Usage() (copies int, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.entries), c.used
+	return c.entries.len(), c.used
 }
 
 // Get returns a checked copy. The error is fs.ErrNotExist if there is none.
@@ -317,34 +313,25 @@ func (c *Cache) remove(e entry) error {
 
 // unindex needs the lock.
 func (c *Cache) unindex(e entry) {
-	c.byUse.Remove(c.entries[e.key])
-	delete(c.entries, e.key)
+	c.entries.remove(e.key)
 	c.used -= disk.Footprint(e.size)
 }
 
 func (c *Cache) index(e entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.entries[e.key] = c.byUse.PushFront(e)
+	c.entries.add(e)
 	c.used += disk.Footprint(e.size)
 }
 
 func (c *Cache) touch(key blob.Key) (entry, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	element := c.entries[key]
-	if element == nil {
-		return entry{}, false
-	}
-	c.byUse.MoveToFront(element)
-	return element.Value.(entry), true
+	return c.entries.touch(key)
 }
 
 func (c *Cache) oldest() (entry, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if element := c.byUse.Back(); element != nil {
-		return element.Value.(entry), true
-	}
-	return entry{}, false
+	return c.entries.oldest()
 }

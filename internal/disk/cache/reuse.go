@@ -83,7 +83,8 @@ func (c *Cache) countReaders(e entry, change int) (indexed bool) {
 	if c.readers[e.key] == 0 {
 		delete(c.readers, e.key)
 	}
-	return c.entries[e.key] != nil
+	_, indexed = c.entries.get(e.key)
+	return indexed
 }
 
 type reading struct {

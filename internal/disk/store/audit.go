@@ -66,14 +66,10 @@ func (s *Store) compare() (unseen []blob.Key, strays map[blob.Key]int64, err err
 		}
 	})
 	slices.Sort(seen)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for key := range s.sizes { // which may change between two steps
-		s.mu.Unlock()
+	for key := range s.All() {
 		if _, found := slices.BinarySearch(seen, maphash.Comparable(seed, key)); !found {
 			unseen = append(unseen, key)
 		}
-		s.mu.Lock()
 	}
 	return unseen, strays, err
 }
@@ -100,8 +96,7 @@ func (s *Store) adopt(key blob.Key, size int64) {
 	defer s.lockName(key)()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, known := s.sizes[key]
-	if _, stuck := s.stuck[key]; !known && !stuck {
+	if _, stuck := s.stuck[key]; !s.sizes.Has(key) && !stuck {
 		s.aside[key] = size
 	}
 }
@@ -197,8 +192,7 @@ func (s *Store) Unaccounted() int {
 func (s *Store) SetVanished(key blob.Key, vanished bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, has := s.sizes[key]
-	if s.vanished[key] = true; has || !vanished {
+	if s.vanished[key] = true; s.sizes.Has(key) || !vanished {
 		delete(s.vanished, key)
 		delete(s.stranded, key)
 	}

@@ -50,7 +50,7 @@ func (s *Store) Inherit(old *Store) {
 	for key, size := range old.aside {
 		own(key, size)
 	}
-	for key, size := range old.sizes {
+	for key, size := range old.sizes.From(blob.Key{}) {
 		own(key, int64(size))
 	}
 }
@@ -62,7 +62,7 @@ func (s *Store) strand(key blob.Key, c stranded, buried bool) {
 	if buried {
 		s.buried[key] = append(s.buried[key], c)
 	}
-	if _, has := s.sizes[key]; !has {
+	if !s.sizes.Has(key) {
 		s.stranded[key], s.vanished[key] = c, true
 	}
 }

@@ -117,7 +117,7 @@ func (s *Store) ServesBuried() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key, c := range s.stranded {
-		if _, counts := s.sizes[key]; counts && c.served {
+		if s.sizes.Has(key) && c.served {
 			return true
 		}
 	}

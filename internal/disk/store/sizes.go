@@ -37,7 +37,7 @@ func (s *savedSizes) note(key blob.Key) {
 // SaveSizes brings the file up to date, which is nothing to do unless copies have come. Calls must not overlap.
 func (s *Store) SaveSizes() error {
 	s.mu.Lock()
-	copies, was := len(s.sizes), s.saved
+	copies, was := s.sizes.Len(), s.saved
 	if copies < leastSaved && was.entries == 0 {
 		s.mu.Unlock()
 		return nil
@@ -63,13 +63,9 @@ func (s *Store) SaveSizes() error {
 
 func (s *Store) writeSizes(file io.Writer) error {
 	w := bufio.NewWriterSize(file, 256<<10) // which keeps the first error for Flush
-	s.mu.Lock()
-	for key, size := range s.sizes { // which may change between two steps
-		s.mu.Unlock()
-		_, _ = w.Write(appendEntry(w.AvailableBuffer(), key, int64(size)))
-		s.mu.Lock()
+	for key, size := range s.All() {
+		_, _ = w.Write(appendEntry(w.AvailableBuffer(), key, size))
 	}
-	s.mu.Unlock()
 	return w.Flush()
 }
 

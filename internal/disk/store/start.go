@@ -60,9 +60,10 @@ func (s *Store) Recall(isLogged func(blob.Key) bool, logged int) error {
 // listingCanWait reports whether the listing would be slow, and a few of the copies are all there.
 func (s *Store) listingCanWait(copies int) bool {
 	var names []string
+	seen := 0
 	for key, size := range s.All() {
-		if names = append(names, fileName(key, size)); len(names) == sampled {
-			break
+		if seen++; seen*sampled/copies > len(names) {
+			names = append(names, fileName(key, size))
 		}
 	}
 	began := time.Now()
@@ -81,8 +82,7 @@ func (s *Store) List() error {
 		return nil
 	}
 	s.mu.Lock()
-	clear(s.sizes)
-	s.used = 0
+	s.sizes, s.used = disk.Index{}, 0
 	s.mu.Unlock()
 	err := s.fs.List(dir, func(name string) {
 		if key, size, ok := disk.ParseCopyName(name); ok {

@@ -58,7 +58,7 @@ type Store struct {
 	committing sharingSyncs
 
 	mu                  sync.Mutex
-	sizes               map[blob.Key]uint32
+	sizes               disk.Index
 	aside               map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
 	stuck               map[blob.Key]int64 // the sizes of files that could not be deleted. They are no copies until the next start
 	unwanted            map[blob.Key]bool  // those of them that Delete was called for. The others were corrupt, and may have been mended
@@ -95,7 +95,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 // OpenUnread is Open, but may leave a large store's copies for Recall or List to find. One of those must come before the store is used.
 func OpenUnread(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	s := &Store{
-		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
+		fs: fsys, spool: spool, limits: limits, aside: map[blob.Key]int64{},
 		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
 		stranded: map[blob.Key]stranded{}, buried: map[blob.Key][]stranded{}, slow: map[blob.Key]respite{},
 	}
@@ -143,7 +143,7 @@ func CheckFolder(fsys vfs.FS) error { return vfs.UnlessAbsent(fsys.List(dir, fun
 func (s *Store) Size(key blob.Key) (int64, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	size, ok := s.sizes[key]
+	size, ok := s.sizes.Get(key)
 	return int64(size), ok
 }
 
@@ -151,7 +151,7 @@ func (s *Store) Size(key blob.Key) (int64, bool) {
 func (s *Store) Usage() (copies int, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.sizes), s.used + s.reserved
+	return s.sizes.Len(), s.used + s.reserved
 }
 
 // Unreadable counts the files that are set aside. Each may be a blob's last copy.
@@ -174,7 +174,7 @@ func (s *Store) HasRemains(key blob.Key) bool {
 func (s *Store) Empty() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.IsListed() && s.reserved == 0 && s.removing.Load() == 0 && len(s.sizes)+len(s.aside)+len(s.vanished) == 0
+	return s.IsListed() && s.reserved == 0 && s.removing.Load() == 0 && s.sizes.Len()+len(s.aside)+len(s.vanished) == 0
 }
 
 // Capacity is how large the store could grow: its limit, or less if the disk is short.
@@ -216,17 +216,39 @@ func (s *Store) insist(write func() error) error {
 	return err
 }
 
-// All yields each copy's key and size, in no order. The loop's body must not call the store.
+// All yields each copy's key and size. The store is not held meanwhile, so one that comes or goes may be left out, or not.
 func (s *Store) All() iter.Seq2[blob.Key, int64] {
 	return func(yield func(blob.Key, int64) bool) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for key, size := range s.sizes {
-			if !yield(key, int64(size)) {
+		for page, next, more := s.pageFrom(blob.Key{}, nil); ; page, next, more = s.pageFrom(next, page[:0]) {
+			for _, c := range page {
+				if !yield(c.key, c.size) {
+					return
+				}
+			}
+			if !more {
 				return
 			}
 		}
 	}
+}
+
+type sized struct {
+	key  blob.Key
+	size int64
+}
+
+// pageFrom appends some hundred copies from a key on, and returns the key after them if there is one.
+func (s *Store) pageFrom(first blob.Key, page []sized) (_ []sized, next blob.Key, more bool) {
+	const pageSize = 256
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, size := range s.sizes.From(first) {
+		if len(page) == pageSize {
+			return page, key, true
+		}
+		page = append(page, sized{key, int64(size)})
+	}
+	return page, blob.Key{}, false
 }
 
 // Get returns a checked copy. The error is fs.ErrNotExist if there is none, and spool.ErrCorrupt if
@@ -314,7 +336,7 @@ func (s *Store) inspect(key blob.Key, c check) error {
 		s.spare(key, began)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.sizes, key)
+		s.sizes.Remove(key)
 		s.aside[key], s.used = size, s.used-disk.Footprint(size)
 		return fmt.Errorf("%w: %w", spool.ErrCorrupt, err)
 	}
@@ -374,12 +396,12 @@ func (s *Store) remove(key blob.Key) error {
 
 // stick makes a file no copy. It counts against the limit until it has gone.
 func (s *Store) stick(key blob.Key) {
-	if size, ok := s.sizes[key]; ok {
+	if size, ok := s.sizes.Get(key); ok {
 		s.stuck[key] = int64(size)
 	} else if size, ok := s.aside[key]; ok {
 		s.stuck[key], s.used = size, s.used+disk.Footprint(size)
 	}
-	delete(s.sizes, key)
+	s.sizes.Remove(key)
 	delete(s.aside, key)
 	delete(s.slow, key)
 }
@@ -414,11 +436,11 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reserved -= reserved
-	if _, known := s.sizes[key]; !known {
+	if !s.sizes.Has(key) {
 		s.used += disk.Footprint(size)
 		s.saved.note(key)
 	}
-	s.sizes[key] = uint32(size)
+	s.sizes.Put(key, uint32(size))
 	delete(s.aside, key)
 	s.unstick(key)
 	delete(s.vanished, key)

@@ -110,9 +110,8 @@ func (w *Writer) publish() error {
 func (s *Store) hasFile(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, counted := s.sizes[key]
 	_, aside := s.aside[key]
-	return counted || aside
+	return s.sizes.Has(key) || aside
 }
 
 // Abort throws the bytes away. After Commit it does nothing.
