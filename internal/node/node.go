@@ -228,6 +228,7 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 	n.core = core.New(now, n.coreConfig(*remembered, addresses))
 	n.core.Storage.Health.Machine, n.core.Storage.Outage.JudgeFiles = n.describeMachine, n.judgeFiles
 	n.core.Storage.Health.MayHoldMore, n.core.Storage.Health.HasHiddenDisk = n.mayHoldMore, n.folder.isHidden
+	n.core.Storage.Index.FitTo(host.Memory())
 	n.core.Storage.Health.Away = n.folder.store.Away
 	n.core.Storage.Health.RecallLabs(remembered.Labs)
 	up, down := n.config.UploadLimit, n.config.DownloadLimit

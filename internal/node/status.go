@@ -198,6 +198,10 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if used, limit := n.shelf.Space(); n.core.Overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")
 	}
+	if n.core.Storage.Index.IsNearlyFull() {
+		add("records", "this node has nearly as many key records as it has room for, and will then take over no keys from other keepers, so that absent keys get 503: "+
+			"add lab machines, or give this one more memory, up to 8 GB")
+	}
 	if expires := n.core.Link.Credential.Expires; n.config.Credential.IsOverdue(expires, time.Now()) && now-n.started > joinPatience {
 		add("unrenewed", "this node's credential ends at %v, and has not been renewed: keep it, and check that `driftwood authority serve` runs at %s", expires, n.config.Credential.Authority)
 	}

@@ -63,3 +63,20 @@ func TestAFullIndexStillLearnsWhereItsBlobsAre(t *testing.T) {
 		t.Errorf("it still has %v", record.Location)
 	}
 }
+
+func TestAnIndexGrowsWithTheMachinesMemoryAndSaysWhenItIsNearlyFull(t *testing.T) {
+	h := newBench().hosts[0]
+	if h.Index.FitTo(1 << 30); h.Index.IsNearlyFull() {
+		t.Error("an empty index is nearly full")
+	}
+	least := h.flood(77, budget.Hearsay)
+	if !h.Index.IsNearlyFull() {
+		t.Errorf("it takes no more than %d notes, and does not say so", least)
+	}
+	if h.Index.FitTo(4 << 30); h.Index.IsNearlyFull() {
+		t.Error("it is nearly full in four times the memory")
+	}
+	if more := h.flood(78, budget.Hearsay); more < least*9/10 {
+		t.Errorf("it took %d notes, and %d more in four times the memory", least, more)
+	}
+}

@@ -33,7 +33,8 @@ const (
 var ownTroubles = map[string]string{
 	"disk": "a failing disk", "clock": "a wrong clock", "cloned": "a credential that is also in use elsewhere", "run-folder": "no run folder",
 	"unrenewed": "a credential that is running out", "mtu": "a link that drops large packets",
-	"denied": "files in the store that the node may not read", "others": "problems of more kinds than can be listed",
+	"records": "almost no room left for key records",
+	"denied":  "files in the store that the node may not read", "others": "problems of more kinds than can be listed",
 }
 
 // Alone is the health of a node that can tell nothing of the fleet.

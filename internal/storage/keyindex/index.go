@@ -56,6 +56,7 @@ type Index struct {
 	states  partition.Map[State]
 	rulings partition.Map[Ruling]
 	brought brought
+	room    int // see FitTo
 
 	survivors survivors
 }

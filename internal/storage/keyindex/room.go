@@ -12,14 +12,25 @@ import (
 )
 
 const (
-	// maxRecords bounds memory to about 500 MB. A full lab machine has a quarter as many.
-	// Other keepers' word fills it only up to maxHearsay, so that they cannot leave puts without room.
-	maxRecords, maxHearsay = 6_000_000, 5_000_000
+	// An index has room for between leastRoom and mostRoom records, at about recordBytes each. The average lab machine of the consortium
+	// has 1.6 million, and the busiest up to 4 million. So mostRoom is for five times that catalogue, and bounds what rogues can cost.
+	leastRoom, mostRoom, recordBytes = 6_000_000, 24_000_000, 85
 	// broughtStep is how finely the log counts what a publisher has brought. Most never get an entry.
 	broughtStep = 1024
 	// remarkStep is how often a publisher is named, well before the keepers that pass its records on can be.
 	remarkStep = 100_000
 )
+
+// FitTo gives the index room for as many records as fill a quarter of a machine's memory, which is in bytes.
+func (x *Index) FitTo(memory uint64) { x.room = int(min(memory/4/recordBytes, mostRoom)) }
+
+func (x *Index) maxRecords() int { return max(x.room, leastRoom) }
+
+// maxHearsay is how far other keepers' word fills the index, so that they cannot leave puts without room.
+func (x *Index) maxHearsay() int { return x.maxRecords() / 6 * 5 }
+
+// IsNearlyFull reports whether the node will soon be unable to take over keys from other keepers, or is already.
+func (x *Index) IsNearlyFull() bool { return x.size() >= x.maxHearsay()/10*9 }
 
 // size counts a note as many records, for its proof takes room and time.
 func (x *Index) size() int { return x.Len() + 16*len(x.proofs) }
@@ -27,10 +38,10 @@ func (x *Index) size() int { return x.Len() + 16*len(x.proofs) }
 // hasRoom reports whether a member may bring new keys.
 func (x *Index) hasRoom(now peer.Time, from ring.ID, quota budget.Quota) bool {
 	if quota == budget.Hearsay {
-		return x.size() < maxHearsay
+		return x.size() < x.maxHearsay()
 	}
-	allowed := x.brought.allows(from, x.size())
-	if !allowed && x.size() < maxRecords && from != x.env.Self.ID {
+	allowed := x.brought.allows(from, x.size(), x.maxRecords())
+	if !allowed && x.size() < x.maxRecords() && from != x.env.Self.ID {
 		x.env.Budget.Remark(now, from, "it puts too many blobs")
 	}
 	return allowed
@@ -41,7 +52,7 @@ type brought map[ring.ID]int
 
 // allows lets no publisher bring more than is left free, so that there is always room for the next one.
 // A record can never be dropped, not even after a revocation: it may be that of an acknowledged blob.
-func (b brought) allows(publisher ring.ID, indexSize int) bool {
+func (b brought) allows(publisher ring.ID, indexSize, maxRecords int) bool {
 	return min(b[publisher], indexSize) < maxRecords-indexSize // some may have gone to other keepers since
 }
 
@@ -61,7 +72,7 @@ func (b brought) entry(publisher ring.ID) wire.Writer {
 
 func (b brought) restore(r *wire.Reader) {
 	publisher := ring.ID(r.U64())
-	b[publisher] = int(min(r.Uvarint(), maxRecords))
+	b[publisher] = int(min(r.Uvarint(), mostRoom))
 }
 
 func (b brought) snapshot(emit func(wire.Writer)) {
@@ -72,5 +83,5 @@ func (b brought) snapshot(emit func(wire.Writer)) {
 	}
 }
 
-// Fill is the share of the room for records that is in use.
-func (x *Index) Fill() float64 { return float64(x.size()) / maxRecords }
+// Fill is the share of the room for records that would be in use on a keeper with the least.
+func (x *Index) Fill() float64 { return float64(x.size()) / leastRoom }
