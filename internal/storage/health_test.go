@@ -126,6 +126,26 @@ func TestEveryLostBlobIsCountedAndNamed(t *testing.T) {
 	}
 }
 
+// Each of the few differences takes rounds of its own to narrow down.
+func TestHealthMissesNoKeyOfFullKeepersThatDisagreeHereAndThere(t *testing.T) {
+	const blobs, surplus = 540_000, 400
+	b := benchOf(5, 5)
+	b.restartWith(blobs, 0)
+	for i := range surplus { // a fifth holder, of which the others have yet to hear
+		b.hosts[(i+4)%5].Inventory.Add(blob.KeyOf(fmt.Append(nil, i)))
+	}
+	b.tap = func(_, _ *host, frame []byte) []byte {
+		if kind := rpc.Kind(frame[0] & 63); kind != rpc.Health && kind != rpc.Tally {
+			return nil
+		}
+		return frame
+	}
+	sum := answerTo(b, b.hosts[0].Health.Fleet)
+	if missed := verdict.On(sum, nil).Missed; missed > 0 || sum.Blobs != (health.Blobs{More: blobs}) {
+		t.Errorf("it misses %.1f%% of keys, and says %+v", 100*missed, sum.Blobs)
+	}
+}
+
 func TestAPutThatIsUnderWayRaisesNoAlarm(t *testing.T) {
 	b, key := benchOf(8, 4), blob.KeyOf([]byte("new"))
 	b.restartWith(10, 0)
@@ -152,6 +172,21 @@ func TestNoMachineMayStopOnACopyThatHasJustBeenLost(t *testing.T) {
 	b.hosts[3].Inventory.Lost(blob.KeyOf([]byte("0")))
 	if ruling := b.okToStop(b.hosts[:3]...); len(ruling.Objections) == 0 {
 		t.Error("they may stop without it")
+	}
+}
+
+func TestNoMachineMayStopOnTheCopiesOfOneThatHasYetToListItsStore(t *testing.T) {
+	b := benchOf(16, 4)
+	b.restartWith(100, 0)
+	listing := b.hosts[3]
+	listing.Outage.IsListing = func() bool { return true }
+	for _, going := range [][]*host{b.hosts[:3], {listing}} {
+		if ruling := b.okToStop(going...); len(ruling.Objections) == 0 || !ruling.Objections[0].IsDoubt() {
+			t.Errorf("for %d machines: %+v", len(going), ruling)
+		}
+	}
+	if ruling := b.okToStop(b.hosts[:2]...); len(ruling.Objections) > 0 {
+		t.Errorf("though another copy stays: %+v", ruling)
 	}
 }
 

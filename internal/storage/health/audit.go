@@ -12,14 +12,19 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 )
 
 const (
-	// An audit begins no more than maxRounds of calls, and none after auditTime. What is left is estimated, and counts as not audited.
+	// An audit begins no more than maxRounds of calls, and one more for every fewRecords that it is about, which is enough to compare them all.
+	// It begins none after auditTime. What is left is estimated, and counts as not audited.
 	maxRounds, auditTime = 64, 2 * budget.Call
+	// An arc of over wideArc records is narrowed down in lanes parts at once, or the round trips would use up that time.
+	// One of over vastArc is divided from the start, since each weighing of it would take seconds.
+	wideArc, vastArc, lanes = 32 * fewRecords, 256 * fewRecords, 4
 	// fewRecords are cheaper to compare one by one than to narrow down.
 	fewRecords = 1024
 	// manyRecords are compared at once where much differs, as under puts. That leaves a holder's reply room for as many new copies.
@@ -44,6 +49,7 @@ type audit struct {
 	blobs      Blobs
 	naming     *Losses // if set, it names those that it finds, and ends where it would have to estimate
 	halted     bool
+	divided    bool                  // see inLanes
 	unaudited  int64                 // partitions
 	missed     []partners.Missed     // on its seats
 	awaited    map[ring.ID]bool      // all the labs that anybody misses
@@ -127,7 +133,14 @@ func (a *audit) reach(arc ring.Arc) {
 // run audits the arcs in turn, and then calls the machines that are missed, for they may only be resting.
 func (a *audit) run(now peer.Time, arcs []ring.Arc, done func(peer.Time, *audit)) {
 	if len(arcs) > 0 {
-		a.examine(now, arcs[0], inAll, func(now peer.Time) { a.run(now, arcs[1:], done) })
+		parts, records := arcs[:1], int(a.Index.Count(arcs[0]))
+		if a.naming == nil {
+			a.rounds += records / fewRecords
+		}
+		if a.naming == nil && records > vastArc {
+			parts = keyset.Arc(arcs[0]).Split()
+		}
+		inLanes(a, now, len(parts) > 1, parts, a.examineEach, func(now peer.Time) { a.run(now, arcs[1:], done) })
 		return
 	}
 	var labs []peer.Contact
@@ -250,6 +263,14 @@ func (a *audit) weigh(now peer.Time, q inquiry, done func(now peer.Time, parts [
 	})
 }
 
+func (a *audit) examineEach(now peer.Time, arcs []ring.Arc, done func(peer.Time)) {
+	if len(arcs) == 0 {
+		done(now)
+		return
+	}
+	a.examine(now, arcs[0], inAll, func(now peer.Time) { a.examineEach(now, arcs[1:], done) })
+}
+
 // examine weighs a whole arc, until it is even or no more holders turn up.
 func (a *audit) examine(now peer.Time, arc ring.Arc, how detail, done func(peer.Time)) {
 	a.weigh(now, inquiry{detail: how, arc: arc}, func(now peer.Time, whole []balance, isNews bool) {
@@ -306,7 +327,27 @@ func (a *audit) settle(now peer.Time, parts []balance, done func(peer.Time)) {
 	case count > 0:
 		a.compare(now, ring.Arc{First: b.arc.First, Last: parts[count-1].arc.Last}, func(now peer.Time) { a.settle(now, parts[count:], done) })
 	default:
-		a.weigh(now, inquiry{detail: byPart, arc: b.arc}, func(now peer.Time, parts []balance, _ bool) { a.settle(now, parts, next) })
+		a.weigh(now, inquiry{detail: byPart, arc: b.arc}, func(now peer.Time, parts []balance, _ bool) {
+			inLanes(a, now, b.records > wideArc, parts, a.settle, next)
+		})
+	}
+}
+
+// inLanes does some work on the parts of an arc, in shares side by side if that is wide. It divides an audit only once,
+// and not one that names losses, which must come in the order of their keys.
+func inLanes[T any](a *audit, now peer.Time, isWide bool, parts []T, work func(peer.Time, []T, func(peer.Time)), done func(peer.Time)) {
+	if a.divided || a.naming != nil || !isWide {
+		work(now, parts, done)
+		return
+	}
+	a.divided = true
+	shares := slices.Collect(slices.Chunk(parts, (len(parts)+lanes-1)/lanes))
+	one := rpc.Countdown(now, len(shares), func(now peer.Time) {
+		a.divided = false
+		done(now)
+	})
+	for _, share := range shares {
+		work(now, share, one)
 	}
 }
 

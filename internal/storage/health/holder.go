@@ -22,6 +22,8 @@ const (
 	maxHolders = 256
 	// maxTags fit one reply.
 	maxTags = 8192
+	// A scan of over longScan copies may outlast a call on a busy machine.
+	longScan = 1 << 15
 	// tagCost is what a tag in a reply takes, in copies scanned.
 	tagCost = 4
 )
@@ -157,7 +159,15 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 			m.away = append(m.away, tagOf(key))
 		}
 	}
-	env.Scan(s.Env, now, s.Inventory.From, q.arc, visit, func(now peer.Time) { respond(now, m) })
+	var seen int64
+	if copies > longScan { // or else the caller would take this node for silent, and its copies for out of reach
+		respond(now, rpc.Progress(func() int64 { return seen }))
+	}
+	count := func(key blob.Key, others []ring.ID) {
+		seen++
+		visit(key, others)
+	}
+	env.Scan(s.Env, now, s.Inventory.From, q.arc, count, func(now peer.Time) { respond(now, m) })
 }
 
 // tallier returns what adds each copy to a statement, in the order of their keys.
