@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -173,4 +174,42 @@ func TestAFullCacheReusesOnlyFilesThatNobodyReads(t *testing.T) {
 	if free, _ := mem.Free(dir); free != 1<<30-(large-size) {
 		t.Errorf("%d bytes are on the disk", 1<<30-free)
 	}
+}
+
+// slowListing takes a spinning disk's time over each name.
+type slowListing struct{ vfs.FS }
+
+func (s slowListing) List(dir string, visit func(string)) error {
+	return s.FS.List(dir, func(name string) {
+		time.Sleep(300 * time.Microsecond)
+		visit(name)
+	})
+}
+
+func TestALargeCacheOnASlowDiskIsListedAfterTheStartAndLosesNothingMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const copies = 10_000
+		mem := vfs.NewMem(1 << 30)
+		_ = mem.Mkdir(dir)
+		for i := range copies {
+			_, _ = mem.Create(entry{blob.Key{byte(i), byte(i >> 8)}, size}.fileName())
+		}
+		began := time.Now()
+		c := open(t, slowListing{mem}, disk.Limits{Size: copies * size})
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("it has held the start up for %v", took)
+		}
+		_, seen := c.Usage()
+		if c.Resize(seen/2) != nil || !errors.Is(add(c, "a"), disk.ErrFull) {
+			t.Error("it has taken a copy without knowing its own size")
+		}
+		c.ListRest()
+		time.Sleep(time.Minute)
+		if err := add(c, "a"); err != nil || read(t, c, "a") != "a" {
+			t.Errorf("once it is listed: %v", err)
+		}
+		if found, _ := c.Usage(); found != copies {
+			t.Errorf("it has %d copies", found)
+		}
+	})
 }

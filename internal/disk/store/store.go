@@ -85,15 +85,16 @@ type Store struct {
 
 // Open finds the copies by their names alone, and clears away unfinished ones.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
-	s, err := OpenUnread(fsys, spool, limits)
-	if err != nil {
-		return nil, err
-	}
-	return s, s.List()
+	return newStore(fsys, spool, limits, true)
 }
 
 // OpenUnread is Open, but may leave a large store's copies for Recall or List to find. One of those must come before the store is used.
 func OpenUnread(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
+	_, unsaved := vfs.ReadFile(fsys, sizesFile, 1)
+	return newStore(fsys, spool, limits, unsaved != nil)
+}
+
+func newStore(fsys vfs.FS, spool *spool.Spool, limits disk.Limits, lists bool) (*Store, error) {
 	s := &Store{
 		fs: fsys, spool: spool, limits: limits, aside: map[blob.Key]int64{},
 		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
@@ -107,7 +108,7 @@ func OpenUnread(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, er
 	s.serial = uint64(rand.Uint32()) << 24 // an earlier process's unfinished copies may be found while this one makes its own
 	s.firstSerial = s.serial
 	var err error
-	if _, unsaved := vfs.ReadFile(fsys, sizesFile, 1); unsaved != nil {
+	if lists {
 		err = s.List()
 	}
 	// A process that was killed between rename and sync left a name that is visible but not durable.
