@@ -18,7 +18,7 @@ build: ## the program, as ./driftwood
 
 # These start no goroutine, as internal/rules checks, or only drive a simulator. The race detector would make them ten times slower.
 # It sees the threads of the ring's simulator in one scenario.
-PURE := ^driftwood/internal/(admission|blob|core|link|lru|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity|scenario|rehearsal))(/|$$)
+PURE := ^driftwood/internal/(admission|blob|core|disk/schedule|link|lru|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity|scenario|rehearsal))(/|$$)
 
 # These repeat on many seeds what other tests do on one, or build a program for each bug that they plant.
 SWEEPS := InTimeOnEverySeed|TwoCampusesOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
