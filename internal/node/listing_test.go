@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,12 +33,19 @@ func TestALabOnASlowDiskServesBeforeItHasListedItsStoreAndSaysSo(t *testing.T) {
 	config = f.cutPower(lab)
 	mem = config.Disk.(*vfs.Mem)
 	_ = mem.Remove(nameOf(0))
-	mem.Hang(func(op vfs.Op) bool {
+	_ = mem.SyncDir("store")
+	seeks := func(op vfs.Op) bool {
 		if op == "open" {
 			time.Sleep(40 * time.Millisecond)
 		}
 		return false
-	})
+	}
+	mem.Hang(seeks)
+	stopped := config
+	stopped.Disk = mem.Crash(nil)
+	stopped.Disk.(*vfs.Mem).Hang(seeks)
+	f.stopWhileListing(stopped)
+
 	lab = f.start(config)
 	release := mem.Hang(func(op vfs.Op) bool { return op == "list" })
 	defer release()
@@ -55,4 +63,20 @@ func TestALabOnASlowDiskServesBeforeItHasListedItsStoreAndSaysSo(t *testing.T) {
 			t.Errorf("it counts %d copies", counted)
 		}
 	})
+}
+
+// stopWhileListing demands that a node's stop waits neither for the listing of its store, nor until that looks like a disk that hangs.
+func (f *fleet) stopWhileListing(config Config) {
+	lab, began := f.start(config), make(chan struct{})
+	begin := sync.OnceFunc(func() { close(began) })
+	defer config.Disk.(*vfs.Mem).Hang(func(op vfs.Op) bool {
+		if op == "list" {
+			begin()
+		}
+		return op == "list"
+	})()
+	<-began
+	if err := lab.Close(); err != nil || lab.folder.fs.Hangs() {
+		f.Errorf("its stop has waited for the listing: %v", err)
+	}
 }

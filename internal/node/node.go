@@ -101,6 +101,7 @@ type Node struct {
 
 	moved       chan struct{}
 	askToReopen func()
+	reopens     bool         // it is being closed by Reopen
 	endedBy     atomic.Value // a snapshot.Sign
 	watching    atomic.Bool
 	watch       folderWatch
@@ -350,17 +351,22 @@ func (n *Node) shutDown() error {
 	n.stop(errStopping)
 	n.chores.Close()
 	err := errors.Join(n.sockets.close(), n.run.close())
-	done := make(chan struct{})
+	done, idle := make(chan struct{}), make(chan struct{})
 	var closing error
 	go func() {
 		defer close(done)
 		n.workers.Wait() // before the shelf, to which they give work
+		close(idle)
 		n.shelf.Close()
 		if copies := n.folder.store.Stranded(); copies > 0 {
 			n.log.Error("copies are left in the former data folder, and may be last ones: see \"A disk fails\" in docs/guide/recovery.md", "copies", copies)
 		}
 		closing = errors.Join(n.journal.Close(), n.orderFile.Close(), n.folder.close())
 	}()
+	if n.shelf.IsListing() && !n.reopens { // that cannot be called off, and only a node that takes this store over needs it
+		_ = n.folder.fs.Wait(idle)
+		return err
+	}
 	if n.folder.fs.Wait(done) != nil { // which is as safe as a power cut. The folder stays claimed while anything is left to do
 		n.log.Warn("stopping without waiting for the disk, which hangs")
 		return err

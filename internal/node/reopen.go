@@ -100,6 +100,7 @@ func (n *Node) Reopen(config Config) (*Node, error) {
 	n.loop.halt() // so that nobody else touches the layers
 	left := legacy{folder: n.folder, standing: n.core.Storage.Standing(), members: n.core.Overlay.Remember(), draining: n.drains}
 	config.Listen = n.sockets.main.Addr()
+	n.reopens = true
 	_ = n.Close() // the old disk may fail at anything
 	left.sign, _ = n.endedBy.Load().(snapshot.Sign)
 	return start(config, left)
