@@ -268,6 +268,9 @@ func TestAClassOfGuestsBehindAFullUplinkStaysWithItsSoundLab(t *testing.T) {
 
 // The holders bring the rest of such a file before a race has run its time, where its share of the lab's link needs many seconds.
 func TestAClassThatOpensSeveralSmallFilesLeavesASlowLab(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Symptom: `bytes have crossed|after [0-9.]+s: <nil>`, Issue: true}) {
+		return
+	}
 	t.Parallel()
 	for _, size := range []int64{150_000, 300_000} {
 		t.Run(strconv.FormatInt(size, 10), func(t *testing.T) { openBesideASlowLab(t, 4, size) })
