@@ -27,3 +27,5 @@ Over seeds 1 to 12 at c37befe8 the mean fell from 40 to 33, and the seeds over 4
 Over 60 seeds the mean was then 24, and the worst 35. Later changes of other protocols dealt the seeds anew, and one now takes 40.8. So `TestAGetBehindACutIsCheapOnEverySeed` is marked again.
 
 **Their cost.** While all named holders are silent, a copy that no record names is found up to 10 s later. On a laptop that ranks low, it is found only once that laptop has had it recorded.
+
+That test was itself right only on [one deal in nine](../runs/tests-on-other-seeds-at-51aabf68.md), and is gone. The trial `prices` is now judged by its rate, which was 2 seeds of 184, at 51 and 58 datagrams.

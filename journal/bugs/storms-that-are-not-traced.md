@@ -34,4 +34,4 @@ In the second, the drill's vouch is refused for a machine that runs on a copy of
 ## At b3578a1a
 
 Of some 520 fresh storms three failed, and none is traced. In 92000025 a node still took 5,004 B/s at the end. In 92000349 a put among four laptops had no answer after 11 s. In 92000523 partitions stayed in doubt.
-`TestStormsThatAreNotTracedKeepEveryPromise` replays the first two and 90000155, and is marked.
+`TestStormsAreSafeOnEverySeedAndSeldomLate` replays the first two and 90000155, and [bounds the rate](../decisions/tests-on-many-seeds.md#storms).

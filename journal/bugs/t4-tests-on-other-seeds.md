@@ -1,4 +1,6 @@
-# T4: tests that held only on their own seed (partly open)
+# T4: tests that held only on their own seed (mended: they are judged by their rate)
+
+Such tests are now [played on many seeds](../decisions/tests-on-many-seeds.md). The times under "Still open" are targets that nothing promises.
 
 Found by an independent review of 7103b56. All figures are simulated. None of these broke a promise.
 
