@@ -59,10 +59,12 @@ func storyOf(t *testing.T, seed uint64, outAfter time.Duration, fleet shape) *st
 	}
 	s.Run(15 * time.Second)
 	s.demand(PutsWork, s.AwaitTurns())
+	world := s.World
 	t.Cleanup(func() {
-		if s.Broken != nil {
-			t.Error(s.Broken)
+		if world.Broken != nil {
+			t.Error(world.Broken)
 		}
+		world = nil // package testing keeps this function until all tests have ended
 	})
 	return s
 }
