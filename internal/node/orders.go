@@ -20,8 +20,8 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
+	"driftwood/internal/storage"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/reconfig"
 )
 
 const (
@@ -255,7 +255,7 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Roll, error)) {
-		var page reconfig.RollPage
+		var page storage.RollPage
 		var down []ring.ID
 		one := rpc.Countdown(now, 2, func(peer.Time) {
 			if len(page.Running) == 0 && page.Next == 0 {
@@ -267,7 +267,7 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 				Present: idStrings(page.Present), Replaced: idStrings(page.Replaced), Failing: idStrings(page.Failing), Silent: idStrings(page.Silent),
 			}, nil)
 		})
-		n.core.Storage.CallRoll(now, partition.ID(from), func(now peer.Time, found reconfig.RollPage) { page = found; one(now) })
+		n.core.Storage.CallRoll(now, partition.ID(from), func(now peer.Time, found storage.RollPage) { page = found; one(now) })
 		if from == 0 {
 			n.core.Storage.Health.Down(now, func(now peer.Time, ids []ring.ID) { down = ids; one(now) })
 		} else {

@@ -5,6 +5,10 @@
 //	outage                            tells whether machines can be stopped
 //	health                            sums up the fleet for its operator
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
+//	exchange                          swaps and merges reports: key records first, then histories
+//	belief                            judges which reports may be merged
+//	operator                          carries out write-offs and vouches
+//	neighbours   report               what a keeper knows of those around it; its votes as a message
 //	campus       intake               shares a get with this campus; takes a copy
 //	antientropy  fetch      partners  spreads key records; moves a body; watches the other holders
 //	rollcall                          judges whether a write-off may replace a lost quorum
@@ -34,6 +38,8 @@ import (
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/neighbours"
+	"driftwood/internal/storage/operator"
 	"driftwood/internal/storage/outage"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
@@ -87,6 +93,7 @@ type Node struct {
 	puller    *antientropy.Puller
 	relay     *antientropy.Relay
 	reconfig  *reconfig.Reconfigurer
+	operator  *operator.Operator
 	partners  *partners.Table
 	intake    *intake.Intake
 	repair    *repair.Repairer
@@ -107,7 +114,9 @@ func New(c Config) *Node {
 	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
 	n.Index.Banned = n.Inventory.Banned
 	n.puller, n.relay = antientropy.NewPuller(e, n.Index), antientropy.NewRelay(e, n.Index, n.Role, dir)
-	n.reconfig = reconfig.New(reconfig.Parts{Env: e, Log: n.log, Index: n.Index, Puller: n.puller, Role: n.Role, Directory: dir, Waits: c.Waits})
+	around := neighbours.New(e, n.Index, n.Role, dir)
+	n.operator = operator.New(around, n.log, n.puller)
+	n.reconfig = reconfig.New(reconfig.Parts{Neighbours: around, Operator: n.operator, Log: n.log, Puller: n.puller, Waits: c.Waits})
 	n.Waits = &n.reconfig.Waits
 	n.partners = partners.New(partners.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Role: n.Role, Directory: dir, OutAfter: cmp.Or(c.OutAfter, placement.OutAfter),
@@ -188,7 +197,7 @@ func (n *Node) beat(now peer.Time) {
 		return
 	}
 	n.Campus.Beat(now)
-	n.reconfig.HeedStanding(now)
+	n.operator.HeedStanding(now)
 	if !n.env.Self.MayStore {
 		return
 	}
@@ -260,7 +269,7 @@ func (n *Node) Found(now peer.Time, key blob.Key) {
 // WriteOff takes the operator's word, given at the time issued, that a machine will not come back.
 // It is to be told of every such order, however old.
 func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
-	n.reconfig.WriteOff(now, id, issued)
+	n.operator.WriteOff(now, id, issued)
 	n.partners.WriteOff(id, issued)
 	// The order may have been long on its way. But the dead stay in a view for a while.
 	if seenAt := n.directory.SeenAt(now, id); seenAt != 0 && n.env.Wall(now).Add(seenAt-now-2*budget.Settle).UnixMilli() > n.Index.Orders.Gone[id] {
@@ -274,56 +283,62 @@ func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 // Abandon takes one of the orders on lost partitions that follow a write-off. It is to be told of every such order, however old.
 func (n *Node) Abandon(now peer.Time, spans []uint32, allowed keyindex.Ruling) {
 	for _, span := range partition.Unpack(spans) {
-		n.reconfig.Abandon(now, span, allowed)
+		n.operator.Abandon(now, span, allowed)
 	}
 }
 
 // Attend takes the order that a node is calling the roll.
-func (n *Node) Attend(now peer.Time, caller peer.Contact) { n.reconfig.Attend(now, caller) }
+func (n *Node) Attend(now peer.Time, caller peer.Contact) { n.operator.Attend(now, caller) }
 
-// BringRecords is for each vouch that comes: see reconfig.Reconfigurer.BringRecords.
-func (n *Node) BringRecords(now peer.Time) { n.reconfig.BringRecords(now) }
+// BringRecords is for each vouch that comes: see operator.Operator.BringRecords.
+func (n *Node) BringRecords(now peer.Time) { n.operator.BringRecords(now) }
 
 // Summon asks a machine for a page of its rollcall.Statement. It calls done once, with nothing if there is no answer.
 func (n *Node) Summon(now peer.Time, id ring.ID, from partition.ID, done func(now peer.Time, page []byte)) {
-	n.reconfig.Summon(now, id, from, done)
+	n.operator.Summon(now, id, from, done)
 }
 
 // RollCalled takes the runs that answered the operator's roll call for the write-off of that date.
 // Only they may start a lost history afresh on it.
 func (n *Node) RollCalled(now peer.Time, runs []uint32, issued time.Time) {
-	n.reconfig.RollCalled(now, runs, issued)
+	n.operator.RollCalled(now, runs, issued)
 }
 
 // Vouch takes the operator's word that these runs started on their own latest disks.
 // It is to be told of every such order, however old.
-func (n *Node) Vouch(runs []uint32) { n.reconfig.Vouch(runs) }
+func (n *Node) Vouch(runs []uint32) { n.operator.Vouch(runs) }
 
 // VouchAlways takes the operator's word that no disk is ever restored. It is to be told of every such order, however old.
-func (n *Node) VouchAlways(name int64) { n.reconfig.SetStanding(name, true) }
+func (n *Node) VouchAlways(name int64) { n.operator.SetStanding(name, true) }
 
 // WithdrawVouch ends the standing vouch of that name, even if it has yet to come.
-func (n *Node) WithdrawVouch(name int64) { n.reconfig.SetStanding(name, false) }
+func (n *Node) WithdrawVouch(name int64) { n.operator.SetStanding(name, false) }
 
 // StandingVouches names those that are in force at this node.
-func (n *Node) StandingVouches() []int64 { return n.reconfig.StandingVouches() }
+func (n *Node) StandingVouches() []int64 { return n.operator.StandingVouches() }
+
+// Roll and RollPage are the answers to a roll call.
+type (
+	Roll     = operator.Roll
+	RollPage = operator.RollPage
+)
 
 // Vouchable lists the runs of a roll that a vouch should name.
-func (n *Node) Vouchable(roll reconfig.Roll) []uint32 { return roll.Vouchable(n.Index.Orders) }
+func (n *Node) Vouchable(roll operator.Roll) []uint32 { return roll.Vouchable(n.Index.Orders) }
 
 // Roll is this node's answer to a roll call.
-func (n *Node) Roll() reconfig.Roll { return n.reconfig.Roll() }
+func (n *Node) Roll() operator.Roll { return n.operator.Roll() }
 
 // CallRoll asks the keepers of a partition for theirs, and calls done once.
-func (n *Node) CallRoll(now peer.Time, p partition.ID, done func(peer.Time, reconfig.RollPage)) {
-	n.reconfig.CallRoll(now, p, done)
+func (n *Node) CallRoll(now peer.Time, p partition.ID, done func(peer.Time, operator.RollPage)) {
+	n.operator.CallRoll(now, p, done)
 }
 
 // Revoke takes the operator's word, given at the time issued, that a member is expelled. The host delivers
 // no more of its messages. Its copies count for nothing, and whatever records it has falsified are put right.
 func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 	n.partners.Revoke(now, id)
-	n.reconfig.Revoke(id)
+	n.operator.Revoke(id)
 	n.intake.Revoke(now, id)
 	if n.env.Wall(now).Sub(issued) < placement.OutAfter {
 		n.repair.RecordAnew()
@@ -377,6 +392,9 @@ func (n *Node) Secured(now peer.Time, key blob.Key, done func(peer.Time, bool)) 
 		n.repair.Vouched(now, key, others, done)
 	})
 }
+
+// Posts describes the spans that this node leads.
+func (n *Node) Posts() []reconfig.Post { return n.reconfig.Posts() }
 
 // Voting reports whether the node has its votes back after a restart, or needs none.
 func (n *Node) Voting() bool { return n.reconfig.Voting() }

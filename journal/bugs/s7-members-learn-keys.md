@@ -8,7 +8,7 @@ every keeper list all its keys. Whoever has a key can read the blob. Found by an
 **Fix.** A secret message waits for the handshake anyway, so the link knows the callee's certificate before it leaves. It now drops a request for a keeper if the callee may not store.
 The one such request that readers must hear, for a body in their cache, has become a kind of its own. It goes only to those whom a keeper has named.
 
-A keeper lists keys only to its [fellows](../../internal/storage/reconfig/fellows.go). That alone made a new bug: a machine that was retired while it was away, and that all have forgotten,
+A keeper lists keys only to its [fellows](../../internal/storage/exchange/fellows.go). That alone made a new bug: a machine that was retired while it was away, and that all have forgotten,
 could no longer take over the leader's keys, nor therefore its history, and its drain never ended. Such a machine now forgets the partition when it is refused.
 That is what it would have done a day after the merge, so the quorum rule is the same.
 

@@ -12,7 +12,7 @@ When the fleet grows by *g* between changes, a member answers 24*g* leaders. Tha
 | Split the founder's one vote among ever more keepers | Cheapest, but any of them that reboots costs a vouch, and it does nothing for a pilot that grows. |
 | Blocks for good | [Built before](blocks.md), and it broke storms. Failures need only one change anyway. |
 | Old members appoint the heads | A new message, and two triggers that must agree. |
-| **Blocks only while keepers multiply, with heads that appoint themselves** | Chosen. No message and no rule of quorums changed. [The rules](../../internal/storage/reconfig/growth.go) are four. |
+| **Blocks only while keepers multiply, with heads that appoint themselves** | Chosen. No message and no rule of quorums changed. [The rules](../../internal/storage/reconfig/heads.go) are four. |
 
 ## What it gains
 

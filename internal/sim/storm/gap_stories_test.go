@@ -10,10 +10,10 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/reconfig"
 )
 
 // mustAnswerAbsent demands working puts, and one answer for keys that nobody has put.
@@ -293,11 +293,11 @@ func TestARollCallReachesEveryKeeperAndWhomTheyWaitFor(t *testing.T) {
 		each(drafted, func(m *whole.Machine) { m.AlwaysOn = false })
 		each(s.Machines[:len(s.Machines)-1], start) // one is dead, so some lists cannot be retired
 		s.Run(6 * time.Second)
-		var roll reconfig.RollPage
+		var roll storage.RollPage
 		for asker, waiting, first := s.Machines[0].Process, 0, true; first || roll.Next != 0; first = false {
 			waiting++
 			asker.Do(func(now peer.Time) {
-				asker.Storage.CallRoll(now, roll.Next, func(_ peer.Time, page reconfig.RollPage) {
+				asker.Storage.CallRoll(now, roll.Next, func(_ peer.Time, page storage.RollPage) {
 					roll.Roll, roll.Next, roll.Replaced = roll.With(page.Roll), page.Next, append(roll.Replaced, page.Replaced...)
 					waiting--
 				})

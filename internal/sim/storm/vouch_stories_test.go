@@ -7,14 +7,14 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/reconfig"
 )
 
 func (s *storm) mustNameAsSilent(t *testing.T, desk *whole.Process, others []*whole.Machine) {
 	waiting := 1
 	desk.Do(func(now peer.Time) {
-		desk.Storage.CallRoll(now, 0, func(_ peer.Time, page reconfig.RollPage) {
+		desk.Storage.CallRoll(now, 0, func(_ peer.Time, page storage.RollPage) {
 			if waiting--; !slices.Equal(slices.Sorted(slices.Values(page.Silent)), slices.Sorted(slices.Values(idsOf(others)))) {
 				t.Errorf("the operator is told of %d that did not answer, and there are %d", len(page.Silent), len(others))
 			}

@@ -14,6 +14,9 @@ import (
 func (w *World) TellDoubt() {
 	for _, m := range w.Members() {
 		if stats := m.Process.Storage.Stats().Reconfig; stats.InDoubt+stats.RefusingPuts+stats.AwaitingVouch > 0 {
+			for _, post := range m.Process.Storage.Posts() {
+				w.Tell("%v leads %04x to %04x, and is %s. Its last cause: %q; hold: %q", m, post.Span.First, post.Span.Last, post.Phase, post.Cause, post.Hold)
+			}
 			w.tellLed(m, func(partition.ID) bool { return true })
 			return
 		}

@@ -11,8 +11,8 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/reconfig"
 )
 
 // An order is one command of the operator's, as the judge knows it. Nodes have only what was signed.
@@ -76,7 +76,7 @@ func (p *Process) reaches(m *Machine) bool {
 }
 
 // callRoll has every node in reach answer at once.
-func (p *Process) callRoll() (roll reconfig.Roll) {
+func (p *Process) callRoll() (roll storage.Roll) {
 	for _, m := range p.m.w.Select(p.reaches) {
 		roll = roll.With(m.Process.Storage.Roll())
 	}

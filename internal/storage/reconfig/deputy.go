@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/upkeep"
@@ -75,28 +76,19 @@ func (d *deputy) answers(k peer.Info) bool { return !d.mute[k.ID] }
 func (d *deputy) staysUp(k peer.Info) bool { return d.restarts[k.ID][1] == 0 }
 
 // ahead lists the keepers before this node in a list, if it is near enough to the first to be believed as a leader.
-func (x *exchanger) ahead(own placement.Range) []peer.Info {
-	if rank := slices.IndexFunc(own.Keepers, func(k peer.Info) bool { return k.ID == x.Self.ID }); rank >= 0 && rank < mayLead {
+func (r *Reconfigurer) ahead(own placement.Range) []peer.Info {
+	if rank := slices.IndexFunc(own.Keepers, func(k peer.Info) bool { return k.ID == r.Self.ID }); rank >= 0 && rank < neighbours.MayLead {
 		return own.Keepers[:rank]
 	}
 	return nil
 }
 
-func withSoundDisks(keepers []peer.Info) []peer.Info {
-	return slices.DeleteFunc(slices.Clone(keepers), func(k peer.Info) bool { return k.Failing })
-}
-
-// leaderOf is the first keeper of a list whose journal does not fail, if one is near enough to the first to be believed.
-func leaderOf(list []peer.Info) peer.Info {
-	return append(withSoundDisks(list[:min(len(list), mayLead)]), list[0])[0]
-}
-
 // leads reports whether this node is a list's leader, or stands in for those ahead of it.
 func (r *Reconfigurer) leads(own placement.Range) bool {
-	if leaderOf(own.Keepers).ID == r.Self.ID {
+	if neighbours.LeaderOf(own.Keepers).ID == r.Self.ID {
 		return true
 	}
-	able := withSoundDisks(r.ahead(own))
+	able := neighbours.WithSoundDisks(r.ahead(own))
 	return r.deputy.until != 0 && len(able) > 0 && (len(able) == 1 || !slices.ContainsFunc(able, r.deputy.isFit))
 }
 
@@ -109,21 +101,13 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	if d.disbelieved != 0 && !r.isDeputyOf(d.disbelieved) {
 		d.disbelieved = 0
 	}
-	changeWaits, heirWaits, stalled, mute := false, false, false, false
-	for _, own := range r.Role.Ranges() {
-		able, h := withSoundDisks(r.ahead(own)), r.Index.Vote(own.Last).History
-		if len(able) > 0 && r.awaitsChange(h, len(own.Keepers)-len(able)) {
-			changeWaits, heirWaits = true, heirWaits || r.hasRebooted(h)
-			stalled = stalled || r.hasRebooted(h) && !slices.ContainsFunc(able, d.staysUp)
-			mute = mute || !slices.ContainsFunc(able, d.answers) && !r.Peers.Congested(now)
-		}
-	}
+	signs := r.signsOfTrouble(now)
 	neglected := slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.neglected(now, own) })
-	changed = d.review(now, neglected, stalled, mute)
-	if d.waitingAt = cmp.Or(d.waitingAt, now); !changeWaits {
+	changed = d.review(now, neglected, signs.stalled, signs.mute)
+	if d.waitingAt = cmp.Or(d.waitingAt, now); !signs.changeWaits {
 		d.waitingAt = 0
 	}
-	watching := heirWaits || changeWaits && now-d.waitingAt >= budget.Settle || d.troubledAt != 0 || d.until != 0
+	watching := signs.heirWaits || signs.changeWaits && now-d.waitingAt >= budget.Settle || d.troubledAt != 0 || d.until != 0
 	if !watching {
 		clear(d.mute)
 		d.lookAt = now + budget.Call
@@ -131,24 +115,50 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	if !watching || now < d.probeAt {
 		return changed
 	}
+	r.greetThoseAhead(now)
+	return changed || d.until != 0
+}
+
+// signs are what a deputy sees in the lists of the keepers just ahead of it.
+type signs struct {
+	changeWaits bool // a well leader would soon change one
+	heirWaits   bool // and a member of that one has rebooted
+	stalled     bool // and all those ahead keep restarting
+	mute        bool // a change waits, and none of those ahead answers
+}
+
+func (r *Reconfigurer) signsOfTrouble(now peer.Time) (s signs) {
+	for _, own := range r.Role.Ranges() {
+		able, h := neighbours.WithSoundDisks(r.ahead(own)), r.Index.Vote(own.Last).History
+		if len(able) > 0 && r.awaitsChange(h, len(own.Keepers)-len(able)) {
+			s.changeWaits, s.heirWaits = true, s.heirWaits || r.HasRebooted(h)
+			s.stalled = s.stalled || r.HasRebooted(h) && !slices.ContainsFunc(able, r.deputy.staysUp)
+			s.mute = s.mute || !slices.ContainsFunc(able, r.deputy.answers) && !r.Peers.Congested(now)
+		}
+	}
+	return s
+}
+
+// greetThoseAhead calls the nearest first, up to one that seems fit. A reply also shows a new process.
+func (r *Reconfigurer) greetThoseAhead(now peer.Time) {
+	d := &r.deputy
 	d.probeAt = now + budget.Call
-	for _, k := range slices.Backward(r.justAhead()) { // a reply shows a new process
+	for _, k := range slices.Backward(r.justAhead()) {
 		rpc.Call(r.Calls, now, k.Contact, rpc.Greet, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
 			if d.mute[k.ID] = !reply.OK; !reply.OK {
 				d.unfit[k.ID] = now
 			}
 		})
-		if d.unfit[k.ID] == 0 && !k.Failing {
+		if d.isFit(k) && !k.Failing {
 			break
 		}
 	}
-	return changed || d.until != 0
 }
 
 // justAhead lists the few keepers before this node on the ring, the nearest last.
-func (x *exchanger) justAhead() (longest []peer.Info) {
-	for _, own := range x.Role.Ranges() {
-		if ahead := x.ahead(own); len(ahead) > len(longest) {
+func (r *Reconfigurer) justAhead() (longest []peer.Info) {
+	for _, own := range r.Role.Ranges() {
+		if ahead := r.ahead(own); len(ahead) > len(longest) {
 			longest = ahead
 		}
 	}
@@ -156,17 +166,17 @@ func (x *exchanger) justAhead() (longest []peer.Info) {
 }
 
 // isDeputy reports whether just one keeper that can sync is ahead of this node in a list, and which.
-func (x *exchanger) isDeputy(own placement.Range) (leader ring.ID, is bool) {
-	able := withSoundDisks(x.ahead(own))
+func (r *Reconfigurer) isDeputy(own placement.Range) (leader ring.ID, is bool) {
+	able := neighbours.WithSoundDisks(r.ahead(own))
 	if len(able) != 1 {
 		return 0, false
 	}
 	return able[0].ID, true
 }
 
-func (x *exchanger) isDeputyOf(id ring.ID) bool {
-	return slices.ContainsFunc(x.Role.Ranges(), func(own placement.Range) bool {
-		leader, is := x.isDeputy(own)
+func (r *Reconfigurer) isDeputyOf(id ring.ID) bool {
+	return slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool {
+		leader, is := r.isDeputy(own)
 		return is && leader == id
 	})
 }
@@ -182,7 +192,7 @@ func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
 	if placement.Includes(r.justAhead(), id) {
 		r.deputy.unfit[id] = now
 	}
-	if _, inView := r.Directory.InView(id); inView {
+	if r.InView(id) {
 		r.deputy.restarts[id] = [2]peer.Time{now, r.deputy.restarts[id][0]}
 	}
 	if r.isDeputyOf(id) {
@@ -197,33 +207,17 @@ func (r *Reconfigurer) neglected(now peer.Time, own placement.Range) bool {
 		return false
 	}
 	c := r.Index.Vote(own.Last).History.Newest()
-	if dead := r.countGone(c.Members); dead < deadMembers || dead == deadMembers && !r.Role.Stable {
+	if dead := r.CountGone(c.Members); dead < deadMembers || dead == deadMembers && !r.Role.Stable {
 		return false
 	}
-	present := slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return r.hasLeftView(m.ID) })
+	present := slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return r.HasLeftView(m.ID) })
 	return c.RetirableBy(present) || r.Ceiling.Welcomes(now, leader, upkeep.Routine) // else the change is in no hurry
 }
 
 // awaitsChange reports whether a well leader would soon replace the current configuration: a member has rebooted,
 // a few labs have gone, it has fewer members than so many keepers, or a change is half done.
 func (r *Reconfigurer) awaitsChange(h quorum.History, keepers int) bool {
-	gone := r.countGone(h.Current().Members)
-	return r.hasRebooted(h) || r.Role.Stable && gone > 0 && gone <= deadMembers ||
-		r.growth.small && len(h.Current().Members) < keepers || r.deputy.until != 0 && !h.Newest().Open
-}
-
-// hasRebooted reports whether this node has met an heir to some member of the current configuration.
-func (x *exchanger) hasRebooted(h quorum.History) bool {
-	return slices.ContainsFunc(h.Current().Members, func(m quorum.Member) bool { return x.met[m.ID].HeirOf(m) })
-}
-
-// hasLeftView reports whether this node's view would show a node if it were a keeper, and does not.
-func (x *exchanger) hasLeftView(id ring.ID) bool {
-	_, inView := x.Directory.InView(id)
-	return !inView && x.Overlay.Keepers().Arc.Contains(id)
-}
-
-// countGone counts the members that have left the view.
-func (x *exchanger) countGone(members []quorum.Member) int {
-	return len(slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool { return !x.hasLeftView(m.ID) }))
+	gone := r.CountGone(h.Current().Members)
+	return r.HasRebooted(h) || r.Role.Stable && gone > 0 && gone <= deadMembers ||
+		r.Growth.Small && len(h.Current().Members) < keepers || r.deputy.until != 0 && !h.Newest().Open
 }

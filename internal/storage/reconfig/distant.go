@@ -7,7 +7,9 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
 )
 
 // Behind a cut between two campuses that both reach a third, a partition has a leader on each. Each would replace
@@ -25,8 +27,8 @@ const (
 // sought lists the silent members of the newest configurations that have long been out of this node's view.
 func (l *leader) sought(now peer.Time) (ids []ring.ID) {
 	for _, f := range l.followers {
-		isMember := func(h quorum.History) bool { return hasID(h.Newest().Members, f.ID) }
-		if f.silent && len(ids) < maxSought && l.hasLeftView(f.ID) && l.anyHistory(l.span, isMember) &&
+		isMember := func(h quorum.History) bool { return neighbours.HasID(h.Newest().Members, f.ID) }
+		if f.isSilent() && len(ids) < report.MaxSought && l.HasLeftView(f.ID) && l.AnyHistory(l.span, isMember) &&
 			now-max(l.StartedAt, l.Directory.LeftAt(f.ID)) >= viewsAgreeAfter {
 			ids = append(ids, f.ID)
 		}
@@ -38,7 +40,7 @@ func (l *leader) sought(now peer.Time) (ids []ring.ID) {
 func (l *leader) hasSought(now peer.Time) bool {
 	sought, all := l.sought(now), true
 	for _, f := range l.followers {
-		if f.report != nil && slices.ContainsFunc(sought, func(id ring.ID) bool { return !slices.Contains(f.report.sought, id) }) {
+		if f.report != nil && slices.ContainsFunc(sought, func(id ring.ID) bool { return !slices.Contains(f.report.Sought, id) }) {
 			f.stale, all = true, false
 		}
 	}
@@ -48,7 +50,7 @@ func (l *leader) hasSought(now peer.Time) bool {
 // distant lists the members of a configuration that are silent here, and that followers see.
 func (l *leader) distant(c quorum.Config) (members []quorum.Member) {
 	for _, m := range c.Members {
-		if f := find(l.followers, m.ID); f == nil || !f.silent || !l.hasLeftView(m.ID) || l.writeOffs.gone[m.ID] > c.AsOf {
+		if f := find(l.followers, m.ID); f == nil || !f.isSilent() || !l.HasLeftView(m.ID) || l.Index.Orders.Gone[m.ID] > c.AsOf {
 			continue
 		}
 		if l.isSeen(m.ID, c) {
@@ -66,17 +68,17 @@ func (l *leader) isSeen(id ring.ID, c quorum.Config) bool {
 	for _, f := range l.followers {
 		switch {
 		case f.report == nil:
-		case f.report.sees(id):
-			seeing = append(seeing, f.report.member)
+		case f.report.Sees(id):
+			seeing = append(seeing, f.report.Member)
 		default:
-			others = append(others, f.report.member)
+			others = append(others, f.report.Member)
 		}
 	}
 	if len(seeing) != 1 {
 		return len(seeing) >= seenBy
 	}
-	_, without := c.Backers(l.asMembers(c, others))
-	_, with := c.Backers(l.asMembers(c, append(others, seeing...)))
+	_, without := c.Backers(l.AsMembers(c, others))
+	_, with := c.Backers(l.AsMembers(c, append(others, seeing...)))
 	return with && !without
 }
 
@@ -86,8 +88,9 @@ func (l *leader) withoutDistant(c quorum.Config) quorum.Config {
 	return c
 }
 
-// spareDistant returns the pieces that may need a new configuration though distant members count as alive, and what it would be.
-func (l *leader) spareDistant(pieces []piece, next quorum.Config) (rest []piece, _ quorum.Config) {
+// spareDistant returns the proposal for those pieces that may need a new configuration though distant members count as alive.
+func (l *leader) spareDistant(pieces []piece, next quorum.Config) proposal {
+	var rest []piece
 	here, all := next.Members, slices.Clone(next.Members)
 	for _, p := range pieces {
 		c, voters := p.history().Newest(), quorum.Voters(p.votes)
@@ -97,23 +100,23 @@ func (l *leader) spareDistant(pieces []piece, next quorum.Config) (rest []piece,
 			continue
 		}
 		rest = append(rest, p)
-		all = append(all, slices.DeleteFunc(distant, func(m quorum.Member) bool { return hasID(all, m.ID) })...)
+		all = append(all, slices.DeleteFunc(distant, func(m quorum.Member) bool { return neighbours.HasID(all, m.ID) })...)
 	}
 	start := l.span.First.Start()
 	slices.SortFunc(all, func(a, b quorum.Member) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
 	both := next
 	both.Members = all[:min(len(all), peer.WindowSize)]
 	if len(all) > len(here) && both.WorksWith(here) {
-		return rest, both
+		return proposal{rest, both}
 	}
-	return rest, next
+	return proposal{rest, next}
 }
 
 // allAccountedFor reports whether each member is distant, or is a keeper that answers in the same run.
 func (l *leader) allAccountedFor(c quorum.Config, distant []quorum.Member) bool {
 	return !slices.ContainsFunc(c.Members, func(m quorum.Member) bool {
 		f := find(l.followers, m.ID)
-		answers := f != nil && f.report != nil && f.report.member == m && f.report.keeper
+		answers := f != nil && f.report != nil && f.report.Member == m && f.report.Keeper
 		return m != l.Index.Member && !answers && !slices.Contains(distant, m)
 	})
 }

@@ -10,9 +10,11 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
 	"driftwood/internal/upkeep"
 )
 
@@ -41,7 +43,7 @@ func (w *wait) try(now peer.Time, longest time.Duration) bool {
 // Boards are few, so it first makes sure of that for one of them, and only a few members of a configuration try at a time.
 func (m *member) advertise(now peer.Time) {
 	const posters = 4
-	justBack := m.Index.Start != keyindex.FirstStart && now < m.readyAt+budget.Settle // its view is filling
+	justBack := m.Index.Start != keyindex.FirstStart && now < m.ReadyAt+budget.Settle // its view is filling
 	if now < m.advertiseAt || justBack || m.Index.Revision < m.advertiseFrom {
 		return
 	}
@@ -109,9 +111,9 @@ func (m *member) isLeftBehind(p partition.ID, c quorum.Config) bool {
 // One that waits for a head asks too, since the head's list may be far away, and would not tell it.
 func (l *leader) fetchHistory(now peer.Time) {
 	lacks := func(h quorum.History) bool {
-		return h.Empty() || l.standingBy && !l.headsBlock() && len(l.listed(h.Current())) < quorum.MinMembers
+		return h.Empty() || l.pause == standingBy && !l.headsBlock() && len(neighbours.Listed(h.Current(), l.list)) < quorum.MinMembers
 	}
-	runs := slices.DeleteFunc(l.Index.In(l.span), func(mine run) bool { return !lacks(mine.Value.History) })
+	runs := slices.DeleteFunc(l.Index.In(l.span), func(mine report.Run) bool { return !lacks(mine.Value.History) })
 	if len(runs) == 0 {
 		l.fetching = wait{}
 		return
@@ -126,9 +128,9 @@ func (l *leader) fetchHistory(now peer.Time) {
 	had := l.Index.Vote(lacking).History
 	fetch := func(now peer.Time, poster peer.Contact) {
 		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Equal(had) {
-			mine := l.compose(l.span, nil)
-			mine.asLeader, mine.priority = true, urgent
-			l.exchange(now, poster, mine, func(peer.Time, *report) {})
+			mine := l.Compose(l.span, nil)
+			mine.AsLeader, mine.Priority = true, urgent
+			l.Exchange(now, poster, mine, func(peer.Time, *report.Report) {})
 		}
 	}
 	l.Directory.Posters(now, lacking, l.claim(now, lacking), l.fetching.tries, fetch)
@@ -161,16 +163,16 @@ func (l *leader) someBefore() []peer.Info {
 func (l *leader) isScouting() bool {
 	const few = 3
 	heard := len(slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.heardAt == 0 }))
-	return l.anyHistory(l.span, quorum.History.Empty) && (heard == 0 || heard < min(few, len(l.followers)))
+	return l.AnyHistory(l.span, quorum.History.Empty) && (heard == 0 || heard < min(few, len(l.followers)))
 }
 
-// claim is the size of the block for which the leader may ask at a board. As in growth.go, heads go first, and then ever more of the rest.
+// claim is the size of the block for which the leader may ask at a board. As in heads.go, heads go first, and then ever more of the rest.
 func (l *leader) claim(now peer.Time, p partition.ID) int {
-	turns := int((now - l.fetching.since) / turnTime)
+	turns := int((now - l.fetching.since) / neighbours.TurnTime)
 	switch {
 	case l.isHead():
 		return max(l.share, l.span.Len())
-	case turns == 0 && p.Roundness() < leastBlock(l.Overlay.Keepers().List, p) && len(l.list) == peer.WindowSize:
+	case turns == 0 && p.Roundness() < neighbours.LeastBlock(l.Overlay.Keepers().List, p) && len(l.list) == peer.WindowSize:
 		return 0
 	}
 	return p.Roundness() << min(turns, 12)
@@ -179,7 +181,7 @@ func (l *leader) claim(now peer.Time, p partition.ID) int {
 // hasOutrun reports whether the list lacks a quorum of a configuration, with one to spare. Each put or 404 must then
 // look its members up, which costs more than to replace it.
 func (l *leader) hasOutrun(c quorum.Config) bool {
-	listed := l.listed(c)
+	listed := neighbours.Listed(c, l.list)
 	_, enough := c.Backers(listed[min(1, len(listed)):])
 	return !c.Settled() && !enough
 }
@@ -189,11 +191,13 @@ func (l *leader) priorityFor(f *follower) upkeep.Priority {
 	if f.awaitsVote() {
 		return upkeep.Vital
 	}
-	leftBehind := func(c quorum.Config) bool { return hasID(c.Pending(), f.ID) && len(l.listed(c)) < quorum.MinMembers }
-	if !f.listed && l.mayBeThronged(f) && l.anyHistory(l.span, func(h quorum.History) bool { return slices.ContainsFunc(h.Active, leftBehind) }) {
+	leftBehind := func(c quorum.Config) bool {
+		return neighbours.HasID(c.Pending(), f.ID) && len(neighbours.Listed(c, l.list)) < quorum.MinMembers
+	}
+	if !f.listed && l.mayBeThronged(f) && l.AnyHistory(l.span, func(h quorum.History) bool { return slices.ContainsFunc(h.Active, leftBehind) }) {
 		return min(l.priority, urgent)
 	}
-	if !f.listed && f.silent && f.tries > 2 { // it reports by itself if it returns
+	if !f.listed && f.isSilent() && f.tries > 2 { // it reports by itself if it returns
 		return upkeep.Routine
 	}
 	return l.priority
@@ -207,22 +211,22 @@ func (l *leader) hasOutrunSome(h quorum.History) bool {
 // its lists have outrun, and this node has never had it in view, so only a lookup or a call has missed it.
 func (l *leader) mayBeThronged(f *follower) bool {
 	const mostTries = 6
-	few := func(h quorum.History) bool { return len(h.Current().Members) < smallestConfig }
-	unseen := l.Directory.LeftAt(f.ID) == 0 && (!l.hasLeftView(f.ID) || l.anyHistory(l.span, few))
-	return unseen && f.tries < mostTries && l.anyHistory(l.span, l.hasOutrunSome)
+	few := func(h quorum.History) bool { return len(h.Current().Members) < neighbours.SmallestConfig }
+	unseen := l.Directory.LeftAt(f.ID) == 0 && (!l.HasLeftView(f.ID) || l.AnyHistory(l.span, few))
+	return unseen && f.tries < mostTries && l.AnyHistory(l.span, l.hasOutrunSome)
 }
 
 // isFounding reports whether some of the leader's partitions have no history, or still wait for the founder.
 func (l *leader) isFounding() bool {
 	isFounders := func(c quorum.Config) bool { return len(c.Members) < quorum.MinMembers && !c.Settled() }
-	return l.anyHistory(l.span, func(h quorum.History) bool { return h.Empty() || slices.ContainsFunc(h.Active, isFounders) })
+	return l.AnyHistory(l.span, func(h quorum.History) bool { return h.Empty() || slices.ContainsFunc(h.Active, isFounders) })
 }
 
 // holdsOn reports whether a founding leader keeps the partitions that are now a newcomer's, who leads nothing until it has a view.
 // It must still be near enough to their start to be believed.
 func (l *leader) holdsOn(now peer.Time) bool {
 	list, _ := placement.PreferenceList(l.Overlay.Keepers(), l.span.First)
-	return now < l.startAt+budget.Settle && len(list) < peer.WindowSize && l.isFounding() && placement.Includes(list[:min(len(list), mayLead)], l.Self.ID)
+	return now < l.startAt+budget.Settle && len(list) < peer.WindowSize && l.isFounding() && placement.Includes(list[:min(len(list), neighbours.MayLead)], l.Self.ID)
 }
 
 // hasOverstayed reports whether it has such partitions, and no more reason to.

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
 )
 
 // MayRecord guesses whether a partition can record a key, and asks nobody: every member that is in this node's view
@@ -18,10 +19,10 @@ func (r *Reconfigurer) presumed(p partition.ID) piece {
 	mine := r.Index.Vote(p)
 	votes := []quorum.Vote{mine}
 	for _, m := range mine.History.Current().Members {
-		if met, has := r.met[m.ID]; has {
+		if met, has := r.Met(m.ID); has {
 			m = met
 		}
-		if _, inView := r.Directory.InView(m.ID); inView && m.ID != r.Self.ID {
+		if r.InView(m.ID) && m.ID != r.Self.ID {
 			votes = append(votes, quorum.Vote{Member: m, History: mine.History})
 		}
 	}
@@ -30,7 +31,7 @@ func (r *Reconfigurer) presumed(p partition.ID) piece {
 
 // seemsCovered guesses in the same way that all the leader's partitions can prove a key absent.
 func (l *leader) seemsCovered() bool {
-	return !slices.ContainsFunc(l.Index.In(l.span), func(mine run) bool { return !l.presumed(mine.First).tally().Covered() })
+	return !slices.ContainsFunc(l.Index.In(l.span), func(mine report.Run) bool { return !l.presumed(mine.First).tally().Covered() })
 }
 
 // Outlook is MayRecord, corrected by what the partition's leader has heard from the members. Any other node's word is only passing.
@@ -44,7 +45,7 @@ func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
 		return env.Outlook{Obstacle: guess, Passing: true}
 	}
 	l := r.leaders[i]
-	if l.guessing && l.refusing == 0 { // it has asked nobody, and the members may be beyond its view
+	if l.counts.guessed && l.counts.refusing == 0 { // it has asked nobody, and the members may be beyond its view
 		return env.Outlook{}
 	}
 	pieces := l.pieces()
@@ -52,15 +53,14 @@ func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
 	if heard.obstacle() == env.NoQuorum && !slices.ContainsFunc(heard.history().Pending(), l.foundMissing) {
 		return env.Outlook{} // its own calls are behind, as when many labs resign at once. They still vote
 	}
-	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
-	changing := now-max(l.movedAt, l.openedAt) < budget.Settle
-	return env.Outlook{Obstacle: heard.obstacle(), Passing: unheard || changing || l.standingBy}
+	changing := now-max(l.movedAt, l.change.proposedAt) < budget.Settle
+	return env.Outlook{Obstacle: heard.obstacle(), Passing: l.hasUnheard() || changing || l.pause == standingBy}
 }
 
 // foundMissing reports whether the leader knows of a member's absence from a call of its own.
 func (l *leader) foundMissing(m quorum.Member) bool {
 	f := find(l.followers, m.ID)
-	return l.waitsInVainFor(m) && (f == nil || !f.uncalled)
+	return l.waitsInVainFor(m) && (f == nil || f.link != presumedGone)
 }
 
 func (p piece) obstacle() env.Obstacle {

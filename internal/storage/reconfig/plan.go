@@ -3,6 +3,7 @@ package reconfig
 import (
 	"slices"
 
+	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -43,7 +44,7 @@ func (p piece) awaitsVouch() bool {
 	return t.Gap() == quorum.GapAfterReboots || t.PutsAwaitVouch()
 }
 
-// A step is what the votes allow a leader to do next. When it does so is for timing.go.
+// A step is what the votes allow a leader to do next. When it does so is for causes.go and holds.go.
 type step uint8
 
 const (
@@ -75,11 +76,11 @@ func (p piece) plan(next quorum.Config, abandoned bool) step {
 
 // mayTake reports whether a proposal would be of use. One that cannot open only adds to the doubt.
 func (p piece) mayTake(next quorum.Config) bool {
-	return len(next.Members) >= quorum.MinMembers && p.hasRoom() && p.wouldOpen(next)
+	return len(next.Members) >= quorum.MinMembers && p.mayGrow() && p.wouldOpen(next)
 }
 
-// hasRoom reports whether the history may grow. It always may if the current configuration would then be retired.
-func (p piece) hasRoom() bool {
+// mayGrow reports whether the history may grow. It always may if the current configuration would then be retired.
+func (p piece) mayGrow() bool {
 	h, voters := p.history(), quorum.Voters(p.votes)
 	current := h.Current()
 	current.HandedOff = p.orders.Gone.Among(current)
@@ -98,11 +99,11 @@ func (p piece) lostNewcomer(proposal quorum.Config, followers []*follower) bool 
 	current := p.history().Current()
 	return slices.ContainsFunc(proposal.Members, func(m quorum.Member) bool {
 		f := find(followers, m.ID)
-		if hasID(current.Members, m.ID) || f == nil || f.waitsToBeOutbid() {
+		if neighbours.HasID(current.Members, m.ID) || f == nil || f.waitsToBeOutbid() {
 			return false
 		}
 		// The first puts cannot wait until all the laptops that were drafted by mistake have resigned.
-		return f.report == nil || !f.report.keeper && (f.report.draining || len(current.Members) >= quorum.MinMembers)
+		return f.report == nil || !f.report.Keeper && (f.report.Draining || len(current.Members) >= quorum.MinMembers)
 	})
 }
 

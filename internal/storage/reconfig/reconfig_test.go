@@ -12,10 +12,15 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/exchange"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/neighbours"
+	"driftwood/internal/storage/operator"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
+	"driftwood/internal/storage/role"
 	"driftwood/internal/upkeep"
 )
 
@@ -30,6 +35,15 @@ func members(count int) (list []quorum.Member) {
 
 func config(epoch uint32, open bool, members []quorum.Member) quorum.Config {
 	return quorum.Config{ConfigID: quorum.ConfigID{Epoch: epoch, Nonce: epoch}, Members: members, Open: open}
+}
+
+// bare has no history, and can send no report.
+func bare(e *env.Env) *Reconfigurer {
+	table := neighbours.New(e, new(keyindex.Index), new(role.Role), nil)
+	if e.Calls != nil {
+		table.Directory = directory.New(e)
+	}
+	return &Reconfigurer{Exchanger: &exchange.Exchanger{Table: table}, Operator: &operator.Operator{Table: table}, Waits: DefaultWaits()}
 }
 
 func TestWhatIsNewsToAFollower(t *testing.T) {
@@ -73,7 +87,7 @@ func TestALongHistoryGrowsOnlyToKeepPutsGoingAndNotWithoutEnd(t *testing.T) {
 		doubts, voters int
 		want           bool
 	}{{0, 10, true}, {manyInDoubt, 24, true}, {manyInDoubt, 10, true}, {maxInDoubt - 1, 24, true}, {maxInDoubt - 1, 10, false}} {
-		if got := pieceWith(c.doubts, c.voters).hasRoom(); got != c.want {
+		if got := pieceWith(c.doubts, c.voters).mayGrow(); got != c.want {
 			t.Errorf("with %d in doubt and %d voters it has room: %t", c.doubts, c.voters, got)
 		}
 	}
@@ -106,11 +120,11 @@ func TestAProposalWhoseNewcomerHasGoneIsMadeAgain(t *testing.T) {
 	p := piece{votes: []quorum.Vote{{Member: all[0], History: h}}}
 	for name, c := range map[string]struct {
 		id     ring.ID
-		report *report
+		report *report.Report
 		want   bool
 	}{
-		"the newcomer stays":      {all[5].ID, &report{keeper: true}, false},
-		"it has resigned":         {all[5].ID, &report{}, true},
+		"the newcomer stays":      {all[5].ID, &report.Report{Keeper: true}, false},
+		"it has resigned":         {all[5].ID, &report.Report{}, true},
 		"it is silent":            {all[5].ID, nil, true},
 		"an old member is silent": {all[4].ID, nil, false},
 	} {
@@ -166,8 +180,7 @@ func TestALeaderInDoubtLooksForAMemberOnceAMinute(t *testing.T) {
 	var lookups []peer.Time
 	e := &env.Env{Overlay: vainOverlay{lookups: &lookups}, Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)}
 	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: e.Peers, Ceiling: e.Ceiling})
-	parts := Parts{Env: e, Index: new(keyindex.Index), Directory: directory.New(e)}
-	l := &leader{Reconfigurer: &Reconfigurer{exchanger: exchanger{Parts: parts}}, doubting: 1, followers: []*follower{{Contact: peer.Contact{ID: 1}}}}
+	l := &leader{Reconfigurer: bare(e), counts: counts{doubting: 1}, followers: []*follower{{Contact: peer.Contact{ID: 1}}}}
 	for now := time.Second; now < 30*time.Minute; now += time.Second {
 		if now%(200*time.Second) == 0 {
 			l.searchAfresh()
@@ -195,7 +208,7 @@ func TestARetirementIsToldWhereTheOldListBoreLess(t *testing.T) {
 		"one was only pushed out":    {all[:24], all[1:], 0, false},
 		"neither has a margin":       {twoCampuses, twoCampuses[1:], all[0].ID, false},
 	} {
-		next, backer := config(2, true, c.next), follower{report: &report{member: all[1]}}
+		next, backer := config(2, true, c.next), follower{report: &report.Report{Member: all[1]}}
 		theirs := quorum.Found(config(1, true, c.old)).With(next)
 		if got := backer.lacks(quorum.Found(next), theirs, func(id ring.ID) bool { return id == c.dead }); got != c.want {
 			t.Errorf("%s: a backer is told: %t", name, got)
@@ -204,37 +217,12 @@ func TestARetirementIsToldWhereTheOldListBoreLess(t *testing.T) {
 }
 
 func TestAReportsCountIsJudgedOnItsOwnSpanToo(t *testing.T) {
-	l := &leader{Reconfigurer: &Reconfigurer{exchanger: exchanger{Parts: Parts{Index: new(keyindex.Index)}}}, span: partition.Span{First: 9, Last: 12}}
+	l := &leader{Reconfigurer: bare(new(env.Env)), span: partition.Span{First: 9, Last: 12}}
 	wider := partition.Span{First: 7, Last: 12}
-	if !l.countsOtherKeys(&report{span: wider, keys: keyset.Digest{Count: 2}}, 2) {
+	if !l.countsOtherKeys(&report.Report{Span: wider, Keys: keyset.Digest{Count: 2}}, 2) {
 		t.Error("a count of another span passes for that of the leader's")
 	}
-	if l.countsOtherKeys(&report{span: wider}, 0) {
+	if l.countsOtherKeys(&report.Report{Span: wider}, 0) {
 		t.Error("a report that agrees on both spans is taken to differ")
-	}
-}
-
-func TestAnOldHistoryIsBroughtUnlessItsLeaderHasOutlivedIt(t *testing.T) {
-	config := func(epoch, nonce uint32) quorum.Config {
-		return quorum.Config{ConfigID: quorum.ConfigID{Epoch: epoch, Nonce: nonce}, Open: true}
-	}
-	old := quorum.History{Floor: 4, Founding: 1, Active: []quorum.Config{config(4, 1), config(5, 1)}}
-	withGap := quorum.Found(config(9, 1))
-	withGap.WrittenOff = true
-	for name, c := range map[string]struct {
-		leaders quorum.History
-		want    bool
-	}{
-		"it has retired both":         {quorum.Found(config(6, 1)), true},
-		"it has retired the older":    {quorum.Found(config(5, 1)), true},
-		"it has none":                 {quorum.History{}, false},
-		"it has an earlier one":       {quorum.Found(config(3, 1)), false},
-		"it has a rival of the newer": {quorum.Found(config(5, 2)), false},
-		"it waits for hand-offs":      {quorum.History{Floor: 5, Founding: 1, Active: []quorum.Config{config(5, 1), config(6, 1)}}, false},
-		"it has started afresh":       {withGap, false},
-	} {
-		if got := outlives(c.leaders, old); got != c.want {
-			t.Errorf("%s: %t", name, got)
-		}
 	}
 }

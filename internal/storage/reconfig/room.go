@@ -1,7 +1,7 @@
 package reconfig
 
 import (
-	"slices"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -37,28 +37,24 @@ type demand struct {
 	harmless bool      // no puts or 404s are known to wait for it
 }
 
-func (x *exchanger) hasRoom(now peer.Time, d demand, p upkeep.Priority) bool {
+func (r *Reconfigurer) hasRoom(now peer.Time, d demand, p upkeep.Priority) bool {
 	switch {
 	case p == upkeep.Vital:
 		return true
 	case p > urgent:
-		return x.Ceiling.Fits(now, p, d.bytes+d.spare) && x.Ceiling.Welcomes(now, d.callee, p)
-	case x.isStarting(now):
-		return x.Ceiling.Fits(now, upkeep.Holders, d.bytes) && x.Ceiling.Welcomes(now, d.callee, upkeep.Holders)
+		return r.Ceiling.Fits(now, p, d.bytes+d.spare) && r.Ceiling.Welcomes(now, d.callee, p)
+	case r.isStarting(now):
+		return r.Ceiling.Fits(now, upkeep.Holders, d.bytes) && r.Ceiling.Welcomes(now, d.callee, upkeep.Holders)
 	}
-	return x.Ceiling.MayOverdraw(now, d.bytes) && x.Ceiling.Welcomes(now, d.callee, upkeep.Holders)
+	return r.Ceiling.MayOverdraw(now, d.bytes) && r.Ceiling.Welcomes(now, d.callee, upkeep.Holders)
 }
 
 // isStarting reports whether the node's gossip is that of its start, which is about to end, and so needs no reserve.
-func (x *exchanger) isStarting(now peer.Time) bool { return now-x.StartedAt < 3*budget.Settle }
-
-func (x *exchanger) hasRunBefore() bool {
-	return x.Index != nil && x.Index.Start != keyindex.FirstStart
-}
+func (r *Reconfigurer) isStarting(now peer.Time) bool { return now-r.StartedAt < 3*budget.Settle }
 
 // grant reports whether work may begin, which it then must.
-func (x *exchanger) grant(now peer.Time, s *shortfall, d demand) bool {
-	granted := x.hasRoom(now, d, d.priority) || x.hasEarned(now, s, d)
+func (r *Reconfigurer) grant(now peer.Time, s *shortfall, d demand) bool {
+	granted := r.hasRoom(now, d, d.priority) || r.hasEarned(now, s, d)
 	if granted {
 		s.floor.Spend(now, d.bytes)
 	}
@@ -66,34 +62,42 @@ func (x *exchanger) grant(now peer.Time, s *shortfall, d demand) bool {
 }
 
 // hasEarned is asked by work that has found no room, and reports whether it has waited long enough to take others', or its floor.
-func (x *exchanger) hasEarned(now peer.Time, s *shortfall, d demand) bool {
+func (r *Reconfigurer) hasEarned(now peer.Time, s *shortfall, d demand) bool {
 	if s.lastAt == 0 || now-s.lastAt > budget.Settle {
 		s.since = now
 	}
 	s.lastAt = now
 	switch waited := now - s.since; {
-	case d.priority <= upkeep.Puts && x.orderedAt != 0 && now-x.orderedAt < budget.Refresh:
-		return s.floor.Lasts(now, budget.Deepest)
-	case d.priority <= upkeep.Puts && x.isStarting(now) && x.hasRunBefore(): // its former run has spent the room, and all may have restarted
+	case d.priority <= upkeep.Puts && r.isAfterShock(now):
 		return s.floor.Lasts(now, budget.Deepest)
 	case d.priority == upkeep.Routine:
-		return waited >= 4*budget.Settle && x.hasRoom(now, d, upkeep.Puts)
+		return waited >= 4*budget.Settle && r.hasRoom(now, d, upkeep.Puts)
 	case d.priority == upkeep.Absence && waited < 2*budget.Settle:
-		return waited >= budget.Settle && x.hasRoom(now, d, upkeep.Puts)
+		return waited >= budget.Settle && r.hasRoom(now, d, upkeep.Puts)
 	default:
-		isDue := !d.harmless && min(waited, now-d.movedAt) >= 2*budget.Settle || waited >= budget.Refresh // the 40 rounds begin anew with each move
-		return waited >= budget.Call && x.hasRoom(now, d, urgent) || isDue && s.floor.Lasts(now, budget.Deep)
+		return waited >= budget.Call && r.hasRoom(now, d, urgent) || d.isOverdue(now, waited) && s.floor.Lasts(now, budget.Deep)
 	}
 }
 
+// isAfterShock reports whether puts may not wait at all: a write-off has just come, or the node has restarted.
+// Its former process may have spent the room, and all its neighbours may have restarted with it.
+func (r *Reconfigurer) isAfterShock(now peer.Time) bool {
+	ordered := r.Operator.OrderedAt != 0 && now-r.Operator.OrderedAt < budget.Refresh
+	return ordered || r.isStarting(now) && r.Index.Start != keyindex.FirstStart
+}
+
+// isOverdue reports whether work may take its floor. The 40 rounds in which puts and 404s must be back begin anew with each move of the list.
+func (d demand) isOverdue(now peer.Time, waited time.Duration) bool {
+	return !d.harmless && min(waited, now-d.movedAt) >= 2*budget.Settle || waited >= budget.Refresh
+}
+
 func (l *leader) claimRoom(now peer.Time, d demand) bool {
-	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
-	d.movedAt, d.harmless = l.movedAt, d.priority > urgent && l.refusing+l.doubting == 0 && !unheard
+	d.movedAt, d.harmless = l.movedAt, d.priority > urgent && !l.counts.any() && !l.hasUnheard()
 	return l.grant(now, &l.shortfall, d)
 }
 
 func (l *leader) mayCall(now peer.Time, f *follower) bool {
-	return now < l.busyUntil && !f.silent || l.claimRoom(now, demand{priority: l.priorityFor(f), bytes: exchangeBytes, callee: f.ID})
+	return now < l.change.busyUntil && !f.isSilent() || l.claimRoom(now, demand{priority: l.priorityFor(f), bytes: exchangeBytes, callee: f.ID})
 }
 
 // mayChange prices two or three exchanges with each follower. The node's other lists change with this one, and cost it as much again.

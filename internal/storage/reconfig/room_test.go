@@ -12,7 +12,7 @@ import (
 
 // spend has work of a priority ask for room as often as it can, beside other traffic. It returns the worst minute, and when the work first went.
 func spend(p upkeep.Priority, others func(time.Duration, *upkeep.Ceiling) int) (worst int64, firstAt time.Duration) {
-	x := exchanger{Parts: Parts{Env: &env.Env{Ceiling: new(upkeep.Ceiling)}}}
+	x := bare(&env.Env{Ceiling: new(upkeep.Ceiling)})
 	var s shortfall
 	totals := make([]int64, 60)
 	for now := time.Second; now <= 5*time.Minute; now += time.Second {
@@ -48,7 +48,7 @@ func TestOtherWorkCannotKeepAChangeAwayForItsFortyRounds(t *testing.T) {
 }
 
 // waitOf has work ask for room each second from some time on, while others take all that a priority may.
-func waitOf(x *exchanger, s *shortfall, d demand, from time.Duration, taken upkeep.Priority) time.Duration {
+func waitOf(x *Reconfigurer, s *shortfall, d demand, from time.Duration, taken upkeep.Priority) time.Duration {
 	now := from
 	for ; now < from+time.Hour; now += time.Second {
 		if x.Ceiling.Charge(now, max(0, x.Ceiling.Room(now, taken))); x.grant(now, s, d) {
@@ -77,7 +77,7 @@ var waits = []struct {
 
 func TestNoWorkWaitsForRoomWithoutEnd(t *testing.T) {
 	for _, c := range waits {
-		x := &exchanger{Parts: Parts{Env: &env.Env{Ceiling: new(upkeep.Ceiling)}}}
+		x := bare(&env.Env{Ceiling: new(upkeep.Ceiling)})
 		var s shortfall
 		c.work.bytes = exchangeBytes
 		if waited := waitOf(x, &s, c.work, time.Minute, c.taken); waited != c.want {
@@ -101,7 +101,7 @@ func TestNoWorkWaitsForRoomWithoutEnd(t *testing.T) {
 
 func TestAShortageLongAgoExcusesNoWait(t *testing.T) {
 	for _, c := range waits {
-		x := &exchanger{Parts: Parts{Env: &env.Env{Ceiling: new(upkeep.Ceiling)}}}
+		x := bare(&env.Env{Ceiling: new(upkeep.Ceiling)})
 		var s shortfall
 		c.work.bytes = exchangeBytes
 		x.Ceiling.Charge(time.Minute, x.Ceiling.Room(time.Minute, c.taken))

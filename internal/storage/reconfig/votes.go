@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
 )
 
 // A configuration whose missing votes add up to a quorum can never be retired, and only the operator can then end the doubt.
@@ -18,8 +20,8 @@ func (l *leader) restoresVotes(h quorum.History) bool {
 
 // awaitsHeir reports whether a member is back in another run, which has yet to take its place, or to hand off for it.
 func (l *leader) awaitsHeir(h quorum.History) bool {
-	hasHeir := func(m quorum.Member) bool { return l.met[m.ID].HeirOf(m) || l.Index.Member.HeirOf(m) }
-	isEmptied := func(m quorum.Member) bool { latest, met := l.met[m.ID]; return met && !latest.ActsFor(m) }
+	hasHeir := func(m quorum.Member) bool { return l.HasMetHeirOf(m) || l.Index.Member.HeirOf(m) }
+	isEmptied := func(m quorum.Member) bool { latest, met := l.Met(m.ID); return met && !latest.ActsFor(m) }
 	return slices.ContainsFunc(h.Current().Members, isEmptied) ||
 		slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return slices.ContainsFunc(c.Pending(), hasHeir) })
 }
@@ -28,8 +30,8 @@ func (l *leader) awaitsHeir(h quorum.History) bool {
 // While a fleet outgrows its first configurations, many more keepers are about to come. That then counts only if one is back.
 func (l *leader) hasVacancy(h quorum.History) bool {
 	size := len(h.Current().Members)
-	outgrown := l.boom.Large || l.boom.Lately && size < largeConfig && l.Overlay.Keepers().Count() > peer.WindowSize
-	return size > 0 && size < len(l.list) && (!outgrown || slices.ContainsFunc(l.list, l.isBack))
+	outgrown := l.boom.Large || l.boom.Lately && size < neighbours.LargeConfig && l.Overlay.Keepers().Count() > peer.WindowSize
+	return size > 0 && size < len(l.list) && (!outgrown || slices.ContainsFunc(l.list, l.IsBack))
 }
 
 // isEndangered reports whether some configuration can still be retired, and a few more deaths would end that.
@@ -42,24 +44,24 @@ func (l *leader) isEndangered(h quorum.History) bool {
 
 // isDepleted reports whether a configuration that has lost so many members has little slack left.
 func isDepleted(c quorum.Config, gone int) bool {
-	return gone > deadMembers || gone > 0 && len(c.Members) < largeConfig
+	return gone > deadMembers || gone > 0 && len(c.Members) < neighbours.LargeConfig
 }
 
 // lacksVote reports whether this node has rebooted, and by a history does not count as voting yet. listed says that it keeps that partition.
-func (x *exchanger) lacksVote(h quorum.History, listed bool) bool {
+func (r *Reconfigurer) lacksVote(h quorum.History, listed bool) bool {
 	members := h.Current().Members
-	isNeeded := listed && x.Index.HasRebooted() && len(members) < peer.WindowSize && !slices.Contains(members, x.Index.Member)
-	return isNeeded || hasFormerRun(h, x.Index.Member)
+	isNeeded := listed && r.Index.HasRebooted() && len(members) < peer.WindowSize && !slices.Contains(members, r.Index.Member)
+	return isNeeded || hasFormerRun(h, r.Index.Member)
 }
 
 // seemsOutdated reports whether most members of the current configuration have left the view.
-func (x *exchanger) seemsOutdated(h quorum.History) bool {
-	return 2*x.countGone(h.Current().Members) > len(h.Current().Members)
+func (r *Reconfigurer) seemsOutdated(h quorum.History) bool {
+	return 2*r.CountGone(h.Current().Members) > len(h.Current().Members)
 }
 
 // awaitsVote reports whether the follower, when it last reported, had yet to hear that its former run is retired.
 func (f *follower) awaitsVote() bool {
-	return f.report != nil && slices.ContainsFunc(f.report.runs, func(theirs run) bool { return hasFormerRun(theirs.Value.History, f.report.member) })
+	return f.report != nil && slices.ContainsFunc(f.report.Runs, func(theirs report.Run) bool { return hasFormerRun(theirs.Value.History, f.report.Member) })
 }
 
 // hasFormerRun reports whether a configuration that still waits for some machine has a member to which m is heir.

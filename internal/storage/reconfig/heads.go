@@ -2,15 +2,16 @@ package reconfig
 
 import (
 	"slices"
-	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
 )
 
 // While keepers multiply, every list would change again and again, and each old member would be called by all the
@@ -22,127 +23,25 @@ import (
 //     So a member answers a few dozen heads, however the fleet has grown, and the blocks narrow as in a tree.
 //  4. Where no head acts, ever smaller blocks get their turn, and at last every leader acts for itself.
 //
-// Once the lists are still, each leader takes its own partitions over as usual.
+// Once the lists are still, each leader takes its own partitions over as usual. Package neighbours has the sizes of the blocks.
 
-const (
-	fanOut = 16
-	// blockKeepers leaves the last list of a block half of the head's.
-	blockKeepers = peer.WindowSize / 2
-	// maxHeaded is the runs of a block that one leader may take on, since each of its reports has them all.
-	maxHeaded = 8
-	// turnTime is how long heads have, before blocks of half the size get their turn.
-	turnTime = 2 * budget.Call
-	// headTime is how long a head tries.
-	headTime = 3 * budget.Settle
-)
-
-// growth tells whether the keepers after this node are multiplying, by over a hundredth each second.
-type growth struct {
-	list         []peer.Info
-	level, until peer.Time // each newcomer raises the level, and growth lasts while that is ahead of the clock
-	wasFull      bool      // its own list, at some time
-	small        bool      // the network has less than one list, so changes are cheap
-}
-
-// note counts the newcomers. Those that fill the end of the list after deaths are none.
-func (g *growth) note(now peer.Time, view peer.Keepers, self ring.ID, isBack func(peer.Info) bool) {
-	const perNewcomer, ignored, longest = 4 * time.Second, 3, 2 * turnTime
-	list := view.From(self, peer.WindowSize)
-	for _, k := range list {
-		fillsUp := g.wasFull && len(g.list) > 0 && self.DistanceTo(k.ID) > self.DistanceTo(g.list[len(g.list)-1].ID)
-		if !placement.Includes(g.list, k.ID) && !fillsUp && !isBack(k) {
-			g.level = min(max(g.level, now-ignored*perNewcomer)+perNewcomer, now+longest)
-		}
-	}
-	if g.level > now {
-		g.until = g.level
-	}
-	g.wasFull = g.wasFull || len(list) == peer.WindowSize && !view.Copied
-	g.list, g.small = slices.Clone(list), view.Arc.IsWhole() && len(list) < peer.WindowSize
-}
-
-// lately reports whether it has gone on within some time.
-func (g *growth) lately(now peer.Time, within time.Duration) bool {
-	return !g.small && g.until > 0 && now < g.until+within
-}
-
-// oldest is the first configuration that still waits for a machine, or the zero Config.
-func oldest(h quorum.History) quorum.Config {
-	if i := slices.IndexFunc(h.Active, func(c quorum.Config) bool { return !c.Settled() }); i >= 0 {
-		return h.Active[i]
-	}
-	return quorum.Config{}
-}
-
-// isBack reports whether a keeper in the view has been out of it, as in a split.
-func (x *exchanger) isBack(k peer.Info) bool { return x.Directory.WasLost(k.ID) }
-
-// hasOnlyRestarted reports whether all the growth that this process has seen may be its own view filling.
-func (x *exchanger) hasOnlyRestarted() bool {
-	return x.Index.Start != keyindex.FirstStart && x.growth.until < x.StartedAt+headTime
-}
+// maxHeaded is the runs of a block that one leader may take on, since each of its reports has them all.
+const maxHeaded = 8
 
 // isSparse is the first rule. Those who have died have not made way for newcomers, and those who return are none.
 // A node that has just restarted cannot tell. Those of a boom come in waves (package role), each too small to be worth a head.
 func (l *leader) isSparse(c quorum.Config) bool {
-	if len(l.list) < peer.WindowSize || len(c.Members) == 0 || l.hasOnlyRestarted() || l.boom.Lately {
+	if len(l.list) < peer.WindowSize || len(c.Members) == 0 || l.HasOnlyRestarted() || l.boom.Lately {
 		return false
 	}
-	pushedOut := func(m quorum.Member) bool { return !placement.Includes(l.list, m.ID) && !l.hasLeftView(m.ID) }
-	isNew := func(k peer.Info) bool { return hasID(c.Members, k.ID) || !l.isBack(k) }
+	pushedOut := func(m quorum.Member) bool { return !placement.Includes(l.list, m.ID) && !l.HasLeftView(m.ID) }
+	isNew := func(k peer.Info) bool { return neighbours.HasID(c.Members, k.ID) || !l.IsBack(k) }
 	left := len(slices.DeleteFunc(slices.Clone(c.Members), pushedOut))
 	bearsThreeDeaths := c.Quorum() > 3                                // as half a list does
 	if l.Role.Stable && bearsThreeDeaths && 2*left > len(c.Members) { // a pilot's still works, and a change now would soon need another
 		return false
 	}
 	return left < peer.WindowSize/2 && left+len(slices.DeleteFunc(slices.Clone(l.list), isNew)) < peer.WindowSize/2
-}
-
-func countListed(c quorum.Config, list []peer.Info) int {
-	return len(slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return !placement.Includes(list, m.ID) }))
-}
-
-// isFromHead reports whether a report is about a block that its sender may be changing. This node's view may lag the head's.
-func (x *exchanger) isFromHead(now peer.Time, theirs *report) bool {
-	span, teller := theirs.span, theirs.member.ID
-	if !theirs.asLeader || span.Len() > span.First.Roundness() || !x.growth.lately(now, headTime) {
-		return false
-	}
-	list, _ := placement.PreferenceList(x.Overlay.Keepers(), span.First)
-	seemsSparse := countListed(oldest(x.Index.Vote(span.First).History), list) < largeConfig
-	return seemsSparse && isAmongFirst(teller, span.First, list) || proposerOf(x.Index.Vote(span.Last).History.Newest()) == teller
-}
-
-// leastBlock is the size of the largest block around a partition that has at most blockKeepers.
-func leastBlock(keepers []peer.Info, p partition.ID) int {
-	for size := 1; size < partition.Everything.Len(); size *= 2 {
-		outside := func(k peer.Info) bool { return !partition.Block(p, 2*size).Contains(partition.At(k.ID)) }
-		if len(slices.DeleteFunc(slices.Clone(keepers), outside)) > blockKeepers {
-			return size
-		}
-	}
-	return partition.Everything.Len()
-}
-
-// shareOf is the size of the blocks of which fanOut would cover a configuration's members and one of its partitions.
-// The first few keepers of a network stand for the whole ring, wherever they are.
-func shareOf(c quorum.Config, p partition.ID) int {
-	places := []ring.ID{p.Start()}
-	for _, m := range c.Members {
-		places = append(places, m.ID)
-	}
-	slices.Sort(places)
-	width := partition.Everything.Len()
-	for i, last := range places {
-		if first := places[(i+1)%len(places)]; len(c.Members) >= smallestConfig/2 && first != last {
-			width = min(width, int(partition.At(last-first)))
-		}
-	}
-	size := 1
-	for size*fanOut < width {
-		size *= 2
-	}
-	return size
 }
 
 // A turn counts the time for which a leader has seen one configuration stay sparse.
@@ -154,8 +53,8 @@ type turn struct {
 
 // blockSize is that of the blocks whose turn it is at a partition. It is zero once every leader is to act for itself.
 func (l *leader) blockSize(now peer.Time, p partition.ID) int {
-	least := leastBlock(l.Overlay.Keepers().List, p)
-	size := max(least, shareOf(oldest(l.Index.Vote(p).History), p)) >> ((now - l.turn.since) / turnTime)
+	least := neighbours.LeastBlock(l.Overlay.Keepers().List, p)
+	size := max(least, neighbours.ShareOf(neighbours.Oldest(l.Index.Vote(p).History), p)) >> ((now - l.turn.since) / neighbours.TurnTime)
 	if size < least {
 		return 0
 	}
@@ -164,26 +63,26 @@ func (l *leader) blockSize(now peer.Time, p partition.ID) int {
 
 // leavesToHead reports whether one of the leader's configurations is sparse, and a head may yet replace it. It makes this node one in its turn.
 func (l *leader) leavesToHead(now peer.Time) bool {
-	sparse := slices.DeleteFunc(l.Index.In(l.span), func(mine run) bool { return !l.isSparse(oldest(mine.Value.History)) })
+	sparse := slices.DeleteFunc(l.Index.In(l.span), func(mine report.Run) bool { return !l.isSparse(neighbours.Oldest(mine.Value.History)) })
 	if len(sparse) == 0 {
 		l.turn = turn{}
 		return false
 	}
 	p := l.span.Roundest()
-	if !slices.ContainsFunc(sparse, func(mine run) bool { return mine.Contains(p) }) {
+	if !slices.ContainsFunc(sparse, func(mine report.Run) bool { return mine.Contains(p) }) {
 		p = sparse[0].Roundest()
 	}
 	if current := l.Index.Vote(p).History.Current(); current.ConfigID != l.turn.of || l.turn.since == 0 {
 		l.turn = turn{of: current.ConfigID, since: l.turnsFrom(now, current)}
 	}
 	size := l.blockSize(now, p)
-	if size != 0 && size <= p.Roundness() && l.growth.lately(now, headTime) && !l.headsBlock() {
-		head := &leader{Reconfigurer: l.Reconfigurer, span: partition.Block(p, size), list: l.list, turn: l.turn, startAt: now, openedAt: now}
-		head.share = shareOf(oldest(l.Index.Vote(p).History), p)
+	if size != 0 && size <= p.Roundness() && l.Growth.Lately(now, neighbours.HeadTime) && !l.headsBlock() {
+		head := &leader{Reconfigurer: l.Reconfigurer, span: partition.Block(p, size), list: l.list, turn: l.turn, startAt: now, change: change{proposedAt: now}}
+		head.share = neighbours.ShareOf(neighbours.Oldest(l.Index.Vote(p).History), p)
 		l.leaders = append(l.leaders, head)
 	}
-	isHeaded := l.turn.headedAt != 0 && now-l.turn.headedAt < turnTime || l.headsBlock()
-	return size != 0 || isHeaded && now-l.turn.since < headTime
+	isHeaded := l.turn.headedAt != 0 && now-l.turn.headedAt < neighbours.TurnTime || l.headsBlock()
+	return size != 0 || isHeaded && now-l.turn.since < neighbours.HeadTime
 }
 
 // turnsFrom is when the first turn at a configuration began. If that takes no puts, the heads have had their turns while the leader
@@ -192,16 +91,16 @@ func (l *leader) turnsFrom(now peer.Time, c quorum.Config) peer.Time {
 	if len(c.Members) >= quorum.MinMembers || l.fetching.since == 0 {
 		return now
 	}
-	return min(now, l.fetching.since+turnTime)
+	return min(now, l.fetching.since+neighbours.TurnTime)
 }
 
 // awaitsView reports whether a new keeper's short list, or wide span, may only be all that it has found so far. Many such leaders would propose
 // overlapping lists of a few members, and each of those would have to be retired everywhere.
 func (l *leader) awaitsView(now peer.Time) bool {
 	isNew := l.Index.Start == keyindex.FirstStart && now < l.Role.TurnCameAt()+2*budget.Settle
-	isSettled := l.growth.small && now-l.movedAt >= l.Waits.Still
-	isEarly := func(h quorum.History) bool { return len(h.Current().Members) < smallestConfig }
-	if !isNew || isSettled || !l.anyHistory(l.span, isEarly) || l.Overlay.Population() < peer.WindowSize {
+	isSettled := l.Growth.Small && now-l.movedAt >= l.Waits.Still
+	isEarly := func(h quorum.History) bool { return len(h.Current().Members) < neighbours.SmallestConfig }
+	if !isNew || isSettled || !l.AnyHistory(l.span, isEarly) || l.Overlay.Population() < peer.WindowSize {
 		return false
 	}
 	reach := ring.Arc{First: l.Self.ID, Last: l.list[len(l.list)-1].ID}.Share()
@@ -212,31 +111,31 @@ func (l *leader) awaitsView(now peer.Time) bool {
 // The configurations from before the wave serve meanwhile, unless they are a network's first.
 func (l *leader) awaitsWave(now peer.Time) bool {
 	isFirst := l.isFounding() && l.Overlay.Keepers().Count() < 2*peer.WindowSize
-	isDeadLab := func(m quorum.Member) bool { return l.Directory.IsLost(m.ID) && l.hasLeftView(m.ID) }
+	isDeadLab := func(m quorum.Member) bool { return l.Directory.IsLost(m.ID) && l.HasLeftView(m.ID) }
 	needsLeader := func(h quorum.History) bool {
-		return h.Unsettled() > 1 || l.hasRebooted(h) || slices.ContainsFunc(h.Current().Members, isDeadLab)
+		return h.Unsettled() > 1 || l.HasRebooted(h) || slices.ContainsFunc(h.Current().Members, isDeadLab)
 	}
-	return l.boom.Large && l.growth.lately(now, turnTime*2) && !isFirst && !l.anyHistory(l.span, needsLeader)
+	return l.boom.Large && l.Growth.Lately(now, neighbours.TurnTime*2) && !isFirst && !l.AnyHistory(l.span, needsLeader)
 }
 
 // standsBy reports whether the leader leaves its partitions alone, since they have only gained keepers, and are gaining more or have a head.
 func (l *leader) standsBy(now peer.Time) bool {
-	if l.isHead() || now < l.busyUntil || l.anyHistory(l.span, l.wouldSpread) {
+	if l.isHead() || now < l.change.busyUntil || l.AnyHistory(l.span, l.wouldSpread) {
 		return false
 	}
 	needsLeader := func(h quorum.History) bool {
 		c := h.Current()
-		hasLost := slices.ContainsFunc(c.Members, l.seemsGone) || l.writeOffs.gone.Among(c) != 0
-		return h.Unsettled() > 1 || hasLost || l.hasRebooted(h) || l.awaited(h) || !h.Empty() && len(l.list) == peer.WindowSize && l.hasOutrun(c)
+		hasLost := slices.ContainsFunc(c.Members, l.seemsGone) || l.Index.Orders.Gone.Among(c) != 0
+		return h.Unsettled() > 1 || hasLost || l.HasRebooted(h) || l.awaited(h) || !h.Empty() && len(l.list) == peer.WindowSize && l.hasOutrun(c)
 	}
-	return l.awaitsView(now) || l.awaitsWave(now) || l.leavesToHead(now) || l.growth.lately(now, 0) && !l.anyHistory(l.span, needsLeader)
+	return l.awaitsView(now) || l.awaitsWave(now) || l.leavesToHead(now) || l.Growth.Lately(now, 0) && !l.AnyHistory(l.span, needsLeader)
 }
 
 // wouldSpread reports whether a working configuration could not bear the loss of a campus, and one with a boom's newcomers could.
 // That change does not wait for the boom's end, which may be minutes away.
 func (l *leader) wouldSpread(h quorum.History) bool {
 	c, next := h.Current(), quorum.Config{}
-	if !l.boom.Lately || len(c.Members) < smallestConfig || c.Spread() {
+	if !l.boom.Lately || len(c.Members) < neighbours.SmallestConfig || c.Spread() {
 		return false
 	}
 	for _, k := range l.list {
@@ -247,16 +146,16 @@ func (l *leader) wouldSpread(h quorum.History) bool {
 
 // guessCounts is count for a leader that has stood by, and has only its view to go on.
 func (l *leader) guessCounts() {
-	l.refusing, l.doubting = 0, 0
+	l.counts.refusing, l.counts.doubting = 0, 0
 	l.counted = l.counted || l.Index.Start == keyindex.FirstStart // a view does not show who has rebooted with this node
 	for _, mine := range l.Index.In(l.span) {
 		h := mine.Value.History
 		present := slices.DeleteFunc(h.Pending(), func(m quorum.Member) bool { return l.seemsGone(m) && !l.mayHaveResigned(m) })
 		if _, records := h.Current().Backers(present); !records || len(h.Current().Members) < quorum.MinMembers {
-			l.refusing += mine.Len()
+			l.counts.refusing += mine.Len()
 		}
 		if !h.SoundAmong(present) {
-			l.doubting += mine.Len()
+			l.counts.doubting += mine.Len()
 		}
 	}
 }
@@ -264,7 +163,7 @@ func (l *leader) guessCounts() {
 // standBy is all that it does meanwhile. It gets a history, so that clients are led to the members.
 func (l *leader) standBy(now peer.Time) {
 	l.priority = urgent
-	if l.anyHistory(l.span, quorum.History.Empty) {
+	if l.AnyHistory(l.span, quorum.History.Empty) {
 		l.scout(now)
 	} else {
 		l.briefSuccessors(now)
@@ -292,12 +191,12 @@ func (l *leader) scout(now peer.Time) {
 
 // hasOnlyBeenScouted reports whether a follower's report is from before the leader had a history to give it. A head may have since.
 func (f *follower) hasOnlyBeenScouted() bool {
-	return f.listed && f.report != nil && !f.report.catchingUp && slices.ContainsFunc(f.report.runs, func(theirs run) bool { return theirs.Value.History.Empty() })
+	return f.listed && f.report != nil && !f.report.CatchingUp && slices.ContainsFunc(f.report.Runs, func(theirs report.Run) bool { return theirs.Value.History.Empty() })
 }
 
 // briefSuccessors gives the history to those who would lead if the laptops resigned, as they may at any moment.
 func (l *leader) briefSuccessors(now peer.Time) {
-	for i, k := range l.list[:min(len(l.list), blockKeepers)] {
+	for i, k := range l.list[:min(len(l.list), neighbours.BlockKeepers)] {
 		f := find(l.followers, k.ID)
 		if i > 0 && l.list[i-1].Stable {
 			return
@@ -310,11 +209,13 @@ func (l *leader) briefSuccessors(now peer.Time) {
 
 // hasHistory reports whether a follower is thought to know a configuration that can record keys, for all of the leader's span.
 func (l *leader) hasHistory(f *follower) bool {
-	unborn := func(theirs run) bool { return len(theirs.Value.History.Current().Members) < quorum.MinMembers }
-	if f.report != nil && !slices.ContainsFunc(f.report.runs, unborn) {
+	unborn := func(theirs report.Run) bool { return len(theirs.Value.History.Current().Members) < quorum.MinMembers }
+	if f.report != nil && !slices.ContainsFunc(f.report.Runs, unborn) {
 		return true
 	}
-	return !slices.ContainsFunc(l.Index.In(l.span), func(mine run) bool { return !unborn(mine) && !hasID(mine.Value.History.Current().Members, f.ID) })
+	return !slices.ContainsFunc(l.Index.In(l.span), func(mine report.Run) bool {
+		return !unborn(mine) && !neighbours.HasID(mine.Value.History.Current().Members, f.ID)
+	})
 }
 
 func (l *leader) isHead() bool { return l.share != 0 }
@@ -326,18 +227,10 @@ func (l *leader) isAnothers(h quorum.History, p partition.ID) bool {
 	if !l.isHead() || h.Empty() || l.hasProposed(h.Newest()) {
 		return false
 	}
-	return !l.isSparse(oldest(h)) || shareOf(oldest(h), p) < l.share/2
+	return !l.isSparse(neighbours.Oldest(h)) || neighbours.ShareOf(neighbours.Oldest(h), p) < l.share/2
 }
 
-func (l *leader) hasProposed(c quorum.Config) bool { return proposerOf(c) == l.Self.ID }
-
-// proposerOf is the head that made a configuration, if one did.
-func proposerOf(c quorum.Config) ring.ID {
-	if len(c.Members) < quorum.MinMembers {
-		return 0
-	}
-	return c.Members[0].ID
-}
+func (l *leader) hasProposed(c quorum.Config) bool { return neighbours.ProposerOf(c) == l.Self.ID }
 
 // skips reports whether a head has no more to decide on a piece. It makes one change, since the next may need a smaller block.
 func (l *leader) skips(p piece) bool {
@@ -356,7 +249,7 @@ func (l *leader) hasReplaced(h quorum.History) bool {
 
 // narrow ends a head's block at the first run of another's that has nothing to do behind it, and reports whether any is left.
 func (l *leader) narrow() bool {
-	if runs := l.Index.In(l.span); len(runs) > maxHeaded && l.busyUntil == 0 {
+	if runs := l.Index.In(l.span); len(runs) > maxHeaded && l.change.busyUntil == 0 {
 		l.span.Last = runs[maxHeaded-1].Last
 	}
 	for _, mine := range slices.Backward(l.Index.In(l.span)) {
@@ -375,17 +268,17 @@ func (l *leader) narrow() bool {
 
 // isDone reports whether a head has seen its change through, or should give up.
 func (l *leader) isDone(now peer.Time) bool {
-	overtaken := !placement.Includes(l.list[:min(len(l.list), mayLead)], l.Self.ID)
-	if now-l.startAt >= headTime || overtaken {
+	overtaken := !placement.Includes(l.list[:min(len(l.list), neighbours.MayLead)], l.Self.ID)
+	if now-l.startAt >= neighbours.HeadTime || overtaken {
 		return true
 	}
 	runs := l.Index.In(l.span)
 	untold := func(f *follower) bool { return f.report != nil && !l.agreesWith(f, runs) }
-	return l.hasFinished(runs) && (now >= l.busyUntil+budget.Call || !slices.ContainsFunc(l.followers, untold))
+	return l.hasFinished(runs) && (now >= l.change.busyUntil+budget.Call || !slices.ContainsFunc(l.followers, untold))
 }
 
-func (l *leader) hasFinished(runs []run) bool {
-	return !slices.ContainsFunc(runs, func(mine run) bool {
+func (l *leader) hasFinished(runs []report.Run) bool {
+	return !slices.ContainsFunc(runs, func(mine report.Run) bool {
 		h := mine.Value.History
 		return !l.isAnothers(h, mine.First) && (h.Unsettled() != 1 || l.isSparse(h.Current()) && !l.hasReplaced(h))
 	})
@@ -393,16 +286,16 @@ func (l *leader) hasFinished(runs []run) bool {
 
 // tellsLater reports whether a head keeps its news from a follower until it has finished. It may first have to see others'
 // changes through, in which that one has no part.
-func (l *leader) tellsLater(f *follower, runs []run) bool {
+func (l *leader) tellsLater(f *follower, runs []report.Run) bool {
 	if !l.isHead() || f.report == nil || f.stale || l.hasFinished(runs) {
 		return false
 	}
-	return !slices.ContainsFunc(runs, func(mine run) bool {
+	return !slices.ContainsFunc(runs, func(mine report.Run) bool {
 		h, isNeeded := mine.Value.History, false
 		for _, c := range h.Active {
-			isNeeded = isNeeded || hasID(c.Pending(), f.ID) && (c.ConfigID != h.Newest().ConfigID || f.report.catchingUp)
+			isNeeded = isNeeded || neighbours.HasID(c.Pending(), f.ID) && (c.ConfigID != h.Newest().ConfigID || f.report.CatchingUp)
 		}
-		theirs, _ := f.report.vote(mine.First)
+		theirs, _ := f.report.Vote(mine.First)
 		return isNeeded || l.hasReplaced(h) && theirs.History.Current().Compare(h.Current().ConfigID) < 0
 	})
 }
@@ -414,7 +307,7 @@ func (r *Reconfigurer) reviewHead(now peer.Time) {
 		return
 	}
 	head := r.leaders[i]
-	if list, complete := placement.PreferenceList(r.Overlay.Keepers(), head.span.First); complete && head.busyUntil == 0 {
+	if list, complete := placement.PreferenceList(r.Overlay.Keepers(), head.span.First); complete && head.change.busyUntil == 0 {
 		head.list = list
 	}
 	head.reviewAt = 0
@@ -422,14 +315,4 @@ func (r *Reconfigurer) reviewHead(now peer.Time) {
 	if !hasBlock || head.isDone(now) {
 		r.leaders = slices.Delete(r.leaders, i, i+1)
 	}
-}
-
-// mayHead reports whether a keeper is near enough before a partition to be the head of its block, while keepers multiply.
-func (x *exchanger) mayHead(now peer.Time, id ring.ID, p partition.ID) bool {
-	if !x.growth.lately(now, headTime) || x.hasOnlyRestarted() || len(x.Overlay.Keepers().List) < peer.WindowSize {
-		return false
-	}
-	c := oldest(x.Index.Vote(p).History)
-	least := leastBlock(x.Overlay.Keepers().List, partition.At(x.Self.ID))
-	return hasID(c.Members, x.Self.ID) && int(p-partition.At(id)) < max(least, shareOf(c, p))
 }

@@ -1,4 +1,4 @@
-package reconfig
+package operator
 
 import (
 	"maps"
@@ -12,12 +12,10 @@ import (
 	"driftwood/internal/storage/quorum"
 )
 
-// writeOffs is the operator's word on machines that are gone. Nothing else ends a doubt: time does not.
-type writeOffs struct {
-	// gone and revoked are those of the index's orders.
-	gone    quorum.WriteOffs
-	revoked map[ring.ID]bool
-	latest  time.Time
+// WriteOffs is the operator's word on machines that are gone. Nothing else ends a doubt: time does not.
+type WriteOffs struct {
+	gone   quorum.WriteOffs // that of the index's orders
+	latest time.Time
 	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
 	seen []ring.ID
 	// draining is when some of those last said that they drain. They are not missed.
@@ -33,11 +31,9 @@ type calledRun struct {
 	incarnation uint32
 }
 
-func newWriteOffs(orders quorum.Orders) writeOffs {
-	return writeOffs{
-		gone: orders.Gone, revoked: orders.Revoked,
-		draining: map[ring.ID]peer.Time{}, namedAt: map[ring.ID]peer.Time{}, called: map[calledRun]peer.Time{},
-	}
+// NewWriteOffs keeps the dates of the orders in gone.
+func NewWriteOffs(gone quorum.WriteOffs) *WriteOffs {
+	return &WriteOffs{gone: gone, draining: map[ring.ID]peer.Time{}, namedAt: map[ring.ID]peer.Time{}, called: map[calledRun]peer.Time{}}
 }
 
 const (
@@ -47,7 +43,7 @@ const (
 )
 
 // add takes one name of an order.
-func (w *writeOffs) add(view peer.Keepers, id ring.ID, issued time.Time) {
+func (w *WriteOffs) add(view peer.Keepers, id ring.ID, issued time.Time) {
 	if issued.UnixMilli() <= w.gone[id] {
 		return
 	}
@@ -59,22 +55,22 @@ func (w *writeOffs) add(view peer.Keepers, id ring.ID, issued time.Time) {
 	}
 }
 
-// startsAfresh reports whether the write-off of a date has come, and is still in force for some voters: one of them has answered it, and that is news.
+// StartAfresh reports whether the write-off of a date has come, and is still in force for some voters: one of them has answered it, and that is news.
 // Any others may lack a history only because those who have it are away.
-func (w *writeOffs) startsAfresh(now peer.Time, date int64, votes []quorum.Vote) bool {
-	return w.asOf() >= date && slices.ContainsFunc(votes, func(v quorum.Vote) bool {
+func (w *WriteOffs) StartAfresh(now peer.Time, date int64, votes []quorum.Vote) bool {
+	return w.AsOf() >= date && slices.ContainsFunc(votes, func(v quorum.Vote) bool {
 		at, called := w.called[calledRun{date, v.Incarnation}]
 		return called && now-at < orderInForce
 	})
 }
 
-// explains reports whether the orders give up a quorum of one of a history's configurations.
-func (w *writeOffs) explains(h quorum.History) bool {
+// Explain reports whether the orders give up a quorum of one of a history's configurations.
+func (w *WriteOffs) Explain(h quorum.History) bool {
 	return slices.ContainsFunc(h.Active, w.gone.WereQuorum)
 }
 
-// mayExplain reports whether they could have done so for a later one: they name a quorum's worth of machines around here.
-func (w *writeOffs) mayExplain(h quorum.History, view peer.Keepers) bool {
+// MayExplain reports whether they could have done so for a later one: they name a quorum's worth of machines around here.
+func (w *WriteOffs) MayExplain(h quorum.History, view peer.Keepers) bool {
 	named := 0
 	for id := range w.gone {
 		if view.Arc.Contains(id) {
@@ -84,17 +80,18 @@ func (w *writeOffs) mayExplain(h quorum.History, view peer.Keepers) bool {
 	return h.Empty() && len(w.gone) > 0 || slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return named >= c.Quorum() })
 }
 
-// asOf is the date for a new configuration.
-func (w *writeOffs) asOf() int64 { return max(0, w.latest.UnixMilli()) }
+// AsOf is the date for a new configuration.
+func (w *WriteOffs) AsOf() int64 { return max(0, w.latest.UnixMilli()) }
 
-// epochOf is where a history starts afresh: the order's date, which is above any that the lost one can have reached.
-func epochOf(date int64) uint32 {
+// EpochOf is where a history starts afresh: the order's date, which is above any that the lost one can have reached.
+func EpochOf(date int64) uint32 {
 	const since = 1_735_689_600 // 2025, which keeps epochs believable to any clock for thirty years
 	const most = 1<<30 - 1<<24  // even if the order's date is wrong
 	return uint32(min(max(0, time.UnixMilli(date).Unix()-since), most))
 }
 
-func (w *writeOffs) note(now peer.Time, wall time.Time, view peer.Keepers) {
+// Follow takes up a change of the view.
+func (w *WriteOffs) Follow(now peer.Time, wall time.Time, view peer.Keepers) {
 	// An order can arrive before the view has noticed the deaths that it speaks of.
 	maps.DeleteFunc(w.namedAt, func(_ ring.ID, at peer.Time) bool { return now-at >= budget.Refresh })
 	w.seen = slices.DeleteFunc(w.seen, func(id ring.ID) bool {
@@ -109,7 +106,7 @@ func (w *writeOffs) note(now peer.Time, wall time.Time, view peer.Keepers) {
 	}
 	for _, id := range view.Drained {
 		if !placement.Includes(view.List, id) {
-			w.noteDrain(now, id, true)
+			w.NoteDrain(now, id, true)
 		}
 	}
 	maps.DeleteFunc(w.draining, func(id ring.ID, at peer.Time) bool {
@@ -118,16 +115,22 @@ func (w *writeOffs) note(now peer.Time, wall time.Time, view peer.Keepers) {
 	})
 }
 
-// noteDrain takes a node's own word on whether it drains.
-func (w *writeOffs) noteDrain(now peer.Time, id ring.ID, draining bool) {
+// NoteDrain takes a node's own word on whether it drains.
+func (w *WriteOffs) NoteDrain(now peer.Time, id ring.ID, draining bool) {
 	if delete(w.draining, id); draining && slices.Contains(w.seen, id) {
 		w.draining[id] = now
 	}
 }
 
-func (w *writeOffs) vanished(view peer.Keepers) []ring.ID {
+// IsDraining reports whether a lab machine's last word was that it drains.
+func (w *WriteOffs) IsDraining(id ring.ID) bool {
+	_, drains := w.draining[id]
+	return drains
+}
+
+// Vanished lists the lab machines that have left the view, and have neither drained nor been written off.
+func (w *WriteOffs) Vanished(view peer.Keepers) []ring.ID {
 	return slices.DeleteFunc(slices.Clone(w.seen), func(id ring.ID) bool {
-		_, drains := w.draining[id]
-		return drains || slices.Contains(view.Drained, id) || len(view.List) > 0 && !view.Arc.Contains(id) || placement.Includes(view.List, id)
+		return w.IsDraining(id) || slices.Contains(view.Drained, id) || len(view.List) > 0 && !view.Arc.Contains(id) || placement.Includes(view.List, id)
 	})
 }

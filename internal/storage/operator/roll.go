@@ -1,4 +1,4 @@
-package reconfig
+package operator
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/wire"
 )
@@ -65,13 +66,14 @@ func (m Roll) With(other Roll) Roll {
 }
 
 // Roll is this node's own answer.
-func (r *Reconfigurer) Roll() Roll {
-	self, orders := r.Index.Member, r.Index.Orders
-	m := Roll{Running: []uint32{self.Incarnation}, Lacking: r.anyKept(quorum.History.Empty)}
-	if r.Index.HasRebooted() {
+func (o *Operator) Roll() Roll {
+	self, orders := o.Index.Member, o.Index.Orders
+	lacksHistory := func(own placement.Range) bool { return o.AnyHistory(own.Span, quorum.History.Empty) }
+	m := Roll{Running: []uint32{self.Incarnation}, Lacking: slices.ContainsFunc(o.Role.Ranges(), lacksHistory)}
+	if o.Index.HasRebooted() {
 		m.Reboots = []quorum.Reboot{{ID: self.ID, Incarnation: self.Incarnation, AsOf: orders.Gone[self.ID]}}
 	}
-	for _, run := range r.Index.In(partition.Everything) {
+	for _, run := range o.Index.In(partition.Everything) {
 		m.Reboots = append(m.Reboots, run.Value.History.Reboots()...)
 	}
 	m.Reboots = slices.DeleteFunc(m.Reboots, func(run quorum.Reboot) bool { return !orders.MayVouchFor(run) })
@@ -113,12 +115,12 @@ func (m *answer) Read(r *wire.Reader) {
 	}
 }
 
-func (r *Reconfigurer) serveRoll(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
-	m := answer{Roll: r.Roll()}
-	if r.Log.Healthy() {
-		m.disk = r.Index.Member.Disk
+func (o *Operator) serveRoll(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
+	m := answer{Roll: o.Roll()}
+	if o.log.Healthy() {
+		m.disk = o.Index.Member.Disk
 	}
-	for _, run := range r.Index.In(partition.Everything) {
+	for _, run := range o.Index.In(partition.Everything) {
 		for _, member := range run.Value.History.Pending() {
 			if member = (quorum.Member{ID: member.ID, Disk: member.Disk}); len(m.pending) < maxAsked && !slices.Contains(m.pending, member) {
 				m.pending = append(m.pending, member)
@@ -148,7 +150,7 @@ const (
 
 // A rollCall asks the keepers of a list, and then whoever they wait for: a rebooted member may be no keeper yet.
 type rollCall struct {
-	*Reconfigurer
+	*Operator
 	page    RollPage
 	asked   []ring.ID
 	disks   map[ring.ID]uint32
@@ -158,10 +160,10 @@ type rollCall struct {
 }
 
 // CallRoll asks the keepers of a partition, and calls done once.
-func (r *Reconfigurer) CallRoll(now peer.Time, p partition.ID, done func(peer.Time, RollPage)) {
-	c := &rollCall{Reconfigurer: r, disks: map[ring.ID]uint32{}, waiting: 1, done: done}
-	r.Alarms.SetUnless(now+rollTime, func() bool { return c.done == nil }, c.end)
-	r.Directory.Locate(now, p, func(now peer.Time, found directory.Located) {
+func (o *Operator) CallRoll(now peer.Time, p partition.ID, done func(peer.Time, RollPage)) {
+	c := &rollCall{Operator: o, disks: map[ring.ID]uint32{}, waiting: 1, done: done}
+	o.Alarms.SetUnless(now+rollTime, func() bool { return c.done == nil }, c.end)
+	o.Directory.Locate(now, p, func(now peer.Time, found directory.Located) {
 		// Pages overlap by one keeper. The last is the one whose list goes past zero.
 		wraps := slices.ContainsFunc(found.Keepers, func(k peer.Info) bool { return k.ID < p.Start() })
 		if len(found.Keepers) > 0 && !wraps && p < partition.Everything.Last {

@@ -1,12 +1,14 @@
-package reconfig
+package exchange
 
 import (
 	"slices"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
 )
 
 // Whoever has a key can read its blob. So a node lists its keys only to its fellows: those that keep, or kept, the keys around it.
@@ -15,16 +17,16 @@ import (
 // maxFellows is twenty views.
 const maxFellows = 1024
 
-// noteFellow remembers a keeper for the rest of this run, since it may have to hear that it is retired after it has left every list.
-func (x *exchanger) noteFellow(id ring.ID) {
+// NoteFellow remembers a keeper for the rest of this run, since it may have to hear that it is retired after it has left every list.
+func (x *Exchanger) NoteFellow(id ring.ID) {
 	if len(x.fellows) == maxFellows && !x.fellows[id] {
 		clear(x.fellows)
 	}
 	x.fellows[id] = true
 }
 
-func (x *exchanger) mayList(now peer.Time, id ring.ID, p partition.ID) bool {
-	if _, inView := x.Directory.InView(id); inView || x.fellows[id] || x.mayHead(now, id, p) {
+func (x *Exchanger) mayList(now peer.Time, id ring.ID, p partition.ID) bool {
+	if x.InView(id) || x.fellows[id] || x.MayHead(now, id, p) {
 		return true
 	}
 	// Where its view does not reach, the partition's keepers are nearer to it than this node is.
@@ -32,11 +34,11 @@ func (x *exchanger) mayList(now peer.Time, id ring.ID, p partition.ID) bool {
 		return true
 	}
 	isMember := func(h quorum.History) bool {
-		return slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return hasID(c.Members, id) })
+		return slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return neighbours.HasID(c.Members, id) })
 	}
 	for _, own := range x.Role.Ranges() {
-		if x.anyHistory(own.Span, isMember) {
-			x.noteFellow(id)
+		if x.AnyHistory(own.Span, isMember) {
+			x.NoteFellow(id)
 			return true
 		}
 	}
@@ -45,11 +47,11 @@ func (x *exchanger) mayList(now peer.Time, id ring.ID, p partition.ID) bool {
 
 // withdraw is for a node that was retired so long ago that the leader takes it for a stranger. Without the leader's keys it
 // cannot take over the leader's history. But it can do what it would do a day after that: forget both its keys and its own history.
-func (x *exchanger) withdraw(now peer.Time, theirs *report) {
+func (x *Exchanger) withdraw(now peer.Time, theirs *report.Report) {
 	if x.rumourIn(now, theirs) != nil {
 		return
 	}
-	for _, told := range theirs.runs {
+	for _, told := range theirs.Runs {
 		kept := false
 		for _, own := range x.Role.Ranges() {
 			kept = kept || own.Overlaps(told.Span)

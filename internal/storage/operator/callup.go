@@ -1,4 +1,4 @@
-package reconfig
+package operator
 
 import (
 	"maps"
@@ -67,7 +67,7 @@ type waiter struct {
 }
 
 // join calls done after a round: the one of an earlier ticket, or else the next. It returns that round's ticket.
-func (x *exchanger) join(now peer.Time, r *rounds, t ticket, done func(peer.Time)) ticket {
+func (o *Operator) join(now peer.Time, r *rounds, t ticket, done func(peer.Time)) ticket {
 	if t == 0 || t > r.begun {
 		t = r.begun + 1
 	}
@@ -76,18 +76,18 @@ func (x *exchanger) join(now peer.Time, r *rounds, t ticket, done func(peer.Time
 		return t
 	}
 	if r.wanted == r.ended {
-		x.beginRound(now+budget.Answer, r)
+		o.beginRound(now+budget.Answer, r)
 	}
 	r.wanted, r.waiting = max(r.wanted, t), append(r.waiting, waiter{t, done})
 	return t
 }
 
-func (x *exchanger) beginRound(at peer.Time, r *rounds) {
-	x.Alarms.Set(at, func(now peer.Time) {
+func (o *Operator) beginRound(at peer.Time, r *rounds) {
+	o.Alarms.Set(at, func(now peer.Time) {
 		r.begun++
 		r.work(now, func(now peer.Time) {
 			if r.ended++; r.wanted > r.ended {
-				x.beginRound(max(now, at+budget.Call), r)
+				o.beginRound(max(now, at+budget.Call), r)
 			}
 			waiting := slices.Clone(r.waiting)
 			r.waiting = slices.DeleteFunc(r.waiting, func(w waiter) bool { return w.ticket <= r.ended })
@@ -101,36 +101,36 @@ func (x *exchanger) beginRound(at peer.Time, r *rounds) {
 }
 
 // callUpAll calls done once every member on the ring that answers, and may store, has brought its records since now.
-func (r *Reconfigurer) callUpAll(now peer.Time, done func(peer.Time)) {
-	r.askAbove(now, uint8(max(1, math.Log2(r.Overlay.Population())/levelBits)), done)
+func (o *Operator) callUpAll(now peer.Time, done func(peer.Time)) {
+	o.askAbove(now, uint8(max(1, math.Log2(o.Overlay.Population())/levelBits)), done)
 }
 
 // askAbove leaves the whole ring to the first member that shares some leading bits with this one. At level 1, that is the root.
-func (r *Reconfigurer) askAbove(now peer.Time, level uint8, done func(peer.Time)) {
-	first := r.Self.ID &^ (ring.Whole.Last >> (levelBits * (level - 1)))
-	r.assign(now, ring.Arc{First: first, Last: r.Self.ID}, task{level: level}, done)
+func (o *Operator) askAbove(now peer.Time, level uint8, done func(peer.Time)) {
+	first := o.Self.ID &^ (ring.Whole.Last >> (levelBits * (level - 1)))
+	o.assign(now, ring.Arc{First: first, Last: o.Self.ID}, task{level: level}, done)
 }
 
-func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
+func (o *Operator) perform(now peer.Time, t task, done func(peer.Time)) {
 	switch {
 	case t.level > 1:
-		r.askAbove(now, t.level-1, done)
+		o.askAbove(now, t.level-1, done)
 	case t.level == 1:
-		r.assign(now, ring.Arc{First: r.Self.ID, Last: r.Self.ID}, task{last: r.Self.ID - 1}, done)
-	case t.last == r.Self.ID: // it asks nobody, or two that took each other for no keepers would wait for each other
-		r.bringForCallUp(now, done)
+		o.assign(now, ring.Arc{First: o.Self.ID, Last: o.Self.ID}, task{last: o.Self.ID - 1}, done)
+	case t.last == o.Self.ID: // it asks nobody, or two that took each other for no keepers would wait for each other
+		o.bringForCallUp(now, done)
 	default:
 		one := rpc.Countdown(now, 2+arcParts, done)
-		r.bringForCallUp(now, one)
-		r.askNeighbours(now, one)
-		width := ring.ID(r.Self.ID.DistanceTo(t.last) / arcParts)
-		for i, after := ring.ID(arcParts), r.Self.ID; i > 0; i-- {
+		o.bringForCallUp(now, one)
+		o.askNeighbours(now, one)
+		width := ring.ID(o.Self.ID.DistanceTo(t.last) / arcParts)
+		for i, after := ring.ID(arcParts), o.Self.ID; i > 0; i-- {
 			last := t.last - (i-1)*width
 			if last == after {
 				one(now)
 				continue
 			}
-			r.assign(now, ring.Arc{First: after + 1, Last: last}, task{last: last}, one)
+			o.assign(now, ring.Arc{First: after + 1, Last: last}, task{last: last}, one)
 			after = last
 		}
 	}
@@ -138,18 +138,18 @@ func (r *Reconfigurer) perform(now peer.Time, t task, done func(peer.Time)) {
 
 // askNeighbours has a keeper call up those around it that are no keepers, whoever's arc they are on: nobody else may reach them.
 // It spares those that have answered lately, and all its tasks wait for one answer.
-func (r *Reconfigurer) askNeighbours(now peer.Time, done func(peer.Time)) {
-	maps.DeleteFunc(r.calledUp, func(_ ring.ID, at peer.Time) bool { return now-at > budget.Refresh/2 })
-	others := slices.DeleteFunc(r.Overlay.Neighbours(), func(n peer.Info) bool { return n.Keeper || r.calledUp[n.ID] != 0 })
+func (o *Operator) askNeighbours(now peer.Time, done func(peer.Time)) {
+	maps.DeleteFunc(o.calledUp, func(_ ring.ID, at peer.Time) bool { return now-at > budget.Refresh/2 })
+	others := slices.DeleteFunc(o.Overlay.Neighbours(), func(n peer.Info) bool { return n.Keeper || o.calledUp[n.ID] != 0 })
 	one := rpc.Countdown(now, len(others), done)
 	for _, n := range others {
-		if r.awaiting[n.ID] = append(r.awaiting[n.ID], one); len(r.awaiting[n.ID]) > 1 {
+		if o.awaiting[n.ID] = append(o.awaiting[n.ID], one); len(o.awaiting[n.ID]) > 1 {
 			continue
 		}
-		r.ask(now, n.Contact, callUp{task: task{last: n.ID}}, func(now peer.Time, _ bool) {
-			tasks := r.awaiting[n.ID]
-			r.calledUp[n.ID] = now
-			delete(r.awaiting, n.ID)
+		o.ask(now, n.Contact, callUp{task: task{last: n.ID}}, func(now peer.Time, _ bool) {
+			tasks := o.awaiting[n.ID]
+			o.calledUp[n.ID] = now
+			delete(o.awaiting, n.ID)
 			for _, answered := range tasks {
 				answered(now)
 			}
@@ -158,13 +158,13 @@ func (r *Reconfigurer) askNeighbours(now peer.Time, done func(peer.Time)) {
 }
 
 // ask waits for a member to do its part, and tells whether that was the whole task.
-func (r *Reconfigurer) ask(now peer.Time, to peer.Contact, m callUp, done func(now peer.Time, isDone bool)) {
-	rpc.Call(r.Calls, now, to, rpc.CallUp, m, func(now peer.Time, round ticket, reply rpc.Reply) {
-		if answered := reply.OK && reply.From.MayStore && round != onlySelf; answered && round != 0 || !answered && to.ID == r.Self.ID {
+func (o *Operator) ask(now peer.Time, to peer.Contact, m callUp, done func(now peer.Time, isDone bool)) {
+	rpc.Call(o.Calls, now, to, rpc.CallUp, m, func(now peer.Time, round ticket, reply rpc.Reply) {
+		if answered := reply.OK && reply.From.MayStore && round != onlySelf; answered && round != 0 || !answered && to.ID == o.Self.ID {
 			if round != notNow {
 				m.ticket = round
 			}
-			r.Alarms.Set(now+budget.Call, func(now peer.Time) { r.ask(now, to, m, done) })
+			o.Alarms.Set(now+budget.Call, func(now peer.Time) { o.ask(now, to, m, done) })
 		} else {
 			done(now, answered)
 		}
@@ -172,27 +172,27 @@ func (r *Reconfigurer) ask(now peer.Time, to peer.Contact, m callUp, done func(n
 }
 
 // assign asks the members of an arc in turn, until a keeper does the task. It calls done after that, or if there is none.
-func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(peer.Time)) {
-	r.findFirst(now, arc, 0, func(now peer.Time, first peer.Info) {
+func (o *Operator) assign(now peer.Time, arc ring.Arc, t task, done func(peer.Time)) {
+	o.findFirst(now, arc, 0, func(now peer.Time, first peer.Info) {
 		if !arc.Contains(first.ID) { // the ring may have yet to show this node
-			first = r.Overlay.Self()
+			first = o.Overlay.Self()
 		}
 		if !arc.Contains(first.ID) {
 			done(now)
 			return
 		}
 		rest := ring.Arc{First: first.ID + 1, Last: arc.Last}
-		if t.level == 0 && !first.Keeper && first.ID != r.Self.ID && first.ID != arc.Last { // or the times of a row of former keepers would add up
+		if t.level == 0 && !first.Keeper && first.ID != o.Self.ID && first.ID != arc.Last { // or the times of a row of former keepers would add up
 			both := rpc.Countdown(now, 2, done)
-			r.ask(now, first.Contact, callUp{task: task{last: first.ID}}, func(now peer.Time, _ bool) { both(now) })
-			r.assign(now, rest, t, both)
+			o.ask(now, first.Contact, callUp{task: task{last: first.ID}}, func(now peer.Time, _ bool) { both(now) })
+			o.assign(now, rest, t, both)
 			return
 		}
-		r.ask(now, first.Contact, callUp{task: t}, func(now peer.Time, isDone bool) {
+		o.ask(now, first.Contact, callUp{task: t}, func(now peer.Time, isDone bool) {
 			if isDone || first.ID == arc.Last {
 				done(now)
 			} else {
-				r.assign(now, rest, t, done)
+				o.assign(now, rest, t, done)
 			}
 		})
 	})
@@ -200,41 +200,41 @@ func (r *Reconfigurer) assign(now peer.Time, arc ring.Arc, t task, done func(pee
 
 // findFirst finds the first member from an arc's start, which may lie beyond its end. Lookups that end behind a cut always fail.
 // It then makes do with the first keeper in its view, or beyond that moves on by about one member.
-func (r *Reconfigurer) findFirst(now peer.Time, arc ring.Arc, failed int, done func(peer.Time, peer.Info)) {
+func (o *Operator) findFirst(now peer.Time, arc ring.Arc, failed int, done func(peer.Time, peer.Info)) {
 	take := func(now peer.Time, found peer.Found) {
-		view := r.Overlay.Keepers()
-		rest := ring.Arc{First: arc.First + ring.ID(failed/2)*(ring.Whole.Last/ring.ID(2+r.Overlay.Population())), Last: arc.Last}
+		view := o.Overlay.Keepers()
+		rest := ring.Arc{First: arc.First + ring.ID(failed/2)*(ring.Whole.Last/ring.ID(2+o.Overlay.Population())), Last: arc.Last}
 		switch {
 		case found.OK:
 			done(now, found.Owner)
 		case failed > 0 && view.Arc.Contains(arc.First) && len(view.From(arc.First, 1)) > 0:
 			done(now, view.From(arc.First, 1)[0])
 		case !arc.Contains(rest.First):
-			done(now, r.Overlay.Self())
+			done(now, o.Overlay.Self())
 		default:
-			r.Alarms.Set(now+budget.Answer, func(now peer.Time) { r.findFirst(now, rest, (failed+1)%3, done) })
+			o.Alarms.Set(now+budget.Answer, func(now peer.Time) { o.findFirst(now, rest, (failed+1)%3, done) })
 		}
 	}
-	r.Ceiling.Bill(func() { r.Overlay.Lookup(now, arc.First, false, take) })
+	o.Ceiling.Bill(func() { o.Overlay.Lookup(now, arc.First, false, take) })
 }
 
-func (r *Reconfigurer) serveCallUp(now peer.Time, from peer.Identity, m callUp, respond rpc.Respond) {
+func (o *Operator) serveCallUp(now peer.Time, from peer.Identity, m callUp, respond rpc.Respond) {
 	over := ticket(0)
-	if !r.Role.Current().Keeper && from.ID != r.Self.ID {
-		if m.level > 0 || r.Index.Len() == 0 {
+	if !o.Role.Current().Keeper && from.ID != o.Self.ID {
+		if m.level > 0 || o.Index.Len() == 0 {
 			respond(now, onlySelf)
 			return
 		}
-		m.task, over, r.lastTaker = task{last: r.Self.ID}, onlySelf, from.ID
+		m.task, over, o.lastTaker = task{last: o.Self.ID}, onlySelf, from.ID
 	}
-	if len(r.tasks) == maxTasks {
-		maps.DeleteFunc(r.tasks, func(_ task, its *rounds) bool { return its.wanted == its.ended })
+	if len(o.tasks) == maxTasks {
+		maps.DeleteFunc(o.tasks, func(_ task, its *rounds) bool { return its.wanted == its.ended })
 	}
-	if r.tasks[m.task] == nil && len(r.tasks) < maxTasks {
-		r.tasks[m.task] = &rounds{work: func(now peer.Time, done func(peer.Time)) { r.perform(now, m.task, done) }}
+	if o.tasks[m.task] == nil && len(o.tasks) < maxTasks {
+		o.tasks[m.task] = &rounds{work: func(now peer.Time, done func(peer.Time)) { o.perform(now, m.task, done) }}
 	}
-	its, answered := r.tasks[m.task], false
-	if its == nil || len(its.waiting) >= maxCallers || !r.Budget.Grant(now, from.ID, budget.CallUps, 1) {
+	its, answered := o.tasks[m.task], false
+	if its == nil || len(its.waiting) >= maxCallers || !o.Budget.Grant(now, from.ID, budget.CallUps, 1) {
 		respond(now, notNow)
 		return
 	}
@@ -244,6 +244,6 @@ func (r *Reconfigurer) serveCallUp(now peer.Time, from peer.Identity, m callUp, 
 			respond(now, round)
 		}
 	}
-	round := r.join(now, its, m.ticket, func(now peer.Time) { answer(now, over) })
-	r.Alarms.SetUnless(now+rollTime, func() bool { return answered }, func(now peer.Time) { answer(now, round) })
+	round := o.join(now, its, m.ticket, func(now peer.Time) { answer(now, over) })
+	o.Alarms.SetUnless(now+rollTime, func() bool { return answered }, func(now peer.Time) { answer(now, round) })
 }

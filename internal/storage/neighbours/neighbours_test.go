@@ -1,4 +1,4 @@
-package reconfig
+package neighbours
 
 import (
 	"math/rand/v2"
@@ -23,11 +23,11 @@ func randomKeepers(count int) (keepers []peer.Info) {
 func TestEveryPartitionOfALeastBlockIsGivenTheSameOne(t *testing.T) {
 	keepers := randomKeepers(300)
 	for first := 0; first < partition.Everything.Len(); {
-		size := leastBlock(keepers, partition.ID(first))
+		size := LeastBlock(keepers, partition.ID(first))
 		block := partition.Block(partition.ID(first), size)
 		outside := func(k peer.Info) bool { return !block.Contains(partition.At(k.ID)) }
 		inside := len(slices.DeleteFunc(slices.Clone(keepers), outside))
-		if int(block.Roundest()) != first || leastBlock(keepers, block.Last) != size || inside > blockKeepers {
+		if int(block.Roundest()) != first || LeastBlock(keepers, block.Last) != size || inside > BlockKeepers {
 			t.Fatalf("after partition %d comes %v, with %d keepers", first-1, block, inside)
 		}
 		first += size
@@ -51,7 +51,7 @@ func TestAConfigurationIsSharedOutByItsWidth(t *testing.T) {
 		"a head's list, far off":  {at(0, 10, 24), 4000, 256},
 		"a list that goes past 0": {at(65500, 10, 24), 65500, 16},
 	} {
-		if got := shareOf(c.Config, c.p); got != c.want {
+		if got := ShareOf(c.Config, c.p); got != c.want {
 			t.Errorf("%s: blocks of %d, not %d", name, got, c.want)
 		}
 	}
@@ -59,27 +59,27 @@ func TestAConfigurationIsSharedOutByItsWidth(t *testing.T) {
 
 func TestOnlyAStreamOfNewcomersIsGrowth(t *testing.T) {
 	for gap, want := range map[time.Duration]bool{time.Second: true, 10 * time.Second: false} {
-		var g growth
+		var g Growth
 		view, now := peer.Keepers{Arc: ring.Whole}, time.Hour
 		for id := ring.ID(100); id > 50; id-- {
 			now += gap
 			view.List = slices.Insert(view.List, 0, peer.Info{Contact: peer.Contact{ID: id}})
-			g.note(now, view, 1, func(peer.Info) bool { return false })
+			g.Note(now, view, 1, func(peer.Info) bool { return false })
 		}
-		if g.lately(now+time.Second, 0) != want || g.lately(now+time.Minute, 0) {
-			t.Errorf("with a newcomer every %v, growth goes on for %v", gap, g.until-now)
+		if g.Lately(now+time.Second, 0) != want || g.Lately(now+time.Minute, 0) {
+			t.Errorf("with a newcomer every %v, growth goes on for %v", gap, g.Until-now)
 		}
 	}
 }
 
-func TestALeaderThatHasLongSoughtTheFoundersConfigurationDoesNotWaitForHeadsAgain(t *testing.T) {
-	const now, sought = time.Hour, 5 * turnTime
-	l := leader{fetching: wait{since: now - sought}}
-	founders, full := quorum.Config{Members: make([]quorum.Member, 1)}, quorum.Config{Members: make([]quorum.Member, peer.WindowSize)}
-	if passed := now - l.turnsFrom(now, founders); passed != sought-turnTime {
-		t.Errorf("%v of the turns have passed", passed)
-	}
-	if l.turnsFrom(now, full) != now {
-		t.Error("a configuration that takes puts can wait for its heads")
+func TestTheLeaderIsTheFirstKeeperNearTheStartWhoseJournalWorks(t *testing.T) {
+	for failing, want := range map[int]int{0: 0, 1: 1, MayLead - 1: MayLead - 1, MayLead: 0} {
+		list := randomKeepers(peer.WindowSize)
+		for i := range failing {
+			list[i].Failing = true
+		}
+		if got := LeaderOf(list); got.ID != list[want].ID {
+			t.Errorf("with the first %d failing, keeper %d does not lead", failing, want)
+		}
 	}
 }

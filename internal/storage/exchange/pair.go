@@ -1,4 +1,4 @@
-package reconfig
+package exchange
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/report"
 	"driftwood/internal/wire"
 )
 
@@ -30,10 +31,10 @@ func encode(m rpc.Message) rpc.Raw {
 }
 
 // post is rpc.Call for a report.
-func (x *exchanger) post(now peer.Time, to peer.Contact, mine report, done func(peer.Time, rpc.Raw, rpc.Reply)) {
+func (x *Exchanger) post(now peer.Time, to peer.Contact, mine report.Report, done func(peer.Time, rpc.Raw, rpc.Reply)) {
 	const company = 50 * time.Millisecond // each waits for a sync of its own
 	l := &letter{encode(mine), done}
-	if wraps := mine.span.First == 0 || mine.span.Last == partition.Everything.Last; !mine.asLeader || !wraps || len(l.body) > peer.MaxMessage {
+	if wraps := mine.Span.First == 0 || mine.Span.Last == partition.Everything.Last; !mine.AsLeader || !wraps || len(l.body) > peer.MaxMessage {
 		rpc.Call(x.Calls, now, to, rpc.Report, l.body, done)
 		return
 	}
@@ -53,7 +54,7 @@ func (x *exchanger) post(now peer.Time, to peer.Contact, mine report, done func(
 }
 
 // servePair answers once it has both answers.
-func (x *exchanger) servePair(now peer.Time, from peer.Identity, requests pair, respond rpc.Respond) {
+func (x *Exchanger) servePair(now peer.Time, from peer.Identity, requests pair, respond rpc.Respond) {
 	var replies pair
 	for i, body := range requests {
 		x.serve(now, from, body, func(now peer.Time, m rpc.Message) {

@@ -1,0 +1,141 @@
+package belief
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/neighbours"
+	"driftwood/internal/storage/operator"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
+	"driftwood/internal/storage/wal"
+	"driftwood/internal/upkeep"
+	"driftwood/internal/wire"
+)
+
+// Node 1 judges, among twelve keepers whose ids are their numbers. They all come after the partition in question, so node 1 is first in its list.
+const self, keepers = 1, 12
+
+func memberOf(id ring.ID) quorum.Member {
+	return quorum.Member{ID: id << 56, Disk: 1, Incarnation: uint32(id)}
+}
+
+func configOf(epoch uint32, ids ...ring.ID) quorum.Config {
+	c := quorum.Config{ConfigID: quorum.ConfigID{Epoch: epoch, Nonce: epoch}, Open: true}
+	for _, id := range ids {
+		c.Members = append(c.Members, memberOf(id))
+	}
+	return c
+}
+
+type fixedView struct {
+	env.Overlay
+	view peer.Keepers
+}
+
+func (o fixedView) Keepers() peer.Keepers { return o.view }
+
+// judgeWith has a history on its disk, and has met the keepers up to some number.
+func judgeWith(h quorum.History, met ring.ID) *Judge {
+	view := peer.Keepers{Arc: ring.Whole}
+	for id := ring.ID(1); id <= keepers; id++ {
+		view.List = append(view.List, peer.Info{Contact: peer.Contact{ID: memberOf(id).ID}})
+	}
+	e := &env.Env{Self: peer.Identity{Contact: view.List[0].Contact}, Overlay: fixedView{view: view}, Alarms: new(rpc.Alarms)}
+	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
+	table := neighbours.New(e, new(keyindex.Index), nil, directory.New(e))
+	table.Index.Restore(wal.History, wire.NewReader(keyindex.StateEntry(wal.History, partition.Everything, keyindex.State{History: h})[1:]))
+	table.Index.Member, table.Index.Start = memberOf(self), keyindex.Reboot
+	for id := ring.ID(1); id <= met; id++ {
+		table.Meet(memberOf(id))
+	}
+	return &Judge{Table: table, WriteOffs: operator.NewWriteOffs(nil), Silent: func(partition.ID, ring.ID) bool { return false }}
+}
+
+func reportOf(teller ring.ID, span partition.Span, h quorum.History) *report.Report {
+	return &report.Report{Member: memberOf(teller), Span: span, Runs: []report.Run{{Span: span, Value: keyindex.State{History: h}}}}
+}
+
+var (
+	sound     = quorum.Found(configOf(1, 1, 2, 3, 4, 5, 6, 7, 8))
+	strangers = configOf(2, 101, 102, 103, 104, 105)
+)
+
+func TestWhichReportsNeedWitnesses(t *testing.T) {
+	withGap := sound
+	withGap.WrittenOff = true
+	datedAhead := configOf(2, 1, 2, 3, 4, 5, 6, 7, 8)
+	datedAhead.AsOf = 1
+	const late = 2 * MeetingTime
+	for name, c := range map[string]struct {
+		told   quorum.History
+		met    ring.ID
+		now    peer.Time
+		needed int // witnesses, or zero if it is believed
+	}{
+		"nothing new":                         {sound, keepers, late, 0},
+		"keepers that could retire it":        {sound.With(configOf(2, 2, 3, 4, 5, 6, 7, 8, 9)), keepers, late, 0},
+		"strangers":                           {sound.With(strangers), keepers, late, 1},
+		"one that no write-off could reach":   {sound.With(datedAhead), keepers, late, 1},
+		"a gap that no order explains":        {withGap, keepers, late, 1},
+		"strangers, and too few met to judge": {sound.With(strangers), 2, late, 0},
+		"the same, just after a reboot":       {sound.With(strangers), 2, time.Second, 2},
+	} {
+		needed := 0
+		if r := judgeWith(sound, c.met).RumourIn(c.now, reportOf(12, partition.Span{}, c.told)); r != nil {
+			needed = r.Needed
+		}
+		if needed != c.needed {
+			t.Errorf("%s: it needs %d witnesses", name, needed)
+		}
+	}
+}
+
+func TestWhichWitnessesConfirmARumour(t *testing.T) {
+	forged := strangers
+	forged.Members = forged.Members[1:]
+	for name, c := range map[string]struct {
+		its  quorum.History
+		want bool
+	}{
+		"it has the configuration": {sound.With(strangers), true},
+		"it has retired it":        {quorum.Found(configOf(3, 1, 2, 3, 4, 5)), true},
+		"it has never heard of it": {sound, false},
+		"it knows other members":   {sound.With(forged), false},
+		"it gave no answer":        {quorum.History{}, false},
+	} {
+		j := judgeWith(sound, keepers)
+		r := j.RumourIn(2*MeetingTime, reportOf(12, partition.Span{}, sound.With(strangers)))
+		if j.Hear(r, c.its); r.Needed == 0 != c.want {
+			t.Errorf("%s: %d more are needed", name, r.Needed)
+		}
+	}
+}
+
+func TestWhoHasASayOnAPartition(t *testing.T) {
+	ledBy := func(id ring.ID) partition.Span {
+		return partition.Span{First: partition.At(memberOf(id-1).ID) + 1, Last: partition.At(memberOf(id).ID)}
+	}
+	for name, c := range map[string]struct {
+		teller ring.ID
+		span   partition.Span
+		want   bool
+	}{
+		"its leader":                          {3, ledBy(3), true},
+		"a deputy":                            {5, ledBy(3), true},
+		"a keeper far down its list":          {11, ledBy(3), false},
+		"that keeper, where this node leads":  {11, ledBy(self), true},
+		"a leader, beyond its own partitions": {3, partition.Span{First: ledBy(3).First, Last: ledBy(4).Last}, false},
+	} {
+		if got := judgeWith(sound, keepers).HasSay(time.Hour, reportOf(c.teller, c.span, sound)); got != c.want {
+			t.Errorf("%s: %t", name, got)
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package belief
+
+import (
+	"slices"
+
+	"driftwood/internal/storage/neighbours"
+	"driftwood/internal/storage/quorum"
+)
+
+// maxAsked is the most witnesses that are asked, one by one, about a rumour.
+const maxAsked = 4
+
+// OrderWitnesses draws the order in which they are asked. The likeliest to know go first: one that is named in the rumour,
+// and before that, for a node whose own history is not sound, the first of the list. That one has a history if any has.
+func (j *Judge) OrderWitnesses(r *Rumour) {
+	rest := r.Witnesses
+	if r.needy && len(rest) > 0 {
+		rest = rest[1:]
+	}
+	j.Rand.Shuffle(len(rest), func(a, b int) { rest[a], rest[b] = rest[b], rest[a] })
+	if i := slices.IndexFunc(rest, func(w Witness) bool { return w.named }); i >= 0 {
+		rest[0], rest[i] = rest[i], rest[0]
+	}
+}
+
+// Asked is the witnesses that an inquiry may call.
+func (r *Rumour) Asked() []Witness { return r.Witnesses[:min(len(r.Witnesses), maxAsked)] }
+
+// Hear takes a witness's history of the rumour's first partition, which is empty if it gave none. That may lower Needed.
+func (j *Judge) Hear(r *Rumour, h quorum.History) {
+	confirmed := r.confirmedBy(h)
+	r.contested = r.contested || !confirmed && r.isSound(h, j.helpers(r, h.Current()))
+	unopposed := r.needy && !r.contested && !r.Early
+	if (confirmed || unopposed) && (!r.Gap || h.WrittenOff || h.Rivals(r.had)) {
+		r.Needed--
+	}
+}
+
+// confirmedBy reports whether a history has every one of the configurations, or has retired it.
+func (r *Rumour) confirmedBy(h quorum.History) bool {
+	return !slices.ContainsFunc(r.Configs, func(c quorum.Config) bool {
+		known, active := h.Find(c.ConfigID)
+		return active && !slices.Equal(known.Members, c.Members) || !active && h.With(c).Knows(c.ConfigID)
+	})
+}
+
+// OutbidProposal returns a rumour's one configuration, if that never opened, has been outbid, and is told by a member for which an older one waits.
+// No floor can pass it meanwhile. So although no witness knows it, it is taken if enough of its other members answer to retire it.
+func (j *Judge) OutbidProposal(r *Rumour) (proposal quorum.Config, is bool) {
+	if r.Gap || len(r.Configs) != 1 {
+		return quorum.Config{}, false
+	}
+	c := r.Configs[0]
+	isLive := c.Open || c.Compare(r.had.Current().ConfigID) > 0 || c.AsOf > j.WriteOffs.AsOf()
+	return c, !isLive && neighbours.HasID(neighbours.Oldest(r.had).Pending(), r.Teller)
+}
+
+// SaysTheSameAs reports whether two rumours are of the same configurations, on some of the same partitions.
+func (r *Rumour) SaysTheSameAs(other *Rumour) bool {
+	return other.Overlaps(r.Span) && slices.EqualFunc(r.Configs, other.Configs, func(a, b quorum.Config) bool { return a.ConfigID == b.ConfigID })
+}

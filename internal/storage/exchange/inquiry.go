@@ -1,0 +1,117 @@
+package exchange
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/belief"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
+)
+
+// An inquiry asks a rumour's witnesses, one by one.
+type inquiry struct {
+	*belief.Rumour
+	question report.Report
+	done     func(now peer.Time, confirmed bool)
+	joined   []func(peer.Time) // see joinInquiry
+}
+
+// rumourIn is belief.Judge.RumourIn. A node that is too early to judge sets about meeting more witnesses.
+func (x *Exchanger) rumourIn(now peer.Time, theirs *report.Report) *belief.Rumour {
+	r := x.judge.RumourIn(now, theirs)
+	if r != nil && r.Early {
+		x.meetAnother(now, r.First)
+	}
+	return r
+}
+
+// meetAnother calls a keeper of a partition that this node has yet to meet, once most have called by themselves. In a calm the rest may not.
+func (x *Exchanger) meetAnother(now peer.Time, p partition.ID) {
+	list, _ := placement.PreferenceList(x.Overlay.Keepers(), p)
+	unmet := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { _, met := x.Met(k.ID); return met })
+	if now-x.StartedAt < belief.MeetingTime/2 || len(unmet) == 0 || x.meeting {
+		return
+	}
+	x.meeting = true
+	question := x.questionOn(p)
+	x.Call(now, unmet[x.Rand.IntN(len(unmet))].Contact, question, func(peer.Time, *report.Report) { x.meeting = false })
+}
+
+func (x *Exchanger) questionOn(p partition.ID) report.Report {
+	return x.Compose(partition.Span{First: p, Last: p}, nil).AsQuestion()
+}
+
+// inquire calls done once.
+func (x *Exchanger) inquire(now peer.Time, r *belief.Rumour, done func(now peer.Time, confirmed bool)) {
+	x.judge.OrderWitnesses(r)
+	q := &inquiry{Rumour: r, question: x.questionOn(r.First), done: done}
+	x.inquiries = append(x.inquiries, q)
+	x.askWitness(now, q, r.Asked())
+}
+
+// joinInquiry reports whether witnesses are being asked about the same rumour, and then has next called when that ends.
+// After a heal every follower tells of the same at once.
+func (x *Exchanger) joinInquiry(r *belief.Rumour, next func(peer.Time)) bool {
+	for _, q := range x.inquiries {
+		if r.SaysTheSameAs(q.Rumour) {
+			q.joined = append(q.joined, next)
+			return true
+		}
+	}
+	return false
+}
+
+func (x *Exchanger) askWitness(now peer.Time, q *inquiry, unasked []belief.Witness) {
+	switch {
+	case q.Needed == 0:
+		x.endInquiry(now, q, true)
+	case len(unasked) < q.Needed:
+		x.askMembers(now, q)
+	default:
+		x.Call(now, unasked[0].Contact, q.question, func(now peer.Time, its *report.Report) {
+			var h quorum.History
+			if its != nil {
+				h = its.Runs[0].Value.History
+			}
+			x.judge.Hear(q.Rumour, h)
+			x.askWitness(now, q, unasked[1:])
+		})
+	}
+}
+
+// askMembers is the last resort of an inquiry: see belief.Judge.OutbidProposal.
+func (x *Exchanger) askMembers(now peer.Time, q *inquiry) {
+	proposal, isOutbid := x.judge.OutbidProposal(q.Rumour)
+	if !isOutbid {
+		x.endInquiry(now, q, false)
+		return
+	}
+	var answered []quorum.Member
+	one := rpc.Countdown(now, len(proposal.Members), func(now peer.Time) { x.endInquiry(now, q, proposal.RetirableBy(answered)) })
+	for _, m := range proposal.Members {
+		x.Directory.Search(now, m.ID, func(now peer.Time, at peer.Contact, found bool) {
+			if !found || m.ID == q.Teller {
+				one(now)
+				return
+			}
+			x.Call(now, at, q.question, func(now peer.Time, its *report.Report) {
+				if its != nil && its.Member.Is(m) {
+					answered = append(answered, m)
+				}
+				one(now)
+			})
+		})
+	}
+}
+
+func (x *Exchanger) endInquiry(now peer.Time, q *inquiry, confirmed bool) {
+	x.inquiries = slices.DeleteFunc(x.inquiries, func(other *inquiry) bool { return other == q })
+	q.done(now, confirmed)
+	for _, next := range q.joined {
+		next(now)
+	}
+}

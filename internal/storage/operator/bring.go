@@ -1,0 +1,179 @@
+package operator
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/neighbours"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/report"
+	"driftwood/internal/upkeep"
+	"driftwood/internal/wire"
+)
+
+// Restored keepers do not know who has kept their keys since the backup, and their epochs may have overtaken that one's.
+// So under a vouch a former keeper brings them its records, whatever the histories say:
+// at a call-up, and whenever it may have missed one.
+
+// A receipt answers rpc.Bring. With neither flag, the keeper is still pulling.
+type receipt struct{ taken, refused bool }
+
+func (m receipt) Write(w *wire.Writer) { w.Flags(m.taken, m.refused) }
+func (m *receipt) Read(r *wire.Reader) { r.Flags(&m.taken, &m.refused) }
+
+const (
+	// bringTries is how often a list may fail to take some records, before it counts as out of reach.
+	bringTries = peer.WindowSize / 2
+	// maxPulled is the former keepers of twenty views.
+	maxPulled = 1024
+)
+
+// bringForCallUp calls done after the next round of bringing, which is then vital: heirs have their votes once it is over.
+func (o *Operator) bringForCallUp(now peer.Time, done func(peer.Time)) {
+	o.vitalRound = o.join(now, &o.bringing, 0, done)
+}
+
+// bringFrom has the leaders pull this node's records of all that it does not keep, from a partition on.
+func (o *Operator) bringFrom(now peer.Time, from partition.ID, tries int, done func(peer.Time)) {
+	first, has := o.firstUnkept(from)
+	if !has {
+		done(now)
+		return
+	}
+	span := partition.Span{First: first, Last: o.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Last}
+	var to peer.Info
+	next := func(now peer.Time, m receipt, reply rpc.Reply) {
+		if m.taken {
+			o.lastTaker = to.ID
+		} else if !reply.OK || m.refused {
+			tries++
+		}
+		if tries == bringTries {
+			o.unsureUntil = now + budget.Refresh
+		}
+		switch {
+		case !m.taken && tries < bringTries:
+			o.Alarms.Set(now+budget.Call/2, func(now peer.Time) { o.bringFrom(now, first, tries, done) })
+		case span.Last == partition.Everything.Last:
+			done(now)
+		default:
+			o.bringFrom(now, span.Last+1, 0, done)
+		}
+	}
+	take := func(now peer.Time, found directory.Located) {
+		if len(found.Keepers) == 0 { // its lookups may all end behind a cut
+			found.Keepers = o.membersInReach(now, first)
+		}
+		if len(found.Keepers) == 0 {
+			next(now, receipt{}, rpc.Reply{})
+			return
+		}
+		to = neighbours.LeaderOf(found.Keepers[tries%len(found.Keepers):]) // any will do, since it passes them on
+		if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return k.ID == o.lastTaker }); i >= 0 && tries == 0 {
+			to = found.Keepers[i]
+		}
+		priority := upkeep.Absence
+		if o.bringing.ended < o.vitalRound {
+			priority = upkeep.Vital
+		}
+		mine := o.offerOf(partition.LedFrom(first, found.Keepers[0].ID), priority)
+		span = mine.Span
+		rpc.Call(o.Calls, now, to.Contact, rpc.Bring, mine, next)
+	}
+	o.Ceiling.Bill(func() { o.Directory.Leader(now, first, take) })
+}
+
+// offerOf is a report of keys alone.
+func (o *Operator) offerOf(span partition.Span, priority upkeep.Priority) report.Report {
+	m := report.Of(o.Index, o.Role, span, nil).OfKeysAlone()
+	m.Priority = priority
+	return m
+}
+
+// passOn answers for records that this keeper has taken once their leader has them too, if that is in reach. It is the leader that counts the heirs.
+func (o *Operator) passOn(now peer.Time, theirs *report.Report, respond rpc.Respond) {
+	own := o.Role.Ranges().At(theirs.Span.First)
+	if own == nil || neighbours.LeaderOf(own.Keepers).ID == o.Self.ID || placement.Includes(own.Keepers, theirs.Member.ID) {
+		respond(now, receipt{taken: true})
+		return
+	}
+	rpc.Call(o.Calls, now, neighbours.LeaderOf(own.Keepers).Contact, rpc.Bring, o.offerOf(theirs.Span, theirs.Priority), func(now peer.Time, m receipt, reply rpc.Reply) {
+		respond(now, receipt{taken: m.taken || m.refused || !reply.OK})
+	})
+}
+
+// membersInReach lists the others of a partition's last configuration whose addresses this node has.
+func (o *Operator) membersInReach(now peer.Time, p partition.ID) (keepers []peer.Info) {
+	for _, m := range o.Index.Vote(p).History.Current().Members {
+		if addr, _ := o.Directory.Address(now, m.ID); addr.IsValid() && m.ID != o.Self.ID {
+			keepers = append(keepers, peer.Info{Contact: peer.Contact{ID: m.ID, Addr: addr}})
+		}
+	}
+	return keepers
+}
+
+// firstUnkept finds the next partition that this node has records of, though it is not on the preference list.
+func (o *Operator) firstUnkept(from partition.ID) (partition.ID, bool) {
+	for record := range o.Index.From(keyset.FirstAt(from.Start()), ring.Whole.Last) {
+		p := partition.Of(record.Key)
+		own := o.Role.Ranges().At(p)
+		if own == nil || own.Last == partition.Everything.Last {
+			return p, own == nil
+		}
+		return o.firstUnkept(own.Last + 1)
+	}
+	return 0, false
+}
+
+// pulled stands for keys that this node has had since its index got that serial. To search for the difference again would be dear.
+type pulled struct {
+	keys   keyset.Digest
+	serial uint32
+}
+
+// serveBring gives a member no more say than rpc.Publish does.
+func (o *Operator) serveBring(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {
+	namesNobody := func(partition.ID) *quorum.Known { return new(quorum.Known) } // an offer has no histories
+	switch theirs, ok := report.Read(body, from, namesNobody, nil); {
+	case !ok || !o.Keeps(theirs.Span.First) || !o.Keeps(theirs.Span.Last):
+		respond(now, receipt{refused: true})
+	case o.pulled[pulled{theirs.Keys, o.Index.Serial}]:
+		o.passOn(now, &theirs, respond)
+	case o.puller.Pulling(from.Contact, theirs.Span):
+		o.puller.Hasten(theirs.Source(from.Contact))
+		respond(now, receipt{})
+	default:
+		these := pulled{theirs.Keys, o.Index.Serial}
+		o.puller.Pull(now, theirs.Source(from.Contact), true, func(now peer.Time, ok bool) {
+			if len(o.pulled) == maxPulled {
+				clear(o.pulled)
+			}
+			if o.pulled[these] = ok; ok {
+				o.passOn(now, &theirs, respond)
+			} else {
+				respond(now, receipt{refused: true})
+			}
+		})
+	}
+}
+
+// bringIfMissed brings the records unasked for a minute after a sleep, a failure or a change of the keepers in view,
+// since this node or those may have been away.
+func (o *Operator) bringIfMissed(now peer.Time) {
+	view := o.Overlay.Keepers().List
+	if now-o.awakeAt > budget.Call || !slices.EqualFunc(view, o.lastView, func(a, b peer.Info) bool { return a.ID == b.ID }) {
+		o.unsureUntil = now + budget.Refresh
+	}
+	o.lastView, o.awakeAt = append(o.lastView[:0], view...), now
+	if now < o.unsureUntil && now >= o.bringAt {
+		o.bringAt = now + budget.Refresh/2
+		o.join(now, &o.bringing, 0, func(peer.Time) {})
+	}
+}
