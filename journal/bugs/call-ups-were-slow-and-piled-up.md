@@ -15,5 +15,6 @@ A keeper's tasks now share one request, and a refusal leaves the ticket good. `T
 Meanwhile every leader waits at the root, at about 200 B/s each, which was 6 KB/s there among thirty. To bring several spans at once was not tried, since that work does not wait for room.
 
 **The leaders' searches waited for room.** Where former keepers have only some of the records, each leader must search what they bring. Among 30 labs and 20 former keepers that took 145 s to over five minutes.
-[It no longer waits](../decisions/votes-before-the-ceiling.md), and takes 19 to 21 s on two seeds of four. On the other two it takes 80 s, with room or without: all records are brought within ten, and a few keepers' tasks then wait for a minute. That is not traced.
-`TestACallUpEndsThoughUpkeepHasNoRoom` allows two minutes.
+[It no longer waits](../decisions/votes-before-the-ceiling.md), and takes 19 to 21 s on two seeds of four. On the other two it still took 80 s, with room or without, so we first took that for something else.
+But a keeper had begun to bring its records unasked, just before the call-up. That search was not vital and waited for room, and its call stayed open for its full minute, so the bringer could not say that a call-up now waited.
+A keeper now answers "still pulling" after five seconds, and the next call hastens the pull. It then takes 30 s at most on six seeds. `TestACallUpEndsInTimeThoughUpkeepHasNoRoom` fails without either change.

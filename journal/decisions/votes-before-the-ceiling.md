@@ -55,6 +55,7 @@ A shorter wait for room was not built. A view takes five seconds to notice a dea
 | But not while a fleet of over 24 outgrows a configuration of under 16 | The trial `roll-out` takes 3,997 to 4,613 B/s on eight seeds. Without this exception it took up to 5,130, and at v0.3.1 up to 4,585. |
 | The member's reports | Old holders that return have their votes within 50 s on 8 seeds of 8, where 4 did. |
 | The pulls of a call-up, among 30 labs and 20 former keepers with 6,000 records | 404s are back after 19 to 81 s. It took 145 s and more, and over 310 s on every seed once other work had taken the room. |
+| A pull of brought records answers within five seconds, so that a call-up can hasten it | 30 s at most, on six seeds. |
 
 ## The price
 

@@ -82,7 +82,7 @@ func TestASmallFleetHasItsMarginSoonAfterItsStart(t *testing.T) {
 }
 
 // The laptops were keepers for half of the catalogue, so each leader must search what they bring.
-func TestACallUpEndsThoughUpkeepHasNoRoom(t *testing.T) {
+func TestACallUpEndsInTimeThoughUpkeepHasNoRoom(t *testing.T) {
 	university(t, 6, 3, func(t *testing.T, s *storm) {
 		labs := slices.Clone(s.Machines)
 		s.enrol(20, whole.Spec{})
@@ -95,7 +95,7 @@ func TestACallUpEndsThoughUpkeepHasNoRoom(t *testing.T) {
 		s.exhaustUpkeep()
 		s.reboot(labs)
 		s.Run(10 * time.Second) // until every leader has counted
-		s.demand(PutsWork, s.Await(2*time.Minute, s.checkUnaidedService))
+		s.demand(PutsWork, s.Await(serviceTime-10*time.Second, s.checkUnaidedService))
 	})
 }
 

@@ -30,7 +30,8 @@ func (m *receipt) Read(r *wire.Reader) { r.Flags(&m.taken, &m.refused) }
 
 const (
 	// bringTries is how often a list may fail to take some records, before it counts as out of reach.
-	bringTries = peer.WindowSize / 2
+	bringTries   = peer.WindowSize / 2
+	pullPatience = budget.Settle / 2
 	// maxPulled is the former keepers of twenty views.
 	maxPulled = 1024
 )
@@ -141,27 +142,47 @@ type pulled struct {
 // serveBring gives a member no more say than rpc.Publish does.
 func (o *Operator) serveBring(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {
 	namesNobody := func(partition.ID) *quorum.Known { return new(quorum.Known) } // an offer has no histories
-	switch theirs, ok := report.Read(body, from, namesNobody, nil); {
+	theirs, ok := report.Read(body, from, namesNobody, nil)
+	these := pulled{theirs.Keys, o.Index.Serial}
+	switch has, tried := o.pulled[these]; {
 	case !ok || !o.Keeps(theirs.Span.First) || !o.Keeps(theirs.Span.Last):
 		respond(now, receipt{refused: true})
-	case o.pulled[pulled{theirs.Keys, o.Index.Serial}]:
+	case has:
 		o.passOn(now, &theirs, respond)
 	case o.puller.Pulling(from.Contact, theirs.Span):
 		o.puller.Hasten(theirs.Source(from.Contact))
 		respond(now, receipt{})
+	case tried: // the bringer has yet to hear that the pull failed
+		delete(o.pulled, these)
+		respond(now, receipt{refused: true})
 	default:
-		these := pulled{theirs.Keys, o.Index.Serial}
-		o.puller.Pull(now, theirs.Source(from.Contact), true, func(now peer.Time, ok bool) {
-			if len(o.pulled) == maxPulled {
-				clear(o.pulled)
-			}
-			if o.pulled[these] = ok; ok {
-				o.passOn(now, &theirs, respond)
-			} else {
-				respond(now, receipt{refused: true})
-			}
-		})
+		o.pullBrought(now, from.Contact, &theirs, respond)
 	}
+}
+
+// pullBrought answers within pullPatience. A pull may be waiting for room, and only the bringer's next call can say that a call-up now waits for it.
+func (o *Operator) pullBrought(now peer.Time, from peer.Contact, theirs *report.Report, respond rpc.Respond) {
+	these, answered := pulled{theirs.Keys, o.Index.Serial}, false
+	o.Alarms.SetUnless(now+pullPatience, func() bool { return answered }, func(now peer.Time) {
+		answered = true
+		respond(now, receipt{})
+	})
+	o.puller.Pull(now, theirs.Source(from), true, func(now peer.Time, ok bool) {
+		if len(o.pulled) == maxPulled {
+			clear(o.pulled)
+		}
+		if ok || answered {
+			o.pulled[these] = ok
+		}
+		if answered {
+			return
+		}
+		if answered = true; ok {
+			o.passOn(now, theirs, respond)
+		} else {
+			respond(now, receipt{refused: true})
+		}
+	})
 }
 
 // bringIfMissed brings the records unasked for a minute after a sleep, a failure or a change of the keepers in view,

@@ -53,7 +53,7 @@ type Operator struct {
 	vouchedUntil     peer.Time // see BringRecords
 	unsureUntil      peer.Time // until then it may have missed a call-up
 	bringAt, awakeAt peer.Time
-	pulled           map[pulled]bool // what others have brought
+	pulled           map[pulled]bool // what others have brought, and whether that was taken
 }
 
 // New begins to serve.
