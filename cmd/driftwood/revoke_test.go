@@ -94,6 +94,10 @@ func TestAListOfIDsIsReadAsPeopleSaveItOrRefused(t *testing.T) {
 		"# class of 2027\n" + a + " # Ann\n# " + ring.ID(9).String() + "\n" + b:                                     true,
 		"Name;Node ID\r\n\"Ann Lee\";\"" + a + "\"\r\nBo;" + b + "\r\n;\r\n":                                        true,
 		"2027-01-10T05:00:00Z node=" + a + " campus=\"north\" publish=false store=false expires=never issued\n" + b: true,
+		"#" + ring.ID(9).String() + "\n##\n" + a + ",#N/A\nRoom #4," + b:                                            true,
+		"#N/A," + a + "\nBo," + b:        false, // a formula has failed
+		a + "\n#N/A\n" + b:               false,
+		a + ",#4," + b:                   false,
 		a[2:] + "\n" + b:                 false, // a spreadsheet has taken its zeros
 		a + "\n1.23457E+15\n" + b:        false,
 		a + "\nAnn Lee,\n" + b:           false,
