@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"driftwood/client"
@@ -28,14 +29,17 @@ func (c takedownCommand) versions(ctx context.Context, ref names.Ref) (_ []taked
 func describeVersions(versions []takedown.Version, at string) string {
 	var described []string
 	for _, v := range versions {
-		facts := fmt.Sprint("edition ", v.Edition.Number)
+		source, facts := path.Join(v.Edition.Key, at), fmt.Sprint("edition ", v.Edition.Number)
+		if v.Nameless {
+			source, facts = v.Edition.Key, facts+", a single file with no name"
+		}
 		if v.Edition.Withdrawn {
 			facts += ", withdrawn"
 		}
 		if v.Unread != nil {
 			facts += fmt.Sprint(", cannot be read: ", v.Unread)
 		}
-		described = append(described, fmt.Sprintf("%s (%s)", path.Join(v.Edition.Key, at), facts))
+		described = append(described, fmt.Sprintf("%s (%s)", source, facts))
 	}
 	return strings.Join(described, ", ")
 }
@@ -77,6 +81,8 @@ func (c takedownCommand) expand(ctx context.Context, sources []string) (expanded
 		switch listed := describeVersions(versions, ref.Path); {
 		case !complete:
 			return nil, fmt.Errorf("%w: nothing was taken down, since not every edition of %s can be read; leave out --all-editions, and name those that can: %s", client.ErrRetryLater, ref.Top, listed)
+		case slices.ContainsFunc(versions, func(v takedown.Version) bool { return v.Nameless }):
+			return nil, fmt.Errorf("nothing was taken down, since an edition of %s may or may not be that file; leave out --all-editions, and name those that must go: %s", ref.Top, listed)
 		case len(versions) == 0:
 			return nil, fmt.Errorf("%w: no edition of %s has %q", client.ErrNotFound, ref.Top, ref.Path)
 		default:

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/localnet"
@@ -80,4 +81,21 @@ func TestEveryVersionOfAFileIsErasedThoughItWasWithdrawn(t *testing.T) {
 		at(f.labs[0], exitRefused, "", "get", blob.KeyOf([]byte(marks)).String())
 	}
 	at(f.labs[0], 0, "week 1", "get", blob.KeyOf([]byte("week 1")).String())
+}
+
+func TestNoTakedownOfAllEditionsPassesOverAFileThatHadNoName(t *testing.T) {
+	t.Parallel()
+	f := newFaculty(t, 3)
+	path := filepath.Join(t.TempDir(), "marks")
+	if err := os.WriteFile(path, []byte("41"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	nameless := blob.KeyOf([]byte("41")).String()
+	f.expect(0, nameless, "put", path, "--api", f.lecturer.API)
+	if _, err := client.New(f.lecturer.API).SetCourse(t.Context(), "algebra", nameless); err != nil { // as v0.3.1 published a single file
+		t.Fatal(err)
+	}
+	f.publish(coursetest.Tree{"marks": []byte("42")})
+	f.expect(exitFailed, nameless+" (edition 1, a single file", "authority", "takedown", f.AuthorityDir(), "algebra/marks", "--all-editions", "--api", f.labs[0].API)
+	f.expect(0, "42", "get", blob.KeyOf([]byte("42")).String(), "--api", f.labs[0].API)
 }

@@ -134,21 +134,31 @@ func CheckUnchanged(ctx context.Context, store course.Store, editions []names.Ed
 type Version struct {
 	Edition client.Edition // the newest that has it
 	Unread  error          // why nobody can say whether that has anything there
+	// Nameless says that the whole edition is one file, which may be the one at that path in other editions.
+	Nameless bool
 }
 
-// Versions returns each different thing that the editions have at path, and the editions that cannot be read.
+// Versions returns each different thing that the editions have at path, and the editions of which that cannot be told.
 func Versions(ctx context.Context, store course.Store, editions []client.Edition, path string) (versions []Version) {
 	library, seen := course.NewLibrary(heedless{store}), map[blob.Key]bool{}
 	for _, edition := range editions {
 		root, _ := blob.ParseKey(edition.Key) // the node has written it
 		switch file, isThere, err := entryAt(ctx, library, root, path); {
 		case err != nil:
-			versions = append(versions, Version{edition, err})
+			versions = append(versions, Version{Edition: edition, Unread: err})
+		case !isThere && !seen[root] && isOneFile(ctx, library, root):
+			versions, seen[root] = append(versions, Version{Edition: edition, Nameless: true}), true
 		case isThere && !seen[file.Key]:
 			versions, seen[file.Key] = append(versions, Version{Edition: edition}), true
 		}
 	}
 	return versions
+}
+
+// isOneFile takes a root that has just been opened.
+func isOneFile(ctx context.Context, library *course.Library, root blob.Key) bool {
+	entry, err := library.Open(ctx, root)
+	return err != nil || !entry.IsFolder()
 }
 
 func entryAt(ctx context.Context, library *course.Library, root blob.Key, path string) (_ manifest.Entry, isThere bool, _ error) {
