@@ -53,6 +53,7 @@ What they taught us:
 - **s3fs lists the top of its bucket before it mounts,** even a folder beneath. That request is just that of an old `s3cmd sync`, which must fail. So `NAME/@editions/` is a bucket too. Python's s3fs 0.4, of 2020, also lists parents.
 - **A redirect does not mend GStreamer.** We were told that it lacked only that, since it begins with no range. With the redirect it still failed: it sends each seek to the first address. To redirect seeks to the newest edition would join two.
   It keeps cookies while it plays, so the redirect sets one that names the edition. Only a client that sends `Icy-MetaData` gets it or is held by it, so no browser or script is kept on an old edition.
+  The first version also held a request with no range, which is how GStreamer seeks to the first byte. But its cookies outlast the play, so [an open player replayed a replaced lecture](../bugs/an-open-player-replayed-the-old-lecture.md).
 - **botocore refuses an `@` in a bucket before it sends anything,** so no server can make a full name work as it is printed. Every character that it allows is legal in a title, but for capitals. Hence `-AT-`, which nobody can claim.
 - **`mc` takes no endpoint with a path.** A second port would need a setting. S3's signature marks its requests well enough, and they pass the same guard.
 - **An ETag that ends in `-1`** stops s3cmd from taking it for an MD5. It used to download every file at each sync, which by accident told two keys apart. Now it compares sizes, like `aws`.

@@ -31,13 +31,14 @@ func (c *Courses) holdToEdition(w http.ResponseWriter, r *http.Request, file Fou
 	if !file.FollowsName() {
 		return false
 	}
-	// GStreamer begins with no range, and asks the first address again for each seek. But it keeps cookies for as long as it plays.
+	// GStreamer begins with no range, and asks the first address again for each seek. But it keeps cookies for as long as it runs.
+	// A request with no range begins anew all the same, or a lecture that is opened again would be the old one.
 	name, id := "driftwood-edition-"+blob.KeyOf([]byte(r.URL.Path)).String()[:16], file.Edition.ID()
 	switch begun, err := r.Cookie(name); {
-	case isRadio(r) && err == nil:
-		id = begun.Value
 	case isRadio(r) && r.Header.Get("Range") == "":
 		http.SetCookie(w, &http.Cookie{Name: name, Value: id, MaxAge: int(holdFor.Seconds()), HttpOnly: true})
+	case isRadio(r) && err == nil:
+		id = begun.Value
 	case !c.beginsToSeek(r, file):
 		return false
 	}

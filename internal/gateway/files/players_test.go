@@ -30,7 +30,9 @@ func TestAPlayerThatSeeksAtItsFirstAddressKeepsToOneEdition(t *testing.T) {
 	plays("a;1.mp4", "", "take two")
 	publish("take six")
 	plays("a;1.mp4", "bytes=5-", "two")
-	plays("a;1.mp4", "", "take two") // a seek to the start
+	plays("a;1.mp4", "bytes=1-3", "ake")
+	plays("a;1.mp4", "", "take six") // a seek to the start looks just like opening it again
+	plays("a;1.mp4", "bytes=5-", "six")
 	plays("b.mp4", "", "take six")
 	if got := g.Do("GET", "/files/c/a;1.mp4", "").Text; got != "take six" {
 		t.Errorf("a download with the same cookies has %q", got)
@@ -40,4 +42,17 @@ func TestAPlayerThatSeeksAtItsFirstAddressKeepsToOneEdition(t *testing.T) {
 		t.Errorf("a seek in no known edition: %s", got.Status)
 	}
 	plays("a;1.mp4", "", "take six")
+}
+
+// GStreamer keeps its cookies for as long as the player is open, and not only while it plays.
+func TestAPlayerThatOpensALectureAgainGetsTheNewest(t *testing.T) {
+	g := filestest.Start(t)
+	jar, _ := cookiejar.New(nil)
+	g.Client.HTTP = &http.Client{Jar: jar}
+	for _, take := range []string{"take one", "take two"} {
+		g.Publish("c", g.Store.AddSmallFile("a.mp4", take))
+		if got := g.Do("GET", "/files/c/a.mp4", "", "Icy-MetaData", "1").Text; got != take {
+			t.Errorf("it plays %q, and not %q", got, take)
+		}
+	}
 }
