@@ -45,7 +45,7 @@ func (f *fleet) busyHostsOfAFixedSize() {
 // baselines are of the trials that miss a verdict on some seeds. A symptom begins as the test reports it, since the log has every verdict.
 var baselines = map[string]luck.Baseline{
 	"rush":       {At: "51aabf68", Missed: 5, Of: 20, Symptom: `_test.go:\d+: every partition takes puts after`},
-	"prices":     {At: "51aabf68", Missed: 2, Of: 184, Symptom: `_test.go:\d+: a get whose holders are cut off costs`},
+	"prices":     {At: "51aabf68", Missed: 2, Of: 184, Symptom: `_test.go:\d+: a get whose holders are cut off costs at most \d+ datagrams: \d\d\.`},
 	"busy-hosts": {At: "51aabf68", Missed: 10, Of: 20, Symptom: `_test.go:\d+: one ring within`},
 }
 
