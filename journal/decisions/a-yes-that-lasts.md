@@ -27,7 +27,7 @@ A first version counted every machine that drains as harmless. Reading it agains
 - A node also drains of its own accord while it serves copies from beneath a mount, and then stops. That drain does not count.
 - A long reading goes on over several calls. What was read while three machines took copies may since have been deleted on their word, so such a question starts afresh.
 
-The advice to drain also led to a dead end: a campus whose labs had all drained had no machine left to find, and got "cannot tell". The asking keeper now also asks the drained labs that it remembers, and excuses their silence.
+The advice to drain also led to a dead end: a campus whose labs had all drained had no machine left to find, and got "cannot tell". The asking keeper now also asks the drained labs that it remembers, and at first excused their silence. [That lost blobs](../bugs/a-yes-for-a-campus-out-of-reach.md), so a silent one now counts towards the three.
 
 ## What it does not give
 
