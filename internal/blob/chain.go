@@ -51,7 +51,7 @@ type sha interface {
 // A saved state is a mark, the link, the bytes that wait to be compressed, and the length so far. Go keeps that form readable.
 const linkAt, lengthAt, stateSize = 4, linkAt + LinkSize + sha256.BlockSize, lengthAt + 8
 
-// Link is that of the next block. The bytes so far must be whole blocks.
+// Link is that of the next step. It means nothing unless the bytes so far are whole steps.
 func (h *Hasher) Link() Link {
 	state, _ := h.sum.AppendBinary(h.state[:0]) // it never fails
 	return Link(state[linkAt:])
@@ -74,6 +74,7 @@ var firstLink = NewHasher().Link()
 type Block struct {
 	Offset int64
 	Link   Link
+	Middle Link // at the start of its second step, if it has one
 	Bytes  []byte
 }
 
@@ -97,12 +98,15 @@ func (p *Prover) Prove(piece []byte) (Block, error) {
 	if p.left == 0 || int64(len(piece)) != LinkSize+p.left-offset {
 		return Block{}, ErrWrongPiece
 	}
-	block := Block{offset, Link(piece), piece[LinkSize:]}
+	block := Block{Offset: offset, Link: Link(piece), Bytes: piece[LinkSize:]}
 	if offset == 0 && block.Link != firstLink {
 		return Block{}, ErrWrongPiece
 	}
 	p.hasher.resume(block.Link, offset)
-	p.hasher.Write(block.Bytes)
+	middle := min(len(block.Bytes), StepSize)
+	_, _ = p.hasher.Write(block.Bytes[:middle]) // it never fails
+	block.Middle = p.hasher.Link()
+	_, _ = p.hasher.Write(block.Bytes[middle:])
 	switch last := p.left == p.size; {
 	case last && p.hasher.Matches(p.key):
 		p.sum = p.hasher.Key()

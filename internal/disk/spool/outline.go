@@ -8,7 +8,7 @@ import (
 	"driftwood/internal/lru"
 )
 
-// maxOutlined is the blocks of all outlines: 16 GB of bodies, in 10 MB. Each counts for outlineCost more.
+// maxOutlined is the blocks of all outlines: 16 GB of bodies, in 18 MB. Each counts for outlineCost more.
 const maxOutlined, outlineCost = 1 << 18, 8
 
 // Outline is what one pass of hashing has learnt of a body. With it the body can be checked for rot, and sent, without another.
@@ -16,18 +16,19 @@ type Outline struct {
 	size      int64
 	sum       blob.Key
 	links     []blob.Link
+	middles   []blob.Link
 	checksums []uint32
 }
 
 // NewOutline returns one to which each of the body's blocks must be added.
 func NewOutline(key blob.Key, size int64) Outline {
-	return Outline{size, key, make([]blob.Link, blob.Blocks(size)), make([]uint32, blob.Blocks(size))}
+	return Outline{size, key, make([]blob.Link, blob.Blocks(size)), make([]blob.Link, blob.Blocks(size)), make([]uint32, blob.Blocks(size))}
 }
 
 // Add notes a block.
 func (o *Outline) Add(block blob.Block) {
 	i := block.Offset / blockSize
-	o.links[i], o.checksums[i] = block.Link, crc32.Checksum(block.Bytes, castagnoli)
+	o.links[i], o.middles[i], o.checksums[i] = block.Link, block.Middle, crc32.Checksum(block.Bytes, castagnoli)
 }
 
 // outlines keeps those that were made or used last, by their sums.

@@ -151,9 +151,11 @@ func (w *Writer) seal() error {
 func (w *Writer) digest(bytes []byte) {
 	for b := w.body; len(bytes) > 0; {
 		if b.size%blockSize == 0 {
-			b.links, b.checksums = append(b.links, w.hasher.Link()), append(b.checksums, 0)
+			b.links, b.middles, b.checksums = append(b.links, w.hasher.Link()), append(b.middles, blob.Link{}), append(b.checksums, 0)
+		} else if b.size%blob.StepSize == 0 {
+			b.middles[len(b.middles)-1] = w.hasher.Link()
 		}
-		part := bytes[:min(len(bytes), int(blockSize-b.size%blockSize))]
+		part := bytes[:min(len(bytes), int(blob.StepSize-b.size%blob.StepSize))]
 		if w.known == nil {
 			w.hasher.Write(part)
 		}

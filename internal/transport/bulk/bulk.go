@@ -20,7 +20,7 @@ import (
 	"driftwood/internal/transport/pull"
 )
 
-// Body is an open blob's chain.
+// Body is an open blob's chain, followed by its links.
 type Body interface {
 	io.ReaderAt
 	io.Closer
@@ -55,12 +55,18 @@ type Source struct {
 	Dropped  bool          // it was given before, and is to begin no more pieces
 }
 
+// ServesLinks reports whether it can send a body's links.
+func (s Source) ServesLinks() bool { return pull.ServesLinks(s.Ticket) }
+
 // Request says what to fetch.
 type Request struct {
 	Key  blob.Key
 	Size int64
 	// Had is how many pieces the caller has already.
 	Had int
+	// Order, if set, lists the only cuts of the chain that are wanted. They go to Put, and not to the writer.
+	Order []blob.Cut
+	Put   func(cut blob.Cut, bytes []byte) error
 	// Sources may go on arriving while the fetch runs. The channel is not read after that, so buffer it.
 	Sources <-chan Source
 	// Class decides the fetch's share of the links, here and at its sources.

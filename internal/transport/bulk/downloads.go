@@ -39,11 +39,21 @@ func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Re
 	if request.Size < 0 || request.Size > blob.MaxChainSize {
 		return Report{}, fmt.Errorf("no blob has %d bytes", request.Size)
 	}
-	c := &call{downloads: d, sink: w, prompt: request.Prompt, trails: request.Trails, woken: make(chan struct{}, 1)}
+	c := &call{downloads: d, put: request.Put, prompt: request.Prompt, trails: request.Trails, woken: make(chan struct{}, 1)}
+	if request.Order == nil {
+		c.put = func(_ blob.Cut, piece []byte) error {
+			_, err := w.Write(piece)
+			return err
+		}
+	}
 	d.calls.Add(1)
 	defer d.calls.Add(-1)
 	d.do(func(now peer.Time) {
-		c.fetch = d.reader.Resume(now, request.Size, request.Had, request.Class, c.wake)
+		if request.Order != nil {
+			c.fetch = d.reader.StartInOrder(now, request.Size, request.Had, request.Order, request.Class, c.wake)
+		} else {
+			c.fetch = d.reader.Resume(now, request.Size, request.Had, request.Class, c.wake)
+		}
 		c.over = c.fetch.Taken()
 	})
 	err := c.run(ctx, request.Sources)
@@ -76,7 +86,7 @@ type call struct {
 	sources []peer.Contact
 
 	writing sync.Mutex
-	sink    io.Writer
+	put     func(cut blob.Cut, bytes []byte) error
 	over    bool
 	err     error
 }
@@ -178,7 +188,7 @@ func (c *call) writeSome() (over bool) {
 func (c *call) write(pieces []*pull.Piece) (err error) {
 	for i, piece := range pieces {
 		if err == nil {
-			_, err = c.sink.Write(piece.Bytes())
+			err = c.put(piece.Cut, piece.Bytes())
 		}
 		if errors.Is(err, blob.ErrWrongPiece) {
 			c.do(func(now peer.Time) { c.reader.Reject(now, c.fetch, piece, pieces[i+1:]...) })

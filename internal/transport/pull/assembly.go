@@ -13,7 +13,7 @@ import (
 const pieceChunks = (blob.PieceSize + ChunkSize - 1) / ChunkSize
 
 // A layout cuts a chain into pieces, of which the first may be short, and each piece into chunks, of which the last may be.
-// Chunks are numbered through the whole chain.
+// Chunks are numbered through the whole chain, and on through its links, which follow as one more short piece.
 type layout struct {
 	size           int64
 	pieces, chunks int
@@ -23,7 +23,7 @@ type layout struct {
 func newLayout(size int64) layout {
 	l := layout{size: size, pieces: int((size + blob.PieceSize - 1) / blob.PieceSize)}
 	if size > 0 {
-		l.shortBy = pieceChunks - (l.lengthOf(0)+ChunkSize-1)/ChunkSize
+		l.shortBy = pieceChunks - l.chunksOf(0)
 		l.chunks = l.firstChunk(l.pieces)
 	}
 	return l
@@ -31,12 +31,28 @@ func newLayout(size int64) layout {
 
 func (l layout) pieceOf(chunk int) int    { return (chunk + l.shortBy) / pieceChunks }
 func (l layout) firstChunk(piece int) int { return max(piece*pieceChunks-l.shortBy, 0) }
-func (l layout) chunksOf(piece int) int   { return l.firstChunk(piece+1) - l.firstChunk(piece) }
+func (l layout) chunksOf(piece int) int   { return (l.lengthOf(piece) + ChunkSize - 1) / ChunkSize }
 func (l layout) offsetOf(piece int) int64 { return max(l.size-int64(l.pieces-piece)*blob.PieceSize, 0) }
-func (l layout) lengthOf(piece int) int   { return int(l.offsetOf(piece+1) - l.offsetOf(piece)) }
+
+func (l layout) lengthOf(piece int) int {
+	if piece == l.pieces {
+		return min(blob.Steps(max(blob.BodySize(l.size), 0))*blob.LinkSize, blob.PieceSize)
+	}
+	return int(l.offsetOf(piece+1) - l.offsetOf(piece))
+}
+
+// chunksIn counts those of a source that has so many pieces.
+func (l layout) chunksIn(pieces int) int {
+	if pieces == l.pieces {
+		return l.chunks + l.chunksOf(pieces)
+	}
+	return l.firstChunk(pieces)
+}
 
 // Piece is one whose chunks have all arrived, from one source.
 type Piece struct {
+	Cut   blob.Cut // which its bytes are
+	skip  int      // the bytes before that in its first chunk
 	from  *stream
 	size  int
 	bytes [blob.PieceSize]byte
@@ -45,7 +61,7 @@ type Piece struct {
 var piecePool pool.Of[Piece]
 
 // Bytes is valid until Release.
-func (p *Piece) Bytes() []byte { return p.bytes[:p.size] }
+func (p *Piece) Bytes() []byte { return p.bytes[p.skip:][:p.Cut.To-p.Cut.From] }
 
 // Release hands the memory back. It may run beside the reader's methods.
 func (p *Piece) Release() {
@@ -64,7 +80,8 @@ func (p *Piece) discard() {
 // A claim is a piece that one source is to send. Two sources' chunks are never mixed, so a wrong piece has one culprit.
 type claim struct {
 	stream           *stream
-	piece            int
+	piece            int    // its slot
+	first            int    // its first chunk
 	unasked, missing uint64 // a bit for each chunk. Both are zero once the claim has ended
 	lost             uint64 // those that have been lost before
 	askedAt          peer.Time
@@ -76,10 +93,10 @@ func (c *claim) nextRun(most int) run {
 	first := bits.TrailingZeros64(c.unasked)
 	count := min(bits.TrailingZeros64(^(c.unasked >> first)), most)
 	c.unasked &^= (1<<count - 1) << first
-	return run{c.stream.fetch.firstChunk(c.piece) + first, count}
+	return run{c.first + first, count}
 }
 
-func (c *claim) bit(chunk int) uint64 { return 1 << (chunk - c.stream.fetch.firstChunk(c.piece)) }
+func (c *claim) bit(chunk int) uint64 { return 1 << (chunk - c.first) }
 
 // A slot is where a piece is awaited, and then waits for the caller.
 type slot struct {
@@ -89,7 +106,11 @@ type slot struct {
 
 // An assembly puts pieces in order. It holds only those that are begun and not yet taken.
 type assembly struct {
-	layout
+	layout    // of the slots
+	chain     layout
+	order     []blob.Cut // what each slot is for, or nil if that is the chain's pieces in turn
+	backwards int        // the first place that has not been had, or been brought forward
+
 	slots   []slot
 	taken   int   // by the caller
 	missing int   // pieces that are not whole
@@ -99,13 +120,14 @@ type assembly struct {
 
 func newAssembly(size int64, had int) assembly {
 	l := newLayout(size)
-	return assembly{layout: l, slots: make([]slot, l.pieces), taken: had, fresh: had, missing: l.pieces - had}
+	return assembly{layout: l, chain: l, slots: make([]slot, l.pieces), taken: had, fresh: had, missing: l.pieces - had}
 }
 
 // claim has a source undertake to send a piece.
 func (a *assembly) claim(s *stream, piece int) {
-	all := uint64(1)<<a.chunksOf(piece) - 1
-	c := &claim{stream: s, piece: piece, unasked: all, missing: all}
+	cut := a.cut(piece)
+	all := uint64(1)<<((cut.To-1)/ChunkSize-cut.From/ChunkSize+1) - 1
+	c := &claim{stream: s, piece: piece, first: a.chain.firstChunk(cut.Place) + cut.From/ChunkSize, unasked: all, missing: all}
 	a.slots[piece].claims = append(a.slots[piece].claims, c)
 	s.claims, s.pending = append(s.claims, c), append(s.pending, c)
 	a.fresh, a.orphans = max(a.fresh, piece+1), without(a.orphans, piece)
@@ -157,21 +179,34 @@ func (a *assembly) distrust(s *stream) {
 
 // fits reports whether a chunk has the right length.
 func (a *assembly) fits(d data) bool {
-	piece := a.pieceOf(d.chunk)
-	return d.chunk < a.chunks && len(d.bytes) == min(ChunkSize, a.lengthOf(piece)-(d.chunk-a.firstChunk(piece))*ChunkSize)
+	place := a.chain.pieceOf(d.chunk)
+	left := a.chain.lengthOf(place) - (d.chunk-a.chain.firstChunk(place))*ChunkSize
+	return place <= a.chain.pieces && left > 0 && len(d.bytes) == min(ChunkSize, left)
 }
 
 // put takes a chunk that fits, and reports whether it was wanted of that source.
-func (a *assembly) put(s *stream, d data) bool {
-	c := a.claimOf(s, a.pieceOf(d.chunk))
+func (a *assembly) put(s *stream, d data) (wanted bool) {
+	if a.order == nil {
+		piece := a.pieceOf(d.chunk)
+		return piece < a.pieces && a.fill(a.claimOf(s, piece), d)
+	}
+	for i := len(s.claims) - 1; i >= 0; i-- { // two cuts may share a chunk, and a claim that is filled leaves the list
+		wanted = d.chunk >= s.claims[i].first && a.fill(s.claims[i], d) || wanted
+	}
+	return wanted
+}
+
+// fill reports whether a claim, which may be nil, has lacked a chunk.
+func (a *assembly) fill(c *claim, d data) bool {
 	if c == nil || c.missing&c.bit(d.chunk) == 0 {
 		return false
 	}
+	s := c.stream
 	if c.arrived == nil {
 		c.arrived = piecePool.Get()
-		c.arrived.from = s
+		c.arrived.from, c.arrived.Cut, c.arrived.skip = s, a.cut(c.piece), a.cut(c.piece).From%ChunkSize
 	}
-	c.arrived.size += copy(c.arrived.bytes[(d.chunk-a.firstChunk(c.piece))*ChunkSize:], d.bytes)
+	c.arrived.size += copy(c.arrived.bytes[(d.chunk-c.first)*ChunkSize:], d.bytes)
 	s.bytes += int64(len(d.bytes))
 	c.missing &^= c.bit(d.chunk)
 	c.unasked &= c.missing

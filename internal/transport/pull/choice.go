@@ -22,6 +22,9 @@ func (f *Fetch) next(now peer.Time, lookahead int) *stream {
 			return s
 		}
 	}
+	if f.waitsInOrder(now) {
+		return nil
+	}
 	piece := f.wanted(now)
 	if piece >= min(f.pieces, f.taken+lookahead) || piece == f.fresh && f.backedUp() {
 		return nil

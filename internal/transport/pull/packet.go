@@ -95,6 +95,7 @@ type ticket struct {
 	secret [16]byte
 	rate   uint32 // the datagrams a second that the source could spare when it granted this
 	pieces int    // how many it had then
+	links  bool   // it serves them too, which v0.3.1 does not
 }
 
 func (t ticket) bytes() []byte {
@@ -103,6 +104,7 @@ func (t ticket) bytes() []byte {
 	w.Raw(t.secret[:])
 	w.U32(t.rate)
 	w.U16(uint16(t.pieces))
+	w.Flags(true)
 	return w
 }
 
@@ -111,6 +113,9 @@ func parseTicket(b []byte) (t ticket, ok bool) {
 	t.name = r.U64()
 	r.Fill(t.secret[:])
 	t.rate, t.pieces = r.U32(), int(r.U16())
+	if r.More() {
+		r.Flags(&t.links)
+	}
 	return t, r.OK() && t.rate > 0
 }
 

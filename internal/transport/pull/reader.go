@@ -153,7 +153,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 		r.lastStream++
 	}
 	s := &stream{
-		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces,
+		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces, links: t.links,
 		trunk: trunk, floor: floor, reordering: &r.reordering, aliveAt: now,
 		window: congestion.NewWindow(first, cmp.Or(source.RTT, floor.Least(guess)), f.class),
 		gap:    time.Duration(float64(time.Second) / rate),

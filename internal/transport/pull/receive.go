@@ -88,7 +88,7 @@ func (r *Reader) receive(now peer.Time, waited time.Duration, datagram []byte, o
 
 // heed has a fetch that was waiting for a relay ask at once.
 func (r *Reader) heed(s *stream, n note) {
-	if s.pieces <= s.fetch.fresh && s.fetch.fresh < n.pieces {
+	if needed := s.fetch.needs(s.fetch.fresh); s.pieces < needed && needed <= n.pieces {
 		r.arrivals = tickArrivals
 	}
 	s.pieces = max(s.pieces, n.pieces)

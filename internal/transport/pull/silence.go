@@ -33,7 +33,7 @@ func (s *stream) gone(now peer.Time) bool { return s.probes > 1 && s.overdue(now
 
 // awaited reports whether the source owes chunks, or is a relay that has yet to get a piece which is wanted.
 func (s *stream) awaited() bool {
-	return s.fault == NoFault && (s.outstanding > 0 || s.pieces <= s.fetch.fresh && s.pieces < s.fetch.pieces)
+	return s.fault == NoFault && (s.outstanding > 0 || s.pieces < min(s.fetch.needs(s.fetch.fresh), s.fetch.chain.pieces))
 }
 
 // leniency is twofold for a relay that has sent all it has: if its readers left it, they would only fill the link that it waits for.

@@ -69,6 +69,7 @@ type stream struct {
 	floor  *congestion.Floor
 
 	pieces  int      // how many the source has
+	links   bool     // see ticket
 	claims  []*claim // in the order in which they will come
 	pending []*claim // those that may have chunks to ask for
 
@@ -103,7 +104,7 @@ type stream struct {
 	bytes                   int64
 }
 
-func (s *stream) has(piece int) bool { return s.fault == NoFault && !s.retired && piece < s.pieces }
+func (s *stream) has(piece int) bool { return s.fault == NoFault && !s.retired && s.canFill(piece) }
 
 // owed counts the chunks that the source has yet to send.
 func (s *stream) owed() int {

@@ -69,7 +69,7 @@ func (u *Upload) enqueue(now peer.Time, p pull) {
 		fresh := int(min(uint64(r.count), end-u.grant.nextAsk))
 		r = run{r.chunk + r.count - fresh, fresh}
 		u.grant.nextAsk, u.askedAt = end, now
-		if fresh > 0 && r.chunk+fresh <= u.layout.firstChunk(u.grant.available()) && u.hasRoomFor(fresh) {
+		if fresh > 0 && r.chunk+fresh <= u.layout.chunksIn(u.grant.available()) && u.hasRoomFor(fresh) {
 			u.waiting = append(u.waiting, Batch{run: r, firstAsk: uint32(end) - uint32(fresh), askedAt: now})
 			u.chunksWaiting += fresh
 		}
@@ -87,8 +87,8 @@ func (u *Upload) dequeue(limit int) Batch {
 	batch := *head
 	piece := u.layout.pieceOf(batch.chunk) // whose last chunk is short, and so ends a batch
 	batch.count = min(batch.count, limit, u.layout.firstChunk(piece+1)-batch.chunk)
-	batch.Offset = u.layout.offsetOf(piece) + int64(batch.chunk-u.layout.firstChunk(piece))*ChunkSize
-	batch.Size = int(min(int64(batch.count)*ChunkSize, u.layout.offsetOf(piece+1)-batch.Offset))
+	within := (batch.chunk - u.layout.firstChunk(piece)) * ChunkSize
+	batch.Offset, batch.Size = u.layout.offsetOf(piece)+int64(within), min(batch.count*ChunkSize, u.layout.lengthOf(piece)-within)
 
 	if u.sent > 0 {
 		u.idle = max(0, u.idle+max(0, batch.askedAt-u.sentAt)-time.Duration(batch.count)*ofAClient.dripGap)

@@ -1,0 +1,99 @@
+package pull
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
+)
+
+// A fetch's slots usually hold the chain's pieces in turn. With an order they hold any cuts of it, and one of
+// them may be the links (see blob.Proof). Sources know nothing of that: they send the chunks that they are asked for.
+
+const (
+	// longestIdle is how long a fetch with an order may take nothing from a relay. Storage would soon turn to other sources.
+	longestIdle = 300 * time.Millisecond
+	// promptPiece is a piece's time at 25 Mbit/s.
+	promptPiece = 20 * time.Millisecond
+)
+
+// ServesLinks reports whether the source that granted a ticket will send the links, once it has the whole chain.
+func ServesLinks(ticket []byte) bool {
+	t, ok := parseTicket(ticket)
+	return ok && t.links
+}
+
+// StartInOrder is Resume for some cuts of a chain. If the last are of the piece after had, all of that may come early in their stead.
+func (r *Reader) StartInOrder(now peer.Time, size int64, had int, order []blob.Cut, class traffic.Class, wake func()) *Fetch {
+	f := r.Start(now, int64(len(order))*blob.StepSize, class, wake)
+	f.assembly = newAssembly(int64(len(order))*blob.PieceSize, 0)
+	f.chain, f.order, f.backwards = newLayout(size), slices.Clone(order), had
+	return f
+}
+
+// cut is what a slot is for.
+func (a *assembly) cut(slot int) blob.Cut {
+	if a.order == nil {
+		return a.chain.whole(slot)
+	}
+	return a.order[slot]
+}
+
+func (l layout) whole(place int) blob.Cut { return blob.Cut{Place: place, To: l.lengthOf(place)} }
+
+func (a *assembly) place(slot int) int {
+	if a.order == nil {
+		return slot
+	}
+	return a.order[slot].Place
+}
+
+// needs is how many pieces a source must have to fill a slot. Past the last slot, that is more than any has.
+func (a *assembly) needs(slot int) int {
+	if slot >= a.pieces {
+		return a.chain.pieces + 1
+	}
+	return min(a.place(slot)+1, a.chain.pieces)
+}
+
+// canFill reports whether a source has a slot's piece.
+func (s *stream) canFill(slot int) bool {
+	f := s.fetch
+	return f.needs(slot) <= s.pieces && (s.links || f.place(slot) < f.chain.pieces)
+}
+
+// waitsInOrder reports whether a fetch with an order is to claim no more just now. Its pieces are wanted one by one, so the link
+// goes to one at a time, however many sources there are.
+func (f *Fetch) waitsInOrder(now peer.Time) bool {
+	if f.order == nil {
+		return false
+	}
+	f.takeWhatIsThere(now)
+	return slices.ContainsFunc(f.streams, func(s *stream) bool { return s.hasPending() && !s.silent() && !s.isFast() })
+}
+
+// isFast reports whether a source's pieces have been seen to take so little time that their order does not matter.
+func (s *stream) isFast() bool { return s.arrived >= pieceChunks/2 && pieceChunks*s.gap < promptPiece }
+
+// takeWhatIsThere puts the chain's next piece in the place of the last cuts, and brings it forward, while relays have only the body's end.
+// On a slow link that would hold up what is wanted first. So unless the link is fast, the fetch gives the relays time, and then takes one piece at a time.
+func (f *Fetch) takeWhatIsThere(now peer.Time) {
+	last := len(f.order) - 1
+	if f.fresh >= last || f.place(last) != f.backwards || slices.ContainsFunc(f.streams, func(s *stream) bool { return s.has(f.fresh) }) {
+		return
+	}
+	worthIt := func(s *stream) bool {
+		seemsFast := s.RTT > 0 && s.RTT+pieceChunks*s.gap < promptPiece
+		return s.has(last) && (s.isFast() || f.taken == f.fresh && (seemsFast || now-f.began >= longestIdle))
+	}
+	if !slices.ContainsFunc(f.streams, worthIt) {
+		return
+	}
+	if f.place(last-1) == f.backwards {
+		f.layout, f.missing, last = newLayout(int64(last)*blob.PieceSize), f.missing-1, last-1
+	}
+	f.order = slices.Insert(f.order[:last], f.fresh, f.chain.whole(f.backwards))
+	f.backwards++
+}
