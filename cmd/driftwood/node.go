@@ -185,6 +185,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 		Store: files.InProcess(server.Node(), running), Node: running, Self: config.Credential, Disk: vfs.SmallFiles{FS: data, Dir: disk.EditionsDir}, Follower: follower,
 	})
 	courses.Private, courses.Scratch, courses.Library.Kept = c.Private, data, follower.RootOf
+	courses.Library.Watch = running.Watch
 	if err := former.handOver(data, courses.Names()); err != nil {
 		config.Log.Warn("not all courses could be taken over from the former data folder", "err", err)
 	}

@@ -35,20 +35,30 @@ func borrow(ctx context.Context, store Store, key blob.Key, limit int64) (Body, 
 	if err != nil {
 		return Body{}, err
 	}
-	if blob.KeyOf(data) != key {
+	body, ok := bodyOf(key, data)
+	if !ok {
 		return Body{}, errors.New("the node sent other bytes")
 	}
-	return bodyOf(data), nil
+	return body, nil
 }
 
-func bodyOf(data []byte) Body { return Body{inMemory{bytes.NewReader(data), data}, int64(len(data))} }
+// bodyOf reports whether the bytes are the key's.
+func bodyOf(key blob.Key, data []byte) (Body, bool) {
+	sum, proof := blob.Digest(data)
+	return Body{inMemory{bytes.NewReader(data), data, proof}, int64(len(data))}, sum == key
+}
+
+// Proven is a body that has learnt its proof as it was hashed, which spares a second pass.
+type Proven interface{ Proof() blob.Proof }
 
 type inMemory struct {
 	*bytes.Reader
-	data []byte
+	data  []byte
+	proof blob.Proof
 }
 
-func (inMemory) Close() error { return nil }
+func (inMemory) Close() error        { return nil }
+func (m inMemory) Proof() blob.Proof { return m.proof }
 
 // release closes the body, if there is one.
 func (b Body) release() {
@@ -121,11 +131,49 @@ func (l *Library) open(ctx context.Context, key blob.Key, limit int64) (Body, er
 
 func (l *Library) openPart(ctx context.Context, span Span) (Body, error) {
 	body, err := l.open(ctx, span.Key, span.Size)
-	if err == nil && body.Size != span.Size {
-		body.Close()
-		return Body{}, manifest.Malformed("part %s has %d bytes, not %d", span.Key, body.Size, span.Size)
+	if err != nil {
+		return Body{}, err
 	}
-	return body, err
+	if err := span.check(body); err != nil {
+		body.Close()
+		return Body{}, err
+	}
+	return body, nil
+}
+
+// check holds a part's blob to what its manifest says. Readers of ranges go by the proof, so no reader may go by the key alone:
+// with a false proof, the two would see different files.
+func (s Span) check(body Body) error {
+	if body.Size != s.Size {
+		return manifest.Malformed("part %s has %d bytes, not %d", s.Key, body.Size, s.Size)
+	}
+	if s.Proof == (blob.Proof{}) {
+		return nil
+	}
+	proof, err := body.proof()
+	if err == nil && proof != s.Proof {
+		err = manifest.Malformed("part %s does not match the proof that its file gives for it", s.Key)
+	}
+	return err
+}
+
+func (b Body) proof() (blob.Proof, error) {
+	if proven, ok := b.ReadSeekCloser.(Proven); ok {
+		return proven.Proof(), nil
+	}
+	data, err := b.all()
+	_, proof := blob.Digest(data)
+	return proof, err
+}
+
+// ReadIn returns a span's bytes from a copy of its file, if they are sound there.
+func (s Span) ReadIn(file io.ReaderAt) (Body, bool) {
+	data := make([]byte, s.Size)
+	if _, err := file.ReadAt(data, s.Offset); err != nil {
+		return Body{}, false
+	}
+	body, ok := bodyOf(s.Key, data)
+	return body, ok && s.check(body) == nil
 }
 
 // Read returns the verified bytes of a span.

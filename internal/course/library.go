@@ -1,6 +1,7 @@
 package course
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	remembered = time.Minute
 	// rememberedRoots is more courses than the users of one node open in that time.
 	rememberedRoots = 1024
+	// rememberedParts is 30 GB of files, in 1.3 MB.
+	rememberedParts = 16 << 10
 	// headSize is more than a manifest's first line.
 	headSize = 64
 	// heldParts is how much of a list a reader holds, in 12 KB. It reads the list again for more, so no file is too long for the room that is left.
@@ -34,8 +37,13 @@ const (
 type Library struct {
 	// Kept, if it is set, turns the sha256sum of a file that is whole on this machine into its key, with no need of hints.
 	Kept func(blob.Key) blob.Key
+	// Watch, if it is set, has the store's gets of a blob bring a range of it first, and shows that as it grows.
+	// Without it, or if it declines, a reader waits for whole parts.
+	Watch func(r blob.Range, grown func(ready int64)) (_ blob.Excerpt, ok bool)
 
 	store     Store
+	files     *memo.Table[manifest.Entry, manifest.List]
+	gauge     gauge
 	roots     *memo.Table[blob.Key, manifest.Entry]
 	folders   *memo.Table[blob.Key, listing]
 	proofs    *proofs
@@ -60,6 +68,7 @@ func NewLibrary(store Store) *Library {
 		roots:     memo.New[blob.Key, manifest.Entry](rememberedRoots, remembered),
 		folders:   memo.New[blob.Key, listing](manifest.MaxFolderSize, remembered),
 		proofs:    newProofs(),
+		files:     memo.New[manifest.Entry, manifest.List](rememberedParts, remembered),
 		readAhead: semaphore.NewWeighted(readAheadBytes),
 		hintReads: semaphore.NewWeighted(maxHintReads),
 	}
@@ -202,6 +211,7 @@ func (l *Library) WalkAround(ctx context.Context, root manifest.Entry, gone func
 type Span struct {
 	Key          blob.Key
 	Offset, Size int64
+	Proof        blob.Proof
 }
 
 // End is the offset of the next span.
@@ -228,7 +238,7 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 					if part.IsList && !each(at, func() (manifest.List, error) { return l.innerParts(ctx, part) }) {
 						return false
 					}
-					if !part.IsList && !yield(Span{part.Key, at, part.Size}, nil) {
+					if !part.IsList && !yield(Span{part.Key, at, part.Size, part.Proof}, nil) {
 						return false
 					}
 					at += part.Size
@@ -237,8 +247,28 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 			}
 			return true
 		}
-		each(0, func() (manifest.List, error) { return l.outerParts(ctx, file) })
+		each(0, func() (manifest.List, error) { return l.partsOf(ctx, file) })
 	}
+}
+
+// IsSameFile reports whether two entries are of the same bytes. Their keys may differ all the same, if only one manifest has proofs.
+// Equal sums show nothing, since they are only the manifests' word.
+func (l *Library) IsSameFile(ctx context.Context, a, b manifest.Entry) (bool, error) {
+	if a.Key == b.Key || a.Sum != b.Sum || !a.IsCut() || !b.IsCut() {
+		return a.Key == b.Key && a.Sum == b.Sum, nil
+	}
+	next, stop := iter.Pull2(l.Spans(ctx, b, 0))
+	defer stop()
+	for ours, err := range l.Spans(ctx, a, 0) {
+		theirs, theirErr, _ := next()
+		if ours.Proof == (blob.Proof{}) || theirs.Proof == (blob.Proof{}) {
+			ours.Proof = theirs.Proof
+		}
+		if err = cmp.Or(err, theirErr); err != nil || ours != theirs {
+			return false, err
+		}
+	}
+	return a.Size == b.Size, nil
 }
 
 // CheckTakedown returns client.ErrGone if a file was taken down by its key or by its sum. The sum of a
@@ -271,6 +301,18 @@ func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifes
 		err = manifest.Malformed("%s is not the file that it was said to be", entry.Key)
 	}
 	return file.Parts, err
+}
+
+// partsOf is outerParts, but remembers them where files are read by ranges. Each needs the manifest, and a full disk has no cache.
+func (l *Library) partsOf(ctx context.Context, entry manifest.Entry) (manifest.List, error) {
+	if parts, ok := l.files.Get(entry); ok {
+		return parts, l.CheckTakedown(ctx, entry)
+	}
+	parts, err := l.outerParts(ctx, entry)
+	if err == nil && entry.IsCut() && l.Watch != nil {
+		l.files.Put(entry, parts, len(parts)+1)
+	}
+	return parts, err
 }
 
 func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.List, error) {

@@ -11,14 +11,16 @@ import (
 	"driftwood/internal/course/manifest"
 )
 
-// Reader reads a file at any offset. It hands out no byte before the whole part that holds it has been verified.
-// Of a file that is read from its start, it hands out the last part only if they all make the file's sum.
+// Reader reads a file at any offset. It hands out no byte that has not been verified, by its part's key or proof.
+// Of a file that is read from its start, it hands out the end only if the parts make the file's sum.
 // It is not safe for concurrent use.
 type Reader struct {
 	// Until, if not zero, is where the caller has said that it will read to. Nothing beyond that is read ahead.
 	Until int64
 	// Steady says that the caller will not leave early, as a player does, so its parts may as well share the link.
 	Steady bool
+	// Forwards says that the caller can use the first bytes of a part before the rest have come.
+	Forwards bool
 	// Local, if set, may have the file's bytes. A part that is sound there is not got.
 	Local io.ReaderAt
 
@@ -27,8 +29,9 @@ type Reader struct {
 	file    manifest.Entry
 
 	offset int64
-	part   part // the one last read
-	run    *run // those that follow it
+	part   *transfer   // the one last read
+	sum    hash.Cloner // of all before that, or nil
+	run    *run        // those that follow it
 	err    error
 }
 
@@ -37,23 +40,50 @@ func (l *Library) NewReader(ctx context.Context, file manifest.Entry) *Reader {
 	return &Reader{library: l, ctx: ctx, file: file}
 }
 
-func (r *Reader) Read(p []byte) (int, error) {
+func (r *Reader) Read(p []byte) (n int, _ error) {
 	if r.offset >= r.file.Size {
 		return 0, io.EOF
-	}
-	if r.err == nil && (r.offset < r.part.Offset || r.offset >= r.part.End()) {
-		r.err = r.advance()
 	}
 	if r.err != nil {
 		return 0, r.err
 	}
-	var n int
-	if n, r.err = r.part.body.readAt(p, r.offset-r.part.Offset); r.err != nil {
+	n, r.err = r.read(p)
+	if r.part != nil && r.part.isAhead && errors.Is(r.err, client.ErrRetryLater) && r.ctx.Err() == nil {
+		r.restart(r.sum) // it spent its tries before it was needed, and so may those behind it have
+		n, r.err = r.read(p)
+	}
+	if r.err != nil {
+		if r.ctx.Err() == nil {
+			r.library.proofs.forget(r.file)
+		}
 		return 0, r.err
 	}
 	r.offset += int64(n)
 	r.run.consumed(int64(n))
 	return n, nil
+}
+
+func (r *Reader) read(p []byte) (int, error) {
+	switch {
+	case r.part != nil && r.part.from <= r.offset && r.offset < r.part.to:
+		return r.run.readAt(r.part, p, r.offset)
+	case r.part != nil && r.offset == r.part.to && r.offset == r.part.End() && r.run.hasEnded(r.part):
+		r.part.release()
+		r.sum = r.part.sum
+	case r.part != nil || r.run == nil || r.run.from != r.offset:
+		r.restart(r.sumAt(r.offset))
+	}
+	if r.part = r.run.take(); r.part == nil {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return r.run.readAt(r.part, p, r.offset)
+}
+
+// Begin seeks to an offset, and has what is there fetched without waiting for it.
+func (r *Reader) Begin(offset int64) {
+	if r.offset = offset; offset < r.file.Size {
+		r.restart(r.sumAt(offset))
+	}
 }
 
 // skipPart reads on to the end of a part, but copies nothing.
@@ -66,24 +96,6 @@ func (r *Reader) skipPart() (Span, error) {
 	return r.part.Span, nil
 }
 
-func (r *Reader) advance() error {
-	if r.run == nil || r.offset != r.part.End() {
-		r.restart(r.sumAt(r.offset))
-	}
-	r.part.body.release()
-	r.part.body = Body{}
-	next, wasAhead, err := r.run.take()
-	if wasAhead && errors.Is(err, client.ErrRetryLater) && r.ctx.Err() == nil {
-		r.restart(r.part.sum) // it spent its tries before it was needed, and so may those behind it have
-		next, _, err = r.run.take()
-	}
-	if err != nil && r.ctx.Err() == nil {
-		r.library.proofs.forget(r.file)
-	}
-	r.part = next
-	return err
-}
-
 // sumAt begins the file's sum, or returns nil if a run from there need not check it.
 func (r *Reader) sumAt(offset int64) hash.Cloner {
 	if offset > 0 || !r.file.IsCut() || r.library.proofs.verdictOn(r.file) == truthful {
@@ -94,7 +106,7 @@ func (r *Reader) sumAt(offset int64) hash.Cloner {
 
 func (r *Reader) restart(sum hash.Cloner) {
 	r.Close()
-	r.run = newRun(r, sum)
+	r.run, r.sum = newRun(r, sum), sum
 }
 
 // Seek moves the offset. It costs nothing until the next Read.
@@ -120,6 +132,8 @@ func (r *Reader) Close() {
 	if r.run != nil {
 		r.run.close()
 	}
-	r.part.body.release()
-	r.run, r.part = nil, part{}
+	if r.part != nil {
+		r.part.abandon()
+	}
+	r.run, r.part = nil, nil
 }

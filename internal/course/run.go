@@ -24,32 +24,57 @@ const (
 	mostAhead   = windowBytes / averagePart
 )
 
-// A part is a span with its bytes.
-type part struct {
+// A transfer is a part on its way.
+type transfer struct {
 	Span
+	from, to int64 // what is wanted of it. These and ready are offsets in the file
+	isAhead  bool  // it was started before it was needed, and holds room for one part in library.readAhead
+
+	// Under the run's lock:
+	forwards bool
+	excerpt  blob.Excerpt // if it comes forwards
+	ready    int64        // how far that reaches
+	arrived  bool         // its get is over
+	ended    bool         // and so are its checks
+
+	// These may be read once it has ended, or done is closed.
+	done chan struct{}
 	body Body
 	sum  hash.Cloner // of the file up to its end, or nil if that is not being checked
+	err  error
 }
 
-// A transfer is a part on its way. Its fields may be read once done is closed.
-type transfer struct {
-	part
-	err     error
-	done    chan struct{}
-	isAhead bool // it was started before it was needed, and holds room for one part in library.readAhead
+// abandon is release for a part that may not have ended. A get that waits for a disk must not hold the reader up.
+func (t *transfer) abandon() {
+	select {
+	case <-t.done:
+		t.release()
+	default:
+		go t.release()
+	}
+}
+
+func (t *transfer) release() {
+	<-t.done
+	if t.body.release(); t.excerpt != nil {
+		t.excerpt.Close()
+	}
 }
 
 // A run is a stretch of reading without a seek. Its depth is how many parts it has ahead of the reader,
 // and its width how many of them may be on the wire at once.
 type run struct {
-	library *Library
-	file    manifest.Entry
-	local   io.ReaderAt
-	steady  bool
-	short   bool // it is to end so soon that all its parts are wanted at once
-	began   time.Time
-	ctx     context.Context
-	cancel  context.CancelFunc
+	library  *Library
+	file     manifest.Entry
+	local    io.ReaderAt
+	steady   bool
+	forwards bool // where its parts can
+	summed   bool // it checks the file's sum, and so needs whole parts
+	short    bool // it is to end so soon that all its parts are wanted at once
+	from     int64
+	began    time.Time
+	ctx      context.Context
+	cancel   context.CancelFunc
 
 	starter sync.WaitGroup
 
@@ -57,6 +82,7 @@ type run struct {
 	changed                 sync.Cond
 	until                   int64
 	read                    int64
+	toCome                  int64       // the bytes that are wanted of the parts on the wire
 	queue                   []*transfer // that the reader has yet to take
 	latest                  *transfer   // the last that was started
 	asked, started, arrived int         // counts of parts: the reader asks for each in turn
@@ -67,29 +93,21 @@ type run struct {
 func newRun(reader *Reader, sum hash.Cloner) *run {
 	r := &run{library: reader.library, file: reader.file, local: reader.Local, steady: reader.Steady, until: reader.file.Size, began: time.Now()}
 	offset := reader.offset
+	r.from = offset
+	r.forwards, r.summed = reader.Forwards && r.library.Watch != nil && r.local == nil, sum != nil
 	if reader.Until > offset {
 		r.until, r.short = min(reader.Until, r.until), reader.Until-offset <= manifest.MaxPartSize
 	}
 	r.changed.L = &r.mu
-	r.latest = &transfer{part: part{sum: sum}, done: make(chan struct{})}
+	r.latest = &transfer{sum: sum, done: make(chan struct{})}
 	close(r.latest.done)
 	r.ctx, r.cancel = context.WithCancel(reader.ctx)
 	r.starter.Go(func() { r.startInTurn(offset) })
 	return r
 }
 
-// take waits for the next part.
-func (r *run) take() (_ part, wasAhead bool, _ error) {
-	t := r.dequeue()
-	if t == nil {
-		return part{}, false, io.ErrUnexpectedEOF
-	}
-	defer r.giveRoomBack(t.isAhead)
-	<-t.done
-	return t.part, t.isAhead, t.err
-}
-
-func (r *run) dequeue() (t *transfer) {
+// take returns the next part, which may still be on its way, or nil if there is none.
+func (r *run) take() (t *transfer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.asked++
@@ -99,6 +117,7 @@ func (r *run) dequeue() (t *transfer) {
 		}
 	}
 	t, r.queue[0], r.queue = r.queue[0], nil, r.queue[1:]
+	r.giveRoomBack(t.isAhead)
 	if t.Offset >= r.until { // the caller reads on after all
 		r.until, r.short = r.file.Size, false
 	}
@@ -134,6 +153,9 @@ func (r *run) width() int {
 }
 
 func (r *run) wantsAhead() bool {
+	if r.latest.forwards {
+		return r.started-max(r.asked, 1) < max(r.depth(), 1) && r.toCome < r.lead() && r.latest.End() < r.until
+	}
 	return r.started-r.asked < r.depth() && r.started-r.arrived < r.width() && r.latest.End() < r.until
 }
 
@@ -141,7 +163,7 @@ func (r *run) wantsAhead() bool {
 func (r *run) startInTurn(offset int64) {
 	isAhead := false
 	for span, err := range r.library.Spans(r.ctx, r.file, offset) {
-		r.start(&transfer{part: part{Span: span}, err: err, done: make(chan struct{}), isAhead: isAhead})
+		r.start(&transfer{Span: span, err: err, done: make(chan struct{}), isAhead: isAhead})
 		var isDue bool
 		isDue, isAhead = r.awaitTurn()
 		if !isDue {
@@ -168,17 +190,30 @@ func (r *run) awaitTurn() (isDue, isAhead bool) {
 }
 
 func (r *run) start(t *transfer) {
-	before := r.latest
-	r.change(func() { r.latest, r.queue, r.started = t, append(r.queue, t), r.started+1 })
+	before, forwards := r.latest, r.goesForwards(t.Span)
+	r.change(func() {
+		t.from, t.to, t.forwards = t.Offset, t.End(), forwards
+		if forwards && !r.summed {
+			t.from = max(t.from, r.from)
+		}
+		if forwards && r.until > t.Offset {
+			t.to = min(t.to, r.until)
+		}
+		t.ready, r.toCome = t.from, r.toCome+t.to-t.from
+		r.latest, r.queue, r.started = t, append(r.queue, t), r.started+1
+	})
 	go func() {
 		defer close(t.done)
-		if t.err == nil {
+		defer r.change(func() { t.ended = true })
+		if t.err == nil && forwards {
+			t.body, t.err = r.openForwards(t)
+		} else if t.err == nil {
 			t.body, t.err = r.open(t.Span)
 		}
-		r.change(func() { r.arrived++ })
+		r.change(func() { r.toCome, r.arrived, t.arrived = r.toCome-(t.to-t.ready), r.arrived+1, true })
 		<-before.done
-		if t.err == nil && before.err == nil && before.sum != nil {
-			t.sum, t.err = r.extend(before.sum, t.part)
+		if t.err == nil && t.body.ReadSeekCloser != nil && before.err == nil && before.sum != nil {
+			t.sum, t.err = r.extend(before.sum, t)
 		}
 	}()
 }
@@ -198,16 +233,15 @@ func (r *run) giveRoomBack(hasRoom bool) {
 
 func (r *run) open(span Span) (Body, error) {
 	if r.local != nil {
-		data := make([]byte, span.Size)
-		if _, err := r.local.ReadAt(data, span.Offset); err == nil && blob.KeyOf(data) == span.Key {
-			return bodyOf(data), CheckKey(r.ctx, r.library.store, span.Key)
+		if body, sound := span.ReadIn(r.local); sound {
+			return body, CheckKey(r.ctx, r.library.store, span.Key)
 		}
 	}
 	return r.library.openPart(r.ctx, span)
 }
 
 // extend returns the sum of the file up to the end of a part. It fails if that is the file's end, and the sum is wrong.
-func (r *run) extend(before hash.Cloner, p part) (hash.Cloner, error) {
+func (r *run) extend(before hash.Cloner, p *transfer) (hash.Cloner, error) {
 	sum, err := before.Clone() // the part may have to be got again
 	if err == nil {
 		err = p.body.writeTo(sum)
@@ -224,9 +258,6 @@ func (r *run) close() {
 	r.starter.Wait()
 	for _, t := range r.queue {
 		r.giveRoomBack(t.isAhead)
-		go func() { // a get that waits for a disk must not hold the reader up
-			<-t.done
-			t.body.release()
-		}()
+		t.abandon()
 	}
 }

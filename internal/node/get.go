@@ -58,7 +58,7 @@ func (n *Node) serveAs(ctx context.Context, key blob.Key, body *spool.Body, read
 	if err != nil {
 		return nil, explain(errors.Join(err, closer.Close()))
 	}
-	return loan{io.NewSectionReader(reader, 0, body.Size()), reader, closer, sync.OnceFunc(giveBack)}, nil
+	return loan{io.NewSectionReader(reader, 0, body.Size()), reader, closer, sync.OnceFunc(giveBack), &body.Outline}, nil
 }
 
 // A source is how a loan reads its body.
@@ -73,6 +73,7 @@ type loan struct {
 	source   source
 	body     io.Closer
 	giveBack func()
+	outline  *spool.Outline
 }
 
 // Next implements api.Buffered.

@@ -44,9 +44,9 @@ func largeFile(lecturer, student user) {
 	lecturer.fill("data", 2, size/3, size/100)
 	second := lecturer.driftwood("publish", "data")
 	lecturer.Logf("after a 1%% edit %d bytes were sent, or %.2f%%", second.Sent, 100*float64(second.Sent)/float64(size))
-	// The small file's edit lies in two parts of 3,547,745 bytes together, and the manifest has 4,847.
+	// The small file's edit lies in two parts of 3,547,745 bytes together, and the manifest has 7,531.
 	// No program that cuts as docs/reference/protocol.md says can send less.
-	if limit := sized(3_555_000, size/20); second.Sent > limit {
+	if limit := sized(3_557_684, size/20); second.Sent > limit {
 		lecturer.Errorf("that is over %d", limit)
 	}
 	sum := strings.Fields(lecturer.run("sha256sum", "data"))[0]

@@ -32,6 +32,7 @@ type Store struct {
 type network struct {
 	mu       sync.Mutex
 	before   func(Call) error
+	delay    func(blob.Key) time.Duration
 	blobs    map[blob.Key][]byte // and the texts of notes
 	copies   map[blob.Key]int    // of every key that is recorded
 	away     map[blob.Key]int    // the copies of those that are recorded only on absent machines
@@ -62,6 +63,9 @@ func (s *Store) Before(hook func(Call) error) {
 	defer s.mu.Unlock()
 	s.before = hook
 }
+
+// Delay has each get take some time, unless it is called off. Set it before the first.
+func (s *Store) Delay(of func(blob.Key) time.Duration) { s.delay = of }
 
 // Add stores a blob whatever the hook says, and returns its key.
 func (s *Store) Add(body []byte) blob.Key {
@@ -133,6 +137,12 @@ func (s *Store) find(key blob.Key) ([]byte, error) {
 
 // Get implements course.Store.
 func (s *Store) Get(ctx context.Context, key blob.Key, limit int64) (body []byte, err error) {
+	if s.delay != nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(s.delay(key)):
+		}
+	}
 	err = s.do(ctx, Call{Method: "Get", Key: key}, func() error {
 		stored, err := s.find(key)
 		if err != nil {

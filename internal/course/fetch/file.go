@@ -120,9 +120,11 @@ func (d *download) part(span course.Span) error {
 
 // write returns the part, unless an earlier fetch left it.
 func (d *download) write(span course.Span) ([]byte, error) {
-	if span.End() <= d.resumable && course.CheckSum(io.NewSectionReader(d.file, span.Offset, span.Size), span.Key) == nil {
-		d.progress.Advance(span.Size, true)
-		return nil, nil
+	if span.End() <= d.resumable {
+		if _, sound := span.ReadIn(d.file); sound {
+			d.progress.Advance(span.Size, true)
+			return nil, nil
+		}
 	}
 	body, err := d.library.Read(d.ctx, span)
 	if err != nil {

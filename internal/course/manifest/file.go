@@ -1,7 +1,9 @@
 package manifest
 
 import (
+	"encoding/base64"
 	"fmt"
+	"strings"
 
 	"driftwood/internal/blob"
 )
@@ -11,11 +13,16 @@ const (
 	listHeader = "driftwood list 1\n"
 )
 
+// proofText is shorter than hex, and a lecture cannot start before its manifest has come.
+var proofText = base64.RawURLEncoding
+
 // Part is a stretch of a file. Key names the bytes themselves, or a List of them.
 type Part struct {
 	Key    blob.Key
 	Size   int64
 	IsList bool
+	// Proof lets some of a part be checked without the rest. Manifests that were written by v0.3.1 have none.
+	Proof blob.Proof
 }
 
 // List is a run of parts. As a manifest of its own it holds no further lists, so a file of any size
@@ -51,7 +58,11 @@ func (parts List) appendTo(body []byte) []byte {
 		if part.IsList {
 			kind = "list"
 		}
-		body = fmt.Appendf(body, "%s %s %d\n", kind, part.Key, part.Size)
+		body = fmt.Appendf(body, "%s %s %d", kind, part.Key, part.Size)
+		if part.Proof != (blob.Proof{}) {
+			body = proofText.AppendEncode(append(body, ' '), part.Proof[:])
+		}
+		body = append(body, '\n')
 	}
 	return body
 }
@@ -90,7 +101,13 @@ type partsParser struct {
 func (p *partsParser) add(l *line) Part {
 	kind := l.field()
 	part := Part{IsList: kind == "list", Key: l.key(l.field())}
-	part.Size = l.number(l.rest, maxTotal-p.size)
+	size, proof, hasProof := strings.Cut(l.rest, " ")
+	part.Size = l.number(size, maxTotal-p.size)
+	if hasProof {
+		sum, _ := proofText.DecodeString(proof)
+		copy(part.Proof[:], sum)
+		l.require(!part.IsList && part.Proof != blob.Proof{} && proofText.EncodeToString(part.Proof[:]) == proof, "bad proof")
+	}
 	l.require(part.IsList || kind == "part", "unknown kind")
 	l.require(part.IsList || part.Size <= MaxPartSize, "part too large")
 	l.require(part.Size > 0, "empty part")

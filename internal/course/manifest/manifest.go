@@ -21,7 +21,7 @@ const (
 	// MaxFolderSize bounds the manifests of a folder and all its ancestors together, which is what
 	// a walk holds in memory. It allows about 150,000 entries in one folder.
 	MaxFolderSize = 16 << 20
-	// MaxPartsSize bounds the manifest of a file or a list. It allows a file of about 70 TB.
+	// MaxPartsSize bounds the manifest of a file or a list. It allows a file of about 50 TB.
 	MaxPartsSize = 1 << 20
 	// MaxDepth bounds the nesting of folders, and so the recursion of a walk.
 	MaxDepth = 64

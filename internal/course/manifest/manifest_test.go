@@ -14,9 +14,10 @@ import (
 var expand = strings.NewReplacer(" A", " "+strings.Repeat("a", 64), " B", " "+strings.Repeat("b", 64)).Replace
 
 var (
+	proof      = strings.Repeat("_", 42) + "w"
 	goodFolder = expand(folderHeader + "exec A 0 - build\nfile A 9000000 B lecture 1.mp4\nfolder B 70 3 übung\n")
 	goodFile   = expand(fileHeader + "sha256 B\nlist A 8000000000\npart B 4194304\n")
-	goodList   = expand(listHeader + "part A 1\npart B 2\n")
+	goodList   = expand(listHeader + "part A 1\npart B 2 " + proof + "\n")
 )
 
 // reencode parses body as whichever manifest it says that it is, and encodes that.
@@ -50,33 +51,37 @@ func TestTheDocumentedFormatRoundTrips(t *testing.T) {
 
 func TestHostileManifestsAreRefused(t *testing.T) {
 	for why, text := range map[string]string{
-		"parent":             folderHeader + "folder A 0 0 ..\n",
-		"itself":             folderHeader + "folder A 0 0 .\n",
-		"no name":            folderHeader + "file A 1 - \n",
-		"path":               folderHeader + "file A 1 - a/../../b\n",
-		"absolute":           folderHeader + "file A 1 - /etc/passwd\n",
-		"windows path":       folderHeader + "file A 1 - ..\\b\n",
-		"terminal escape":    folderHeader + "file A 1 - \x1b[2J\n",
-		"not UTF-8":          folderHeader + "file A 1 - \xff\n",
-		"long name":          folderHeader + "file A 1 - " + strings.Repeat("x", 256) + "\n",
-		"a download's name":  folderHeader + "file A 1 - .Driftwood-1.part\n",
-		"repeated name":      folderHeader + "file A 1 - a\nfolder A 0 0 a\n",
-		"out of order":       folderHeader + "file A 1 - b\nfile A 1 - a\n",
-		"link":               folderHeader + "link A 1 - a\n",
-		"negative size":      folderHeader + "file A -1 - a\n",
-		"second spelling":    folderHeader + "file A 01 - a\n",
-		"sum equal to key":   folderHeader + "file A 1 A a\n",
-		"huge blob":          folderHeader + "file A 4194305 - a\n",
-		"sizes overflow":     folderHeader + "folder A 1125899906842624 0 a\nfolder A 1 0 b\n",
-		"too many entries":   folderHeader + "folder A 0 5000000 a\nfolder A 0 5000000 b\n",
-		"cut short":          folderHeader + "file A 1 - a",
-		"no sum":             fileHeader + "part A 1\n",
-		"no parts":           fileHeader + "sha256 A\n",
-		"empty part":         fileHeader + "sha256 A\npart A 0\n",
-		"huge part":          fileHeader + "sha256 A\npart A 4194305\n",
-		"part sizes too big": fileHeader + "sha256 A\nlist A 1125899906842624\npart A 1\n",
-		"too many parts":     listHeader + strings.Repeat("part A 1\n", 15_000),
-		"list in a list":     listHeader + "list A 1\n",
+		"parent":                folderHeader + "folder A 0 0 ..\n",
+		"itself":                folderHeader + "folder A 0 0 .\n",
+		"no name":               folderHeader + "file A 1 - \n",
+		"path":                  folderHeader + "file A 1 - a/../../b\n",
+		"absolute":              folderHeader + "file A 1 - /etc/passwd\n",
+		"windows path":          folderHeader + "file A 1 - ..\\b\n",
+		"terminal escape":       folderHeader + "file A 1 - \x1b[2J\n",
+		"not UTF-8":             folderHeader + "file A 1 - \xff\n",
+		"long name":             folderHeader + "file A 1 - " + strings.Repeat("x", 256) + "\n",
+		"a download's name":     folderHeader + "file A 1 - .Driftwood-1.part\n",
+		"repeated name":         folderHeader + "file A 1 - a\nfolder A 0 0 a\n",
+		"out of order":          folderHeader + "file A 1 - b\nfile A 1 - a\n",
+		"link":                  folderHeader + "link A 1 - a\n",
+		"negative size":         folderHeader + "file A -1 - a\n",
+		"second spelling":       folderHeader + "file A 01 - a\n",
+		"sum equal to key":      folderHeader + "file A 1 A a\n",
+		"huge blob":             folderHeader + "file A 4194305 - a\n",
+		"sizes overflow":        folderHeader + "folder A 1125899906842624 0 a\nfolder A 1 0 b\n",
+		"too many entries":      folderHeader + "folder A 0 5000000 a\nfolder A 0 5000000 b\n",
+		"cut short":             folderHeader + "file A 1 - a",
+		"no sum":                fileHeader + "part A 1\n",
+		"no parts":              fileHeader + "sha256 A\n",
+		"short proof":           listHeader + "part A 1 " + proof[4:] + "\n",
+		"proof spelt otherwise": listHeader + "part A 1 " + proof[:42] + "x\n",
+		"empty proof":           listHeader + "part A 1 \n",
+		"proof of a list":       fileHeader + "sha256 A\nlist A 1 " + proof + "\n",
+		"empty part":            fileHeader + "sha256 A\npart A 0\n",
+		"huge part":             fileHeader + "sha256 A\npart A 4194305\n",
+		"part sizes too big":    fileHeader + "sha256 A\nlist A 1125899906842624\npart A 1\n",
+		"too many parts":        listHeader + strings.Repeat("part A 1\n", 15_000),
+		"list in a list":        listHeader + "list A 1\n",
 	} {
 		if _, err := reencode([]byte(expand(text))); !errors.Is(err, client.ErrMalformed) {
 			t.Errorf("%s: got %v", why, err)

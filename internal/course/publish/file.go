@@ -23,7 +23,7 @@ const (
 	// A cut falls, on average, 2^20 bytes after minPartSize: parts are about 2 MB, the size of
 	// blob that the network is tuned for.
 	minPartSize = 1 << 20
-	// listLength keeps the manifest that a seek must read near 300 KB. One list spans 8 GB.
+	// listLength keeps the manifest that a seek must read near 500 KB. One list spans 8 GB.
 	listLength = 4096
 )
 
@@ -114,8 +114,9 @@ func (w *partsWriter) add(body []byte) error {
 		}
 		w.lists, w.tail = append(w.lists, manifest.Part{Key: key, Size: w.tail.Size(), IsList: true}), nil
 	}
-	key, err := w.p.add(body, int64(len(body)))
-	w.tail = append(w.tail, manifest.Part{Key: key, Size: int64(len(body))})
+	key, proof := blob.Digest(body)
+	_, err := w.p.addHashed(key, body, int64(len(body)))
+	w.tail = append(w.tail, manifest.Part{Key: key, Size: int64(len(body)), Proof: proof})
 	return err
 }
 

@@ -120,8 +120,12 @@ func (p *publication) learn(key blob.Key, s standing) {
 
 // add hands over a blob, and sends the one before it.
 func (p *publication) add(body []byte, content int64) (blob.Key, error) {
+	return p.addHashed(blob.KeyOf(body), body, content)
+}
+
+func (p *publication) addHashed(key blob.Key, body []byte, content int64) (blob.Key, error) {
 	previous := p.last
-	p.last = &upload{blob.KeyOf(body), body, content, p.path}
+	p.last = &upload{key, body, content, p.path}
 	if previous == nil {
 		return p.last.key, nil
 	}

@@ -65,8 +65,16 @@ func TestAFileThatLooksLikeAManifestStaysAFile(t *testing.T) {
 // Other cuts would still read back, but would share no part with anything published before.
 func TestCutsNeverChange(t *testing.T) {
 	const want = "14603380c36bdc972bcd86a63744ccfa42026bc60b09148245399b16d1510317"
-	if got := publishBytes(t, coursetest.NewStore(), coursetest.Random(1, 9<<20)).Root.Key; got.String() != want {
-		t.Errorf("the key is %s", got)
+	const withProofs = "414dda949fe1138e4ff26b292d69daabc0ccd00528508459f2668ab1244391d9"
+	store := coursetest.NewStore()
+	key := publishBytes(t, store, coursetest.Random(1, 9<<20)).Root.Key
+	text, _ := store.Get(t.Context(), key, manifest.MaxPartsSize)
+	file, err := manifest.ParseFile(text)
+	for i := range file.Parts {
+		file.Parts[i].Proof = blob.Proof{}
+	}
+	if got := blob.KeyOf(file.Encode()); err != nil || got.String() != want || key.String() != withProofs {
+		t.Errorf("the key is %s, and %s without proofs: %v", key, got, err)
 	}
 }
 

@@ -129,7 +129,7 @@ func lend(ctx context.Context, body *spool.Body) (io.ReadSeekCloser, error) {
 	if err != nil {
 		return nil, errors.Join(err, body.Close())
 	}
-	return loan{io.NewSectionReader(body, 0, body.Size()), sync.OnceValue(func() error {
+	return loan{io.NewSectionReader(body, 0, body.Size()), body, sync.OnceValue(func() error {
 		giveBack()
 		return body.Close()
 	})}, nil
@@ -137,8 +137,12 @@ func lend(ctx context.Context, body *spool.Body) (io.ReadSeekCloser, error) {
 
 type loan struct {
 	*io.SectionReader
-	end func() error
+	body *spool.Body
+	end  func() error
 }
+
+// Proof implements course.Proven.
+func (l loan) Proof() blob.Proof { return l.body.Proof() }
 
 func (l loan) Close() error { return l.end() }
 

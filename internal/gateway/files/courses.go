@@ -19,6 +19,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/memo"
 	"driftwood/internal/course/names"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
@@ -41,11 +42,13 @@ type Courses struct {
 	Catalogue  *catalogue.Catalogue // or nil
 	Scratch    vfs.FS               // where a gateway may hold a large file for a moment, if anywhere
 
-	registry *names.Registry
-	uploads  *semaphore.Weighted
-	stalled  atomic.Pointer[time.Time] // when an upload last ended for want of headway
-	renders  *semaphore.Weighted
-	window   course.SharedWindow
+	registry  *names.Registry
+	uploads   *semaphore.Weighted
+	stalled   atomic.Pointer[time.Time] // when an upload last ended for want of headway
+	renders   *semaphore.Weighted
+	window    course.SharedWindow
+	addresses *memo.Table[string, manifest.Entry] // the large file to which a path has last led a range
+	sniffed   *memo.Table[manifest.Entry, string]
 }
 
 // NewCourses reads from the store of config, and signs editions as its member.
@@ -54,6 +57,7 @@ func NewCourses(config names.Config) *Courses {
 	return &Courses{
 		Store: store, Library: course.NewLibrary(store), MayPublish: config.Self.MayPublish, registry: names.New(config),
 		uploads: semaphore.NewWeighted(uploadRoom), renders: semaphore.NewWeighted(rendersAtOnce), window: course.NewSharedWindow(),
+		addresses: memo.New[string, manifest.Entry](rememberedFiles, rememberedFor), sniffed: memo.New[manifest.Entry, string](rememberedFiles, rememberedFor),
 	}
 }
 
@@ -73,6 +77,7 @@ type Found struct {
 	asked  names.Name
 	path   string          // within the edition
 	held   bool            // its address names the edition too
+	begun  *reading        // of what its address was expected to lead to, or nil
 	newest *manifest.Entry // the one entry of @editions, and nil for all else
 }
 

@@ -14,7 +14,6 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course"
-	"driftwood/internal/course/manifest"
 	"driftwood/internal/gateway/api"
 )
 
@@ -50,6 +49,9 @@ func isBlindRange(r *http.Request, file Found) bool {
 
 // serveByAddress is ServeUnjoined for /files/, which has views for people and holds players to an edition.
 func (c *Courses) serveByAddress(w http.ResponseWriter, r *http.Request, file Found) {
+	if file.Edition != nil && file.IsCut() && r.Header.Get("Range") != "" {
+		c.addresses.Put(r.URL.Path, file.Entry, 1+len(r.URL.Path)>>10)
+	}
 	if !c.serveView(w, r, file) && !c.holdToEdition(w, r, file) {
 		c.ServeUnjoined(w, r, file)
 	}
@@ -104,15 +106,17 @@ func (c *Courses) hasChanged(ctx context.Context, file Found) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	files := make([]manifest.Entry, len(editions))
+	same := make([]bool, len(editions))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(editionsAtOnce)
 	for i, edition := range editions {
-		reads.Go(func() (err error) {
-			files[i], err = c.entryAt(ctx, edition.Key, file.path)
+		reads.Go(func() error {
+			other, err := c.entryAt(ctx, edition.Key, file.path)
 			if errors.Is(err, course.ErrNoSuchPath) {
-				files[i] = file.Entry
+				same[i] = true
 				return nil
+			} else if err == nil {
+				same[i], err = c.Library.IsSameFile(ctx, other, file.Entry)
 			}
 			return err
 		})
@@ -120,5 +124,5 @@ func (c *Courses) hasChanged(ctx context.Context, file Found) (bool, error) {
 	if err := reads.Wait(); err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(files, func(e manifest.Entry) bool { return e.Key != file.Key || e.Sum != file.Sum }), nil
+	return slices.Contains(same, false), nil
 }

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"unicode"
@@ -23,7 +22,12 @@ import (
 )
 
 func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
+	begun := c.headStart(r)
+	if begun != nil {
+		defer begun.Close()
+	}
 	found, err := c.findAsked(r, c.FindAddress)
+	found.begun = begun
 	if r.URL.Query().Has("zip") {
 		found = found.Newest()
 	}
@@ -48,15 +52,15 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		return
 	}
 	file.MarkConfirmed(w)
-	// A player that asks for a later part of the file has begun too.
-	part := r.Header.Get("Range")
+	reader := file.begun
+	if reader == nil || reader.file != file.Entry {
+		reader = c.newReading(r, file.Entry)
+		reader.Local = file.Local
+		defer reader.Close()
+	}
 	held := &heldStatus{ResponseWriter: w, call: r.Context()}
-	reader := c.Library.NewReader(api.WithStreaming(r.Context(), func() bool {
-		return held.sent.Load() || part != "" && !strings.HasPrefix(part, "bytes=0-")
-	}), file.Entry)
-	reader.Until, reader.Steady, reader.Local = endOf(part), part == "", file.Local
-	defer reader.Close()
-	contentType, err := typeOf(r, file, reader)
+	reader.answer.Store(held)
+	contentType, err := c.typeOf(r, file, reader)
 	var isText bool
 	if err == nil && file.Edition != nil && r.Method == http.MethodGet { // another edition may have that other file here
 		isText, err = isManifestsText(file.Entry, reader)
@@ -89,18 +93,6 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 	}
 	api.ServeContent(held, r, reader)
 	held.finish(reader.Err())
-}
-
-var boundedRange = regexp.MustCompile(`^bytes=[0-9]+-([0-9]{1,18})$`)
-
-// endOf returns the offset after a Range that names its last byte, and otherwise zero.
-func endOf(part string) int64 {
-	match := boundedRange.FindStringSubmatch(part)
-	if match == nil {
-		return 0
-	}
-	last, _ := strconv.ParseInt(match[1], 10, 64) // so few digits always fit
-	return last + 1
 }
 
 // isManifestsText reports whether a file's own bytes are a manifest, so that its key also stands for another file.

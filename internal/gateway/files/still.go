@@ -31,7 +31,7 @@ func (c *Courses) serveStillPage(w http.ResponseWriter, r *http.Request, file Fo
 	}
 	reader := c.Library.NewReader(r.Context(), file.Entry)
 	defer reader.Close()
-	contentType, err := typeOf(r, file, reader)
+	contentType, err := c.typeOf(r, file, reader)
 	if err != nil {
 		return false, err
 	}

@@ -40,10 +40,10 @@ func withoutParameters(contentType string) string {
 
 // typeOf returns the content type with which to answer r, and leaves content at its start.
 // Text is given a charset only in an answer that carries the start of the file, so that no part is fetched for that alone.
-func typeOf(r *http.Request, file Found, content io.ReadSeeker) (contentType string, err error) {
+func (c *Courses) typeOf(r *http.Request, file Found, content io.ReadSeeker) (contentType string, err error) {
 	contentType = cmp.Or(TypeByName(file.Name), file.DefaultType)
 	if contentType == "" {
-		contentType, err = sniff(content)
+		contentType, err = c.sniffOnce(r, file, content)
 	}
 	if err != nil || !strings.HasPrefix(contentType, "text/") || !wantsStart(r, file.Entry) {
 		return contentType, err
@@ -63,9 +63,28 @@ func wantsStart(r *http.Request, file manifest.Entry) bool {
 	return part == "" || strings.HasPrefix(part, "bytes=0-")
 }
 
+// sniffOnce spares each range of a file the fetch of its start.
+func (c *Courses) sniffOnce(r *http.Request, file Found, content io.ReadSeeker) (string, error) {
+	if contentType, ok := c.sniffed.Get(file.Entry); ok {
+		return contentType, nil
+	}
+	if !wantsStart(r, file.Entry) {
+		head := c.newReading(r, file.Entry)
+		defer head.Close()
+		head.Until, head.Steady, head.Local, content = sniffed, false, file.Local, head
+	}
+	contentType, err := sniff(content)
+	if err == nil {
+		c.sniffed.Put(file.Entry, contentType, 1)
+	}
+	return contentType, err
+}
+
+// sniffed is all that http.DetectContentType looks at.
+const sniffed = 512
+
 // sniff tells a content type from the start of a file, and seeks back there.
 func sniff(file io.ReadSeeker) (string, error) {
-	const sniffed = 512 // all that DetectContentType looks at
 	head, err := io.ReadAll(io.LimitReader(file, sniffed))
 	if err == nil {
 		_, err = file.Seek(0, io.SeekStart)

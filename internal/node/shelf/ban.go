@@ -12,6 +12,7 @@ import (
 func (s *Shelf) Ban(key blob.Key) {
 	s.mu.Lock()
 	s.banned[key] = true
+	s.forgetExcerpt(s.findExcerpt(key))
 	s.mu.Unlock()
 	s.discard(key, always)
 	if _, cached := s.Cache.Size(key); cached {

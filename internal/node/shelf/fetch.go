@@ -168,7 +168,7 @@ func (f *fetch) fill(a *arrival) (*Handle, error) {
 		return nil, f.blame(err)
 	}
 	f.inMemory = handle.InMemory()
-	err = f.pull(&filler{f.Shelf, a, had}, had)
+	err = f.pullForClient(&filler{f.Shelf, a, had}, handle)
 	if !a.whole() {
 		handle.Close()
 		return nil, cmp.Or(err, env.ErrWrongBytes)
@@ -221,14 +221,19 @@ func (f *fetch) pull(w io.Writer, had int) error {
 	if len(f.sources) == 0 {
 		return errNoLocalCopy
 	}
+	return f.transfer(f.ctx, bulk.Request{Had: had, Sources: f.sources})
+}
+
+// transfer completes a request with what is the fetch's own, and runs it.
+func (f *fetch) transfer(ctx context.Context, request bulk.Request) error {
 	defer f.fetches.Add(-1)
 	fetches := f.fetches.Add(1)
 	if fetches > maxFetches && !f.purpose.IsRepair() {
 		return f.blame(spool.ErrBusy)
 	}
 
-	request := bulk.Request{Key: f.key, Size: blob.ChainSize(f.size), Had: had, Sources: f.sources, Class: f.purpose.Class(), Prompt: f.inMemory, Trails: &f.trails}
-	report, err := f.Transport.Fetch(f.ctx, request, &f.sink)
+	request.Key, request.Size, request.Class, request.Prompt, request.Trails = f.key, blob.ChainSize(f.size), f.purpose.Class(), f.inMemory, &f.trails
+	report, err := f.Transport.Fetch(ctx, request, &f.sink)
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {
 		f.shares = append(f.shares, env.Share{ID: share.ID, Bytes: blob.BodySize(share.Bytes), Fault: faults[share.Fault]})

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -168,4 +169,10 @@ func (s *Shelf) Upload(ctx context.Context, key blob.Key, class traffic.Class) (
 // A chain is a body in the form in which it travels.
 type chain struct{ *Handle }
 
-func (c chain) ReadAt(p []byte, offset int64) (int, error) { return c.ReadChainAt(p, offset) }
+// ReadAt goes on into the links, which the transport asks for only once the body is whole.
+func (c chain) ReadAt(p []byte, offset int64) (int, error) {
+	if past := offset - blob.ChainSize(c.Size()); past >= 0 {
+		return bytes.NewReader(c.Links().Bytes()).ReadAt(p, past)
+	}
+	return c.ReadChainAt(p, offset)
+}

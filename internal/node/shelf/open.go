@@ -90,7 +90,10 @@ func (s *Shelf) ReadInPart(key blob.Key) {
 		return
 	}
 	defer handle.Close()
-	if handle.Size() < least || len(s.lingering) >= maxLingering/2 {
+	if handle.Size() < least {
+		return
+	}
+	if s.holdIfUncached(key, handle, span); len(s.lingering) >= maxLingering/2 {
 		return
 	}
 	s.mu.Lock()

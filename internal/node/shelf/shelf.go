@@ -83,6 +83,8 @@ type Shelf struct {
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
 	doomed   []deletion                 // in order; the first is under way
 	banned   map[blob.Key]bool
+	uncached []*Handle  // oldest first
+	excerpts []*excerpt // by when they were last asked for
 }
 
 // New returns a Shelf that is doing nothing yet.

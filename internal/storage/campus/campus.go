@@ -142,9 +142,9 @@ func (c *Campus) slots() int {
 // describe is what this node tells a home of itself.
 func (c *Campus) describe() lender { return lender{wired: c.wired(), slots: c.slots()} }
 
-// passToShare is zero if this node is not to be named.
+// passToShare is zero if this node is not to be named. A body that comes forwards cannot be passed on until it is whole.
 func (c *Campus) passToShare(key blob.Key) fetch.Pass {
-	if !c.lends() {
+	if !c.lends() || c.Fetcher.IsForwards(key) && !c.hasWhole(key) {
 		return 0
 	}
 	return c.Fetcher.CampusPass(key)

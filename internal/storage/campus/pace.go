@@ -32,7 +32,7 @@ func (v *Visit) watch(now peer.Time) {
 			v.pace.waitedAt = now
 		}
 		waits := !v.wired() && (v.pace.waitedAt == now || len(v.visits) > 1 && now-v.pace.waitedAt < blockTime)
-		crawling := v.fetch.Received()-had < leastStep && now-v.pace.servedAt >= stepTime && !waits
+		crawling := v.fetch.Received()-had < leastStep && now-v.pace.servedAt >= stepTime && !waits && !v.fetch.IsStreaming(now)
 		v.watch(now)
 		v.noteStep(crawling)
 		v.hedge(now)

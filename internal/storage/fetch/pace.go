@@ -57,6 +57,7 @@ func (f *Fetch) StuckFor(now peer.Time) time.Duration {
 // watch measures a client's transfer. Its source may be on a bad link, or drip on purpose.
 func (f *Fetch) watch(since peer.Time) {
 	n, t, had, before := f.n, f.transfer, f.Received(), f.n.intake
+	carried := n.carried()
 	n.Alarms.SetUnless(since+stepTime, func() bool { return f.Over() || f.transfer != t }, func(now peer.Time) {
 		f.count(now)
 		step := (now - since).Seconds()
@@ -67,6 +68,9 @@ func (f *Fetch) watch(since peer.Time) {
 		f.pace = pace{
 			slow: isLate, behind: isLate && !n.fills(n.intake-before, now-since), wasBehind: f.behind && !gains,
 			crawling: rate < crawlRate, intake: intake, intakeBefore: f.intake, rate: rate, rateBefore: f.rate, measuredAt: now,
+		}
+		if f.noteCarried(now, n.carried()-carried, now-since); f.IsStreaming(now) {
+			f.behind, f.crawling, f.movedAt = false, false, now
 		}
 		n.reach = max(n.reach, min(f.intake, f.intakeBefore)) // pieces that have waited for a lost one count in one step
 		f.watch(now)

@@ -33,7 +33,12 @@ type Fetcher struct {
 	Lent func(now peer.Time, key blob.Key, to ring.ID)
 	// IsAway, if the host sets it, reports whether a copy that the inventory lacks is only out of reach for now.
 	IsAway func(blob.Key) bool
+	// Forwards, if the host sets it, reports whether a body is fetched in the order in which it is read, and not as a chain.
+	Forwards func(blob.Key) bool
+	// Carried, if the host sets it, counts the bytes of all bodies that have reached this node, proven or not.
+	Carried func() int64
 
+	peak    peak
 	secret  []byte
 	strikes map[ring.ID]strike
 	intake  int64

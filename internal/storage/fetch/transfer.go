@@ -16,20 +16,21 @@ type moving struct {
 	offers []candidate
 	liars  []ring.ID
 
-	transfer    env.Transfer
-	sources     []candidate // of the transfer, that the fetch has asked
-	borrowed    []candidate // and those that it was given
-	successors  []candidate // wait for the transfer to end
-	yielding    bool        // it was cancelled for a smaller offer, through no known fault of theirs
-	racing      bool        // see Race
-	lostRace    bool
-	movedAt     peer.Time // when it began, or last ended a step with new bytes
-	joinedAt    peer.Time // when it last gained a source
-	readBy      peer.Time // when its sources' disks should have read the body; zero if they are prompt
-	attempts    int
-	received    int64 // by the transfers that have ended
-	fromHolders int64 // what the sources of the last of those have sent
-	counted     int64 // in the node's intake
+	transfer     env.Transfer
+	sources      []candidate // of the transfer, that the fetch has asked
+	borrowed     []candidate // and those that it was given
+	successors   []candidate // wait for the transfer to end
+	yielding     bool        // it was cancelled for a smaller offer, through no known fault of theirs
+	racing       bool        // see Race
+	lostRace     bool
+	movedAt      peer.Time // when it began, or last ended a step with new bytes
+	joinedAt     peer.Time // when it last gained a source
+	readBy       peer.Time // when its sources' disks should have read the body; zero if they are prompt
+	streamsUntil peer.Time // see IsStreaming
+	attempts     int
+	received     int64 // by the transfers that have ended
+	fromHolders  int64 // what the sources of the last of those have sent
+	counted      int64 // in the node's intake
 	pace
 }
 

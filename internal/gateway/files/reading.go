@@ -1,0 +1,66 @@
+package files
+
+import (
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"driftwood/internal/course"
+	"driftwood/internal/course/manifest"
+	"driftwood/internal/gateway/api"
+)
+
+// Every request by name looks the name up, and so does each seek of a player. The bytes need not wait for that: they are
+// fetched meanwhile from the file that the address last led to, and used only if it turns out to lead there still.
+
+// An address or a type is remembered for longer than a lecture lasts.
+const rememberedFiles, rememberedFor = 1024, 3 * time.Hour
+
+// A reading is one request's reader of a file.
+type reading struct {
+	*course.Reader
+	file   manifest.Entry
+	answer atomic.Pointer[heldStatus] // once the file has been found
+}
+
+func (c *Courses) newReading(r *http.Request, file manifest.Entry) *reading {
+	from, until, _ := rangeOf(r)
+	g := &reading{file: file}
+	// A player that asks for a later part of the file has begun too.
+	isLater := from > 0 || from < 0 && r.Header.Get("Range") != ""
+	g.Reader = c.Library.NewReader(api.WithStreaming(r.Context(), func() bool {
+		answer := g.answer.Load()
+		return isLater || answer != nil && answer.sent.Load()
+	}), file)
+	g.Until, g.Steady, g.Forwards = until, r.Header.Get("Range") == "" && !isPlayer(r), true
+	return g
+}
+
+// headStart begins to fetch a range, if its address is known. It may return nil.
+func (c *Courses) headStart(r *http.Request) *reading {
+	file, known := c.addresses.Get(r.URL.Path)
+	from, _, ok := rangeOf(r)
+	if !known || !ok || r.Method != http.MethodGet || r.Header.Get("If-None-Match") != "" {
+		return nil
+	}
+	g := c.newReading(r, file)
+	g.Begin(from)
+	return g
+}
+
+var oneRange = regexp.MustCompile(`^bytes=([0-9]{1,18})-([0-9]{0,18})$`)
+
+// rangeOf returns the offsets at which a Range begins and ends. until is zero if it is open, and from is -1 unless ok.
+func rangeOf(r *http.Request) (from, until int64, ok bool) {
+	match := oneRange.FindStringSubmatch(r.Header.Get("Range"))
+	if match == nil {
+		return -1, 0, false
+	}
+	from, _ = strconv.ParseInt(match[1], 10, 64) // so few digits always fit
+	if last, err := strconv.ParseInt(match[2], 10, 64); err == nil {
+		until = last + 1
+	}
+	return from, until, true
+}
