@@ -122,15 +122,17 @@ func TestNoByteCanBeChangedOrCutOff(t *testing.T) {
 	a.ask(b, direct)
 }
 
+var forgeries = map[string]func(*member.Credential){
+	"stolen":   func(c *member.Credential) { c.PrivateKey = member.NewKey() },
+	"a keeper": func(c *member.Credential) { c.MayStore = true },
+	"promoted": func(c *member.Credential) { c.MayPublish = true },
+	"self-made": func(c *member.Credential) {
+		c.Certificate = member.NewIssuer().Certify(c.ID, c.Key, c.Terms)
+	},
+}
+
 func TestACertificateIsNoGoodWithoutItsKeyOrWithOtherTerms(t *testing.T) {
-	for name, forge := range map[string]func(*member.Credential){
-		"stolen":   func(c *member.Credential) { c.PrivateKey = member.NewKey() },
-		"a keeper": func(c *member.Credential) { c.MayStore = true },
-		"promoted": func(c *member.Credential) { c.MayPublish = true },
-		"self-made": func(c *member.Credential) {
-			c.Certificate = member.NewIssuer().Certify(c.ID, c.Key, c.Terms)
-		},
-	} {
+	for name, forge := range forgeries {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			honest, forger := w.pair()
@@ -142,6 +144,28 @@ func TestACertificateIsNoGoodWithoutItsKeyOrWithOtherTerms(t *testing.T) {
 			honest.say(forger, "hello?")
 			w.bring(w.take()...)
 			w.expectHarmless(w.take()[0])
+		})
+	}
+}
+
+func TestASessionVouchesForNoOtherCertificateOfItsPeer(t *testing.T) {
+	for name, forge := range forgeries {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			honest, forger := w.pair()
+			forger.ask(honest, direct)
+			forge(&forger.credential)
+			forger.restart()
+			w.now += time.Minute
+			forger.say(honest, "hello?")
+			w.expectHarmless(w.take()[0])
+			honest.say(forger, "hello?")
+			for range 3 { // the data, its bounce and a hello
+				w.bring(w.take()...)
+			}
+			if w.expectHarmless(w.take()[0]); forger.Stats().Handshakes != 1 {
+				t.Error("the forger sent no welcome")
+			}
 		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/wire"
 )
@@ -213,10 +212,4 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 		}
 	}
 	return true
-}
-
-// signedBy checks both links of the chain from the authority to a statement.
-func (l *Link) signedBy(signer member.Certificate, statement []byte, signature member.Signature) bool {
-	return l.Suite.Verify(member.PublicKey(l.Credential.Network), signer.Statement(), signer.Signature) &&
-		l.Suite.Verify(signer.Key, statement, signature)
 }

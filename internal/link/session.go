@@ -31,13 +31,14 @@ type session struct {
 	peer ring.ID
 	id   sessionID
 
-	expires    member.Expiry // of the peer's certificate
-	campus     peer.Campus
-	mayPublish bool
-	mayStore   bool
-	weCalled   bool
-	lost       bool // the peer bounced a datagram, and has not used the session since
-	hasCookie  bool // it was greeted with a cookie, which may still be good
+	certificate fingerprint   // of the peer's, which was genuine
+	expires     member.Expiry // of that
+	campus      peer.Campus
+	mayPublish  bool
+	mayStore    bool
+	weCalled    bool
+	lost        bool // the peer bounced a datagram, and has not used the session since
+	hasCookie   bool // it was greeted with a cookie, which may still be good
 
 	seenAt place    // our address, as the peer knows it
 	addr   endpoint // where all its datagrams go
@@ -100,7 +101,7 @@ func (l *Link) open(in arrival, key Key, with member.Certificate, addr netip.Add
 	l.campuses[campus] = with.Campus
 	l.stats.Handshakes++
 	return l.sessions.add(session{
-		key: key, peer: with.ID, id: in.session, expires: with.Expires, campus: campus,
+		key: key, peer: with.ID, id: in.session, certificate: l.fingerprintOf(with), expires: with.Expires, campus: campus,
 		mayPublish: with.MayPublish, mayStore: with.MayStore, heardAt: now, burstAt: now,
 		addr: endpointOf(addr), source: endpointOf(in.from).digest(),
 	})

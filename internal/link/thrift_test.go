@@ -120,3 +120,28 @@ func TestACallerThatRestartsBeforeItsWelcomeIsCalledAfresh(t *testing.T) {
 	w.settle()
 	a.expect("still there")
 }
+
+func TestACertificateIsCheckedOnceWhileItHasASession(t *testing.T) {
+	w := newWorld(t)
+	suite := &countingSuite{Suite: w.suite}
+	w.suite = suite
+	a, b := w.pair()
+	expectChecks := func(what string, want int) {
+		t.Helper()
+		if suite.verified != want {
+			t.Errorf("%s took %d checks, want %d", what, suite.verified, want)
+		}
+		suite.verified, b.inbox = 0, nil
+	}
+	for range 3 {
+		a.say(b, "hello")
+	}
+	w.bring(w.take()...)
+	expectChecks("three hellos", 1+3)
+	w.settle()
+	expectChecks("their welcomes", 2)
+	b.restart()
+	w.now += time.Minute
+	a.ask(b, bounced)
+	expectChecks("meeting a restarted peer", 2+1)
+}
