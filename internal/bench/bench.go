@@ -31,7 +31,7 @@ type section struct {
 }
 
 var sections = []section{
-	{"idle", timeIdling}, {"first", timeFirstCalls}, {"blobs", timeBlobs}, {"large", timeLargeFile}, {"small", timeSmallFiles},
+	{"idle", timeIdling}, {"first", timeFirstCalls}, {"blobs", timeBlobs}, {"large", timeLargeFile}, {"small", timeSmallFiles}, {"lecture", timeLectures},
 }
 
 // Sections names what Run can time.
