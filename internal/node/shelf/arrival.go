@@ -94,8 +94,11 @@ func (s *Shelf) park(a *arrival) (oldest *arrival) {
 func (s *Shelf) noteOffered(key blob.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if a := s.arriving[key]; a != nil {
+	if a := s.arriving[key]; a != nil && !a.offered {
 		a.offered = true
+		if e := s.findExcerpt(key); e != nil {
+			go e.rethink() // its lock may be held for a hash
+		}
 	}
 }
 

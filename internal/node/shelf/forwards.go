@@ -26,8 +26,9 @@ type forwards struct {
 	body    *Handle
 	shown   int           // how many of the chain's pieces the excerpt has been given
 	given   []bulk.Source // all so far, for each stage to begin with
-	// refuted says that a source or the manifest has lied. Only the key can tell which, so the rest goes backwards.
-	refuted bool
+	// The rest goes backwards once a source or the manifest has lied, since only the key can tell which.
+	// So it does once another node waits for this one, which can pass on only what the key has proven.
+	backwards bool
 }
 
 // pullForClient fills an arrival, which is body.
@@ -44,8 +45,9 @@ func (f *forwards) run() error {
 	for f.chain.next < blob.Blocks(f.size) {
 		f.copyToExcerpt()
 		order, changed := f.excerpt.plan()
-		order = slices.DeleteFunc(order, func(cut blob.Cut) bool { return f.refuted || cut.Place < f.chain.next })
-		if f.refuted {
+		f.backwards = f.backwards || f.isOffered()
+		order = slices.DeleteFunc(order, func(cut blob.Cut) bool { return f.backwards || cut.Place < f.chain.next })
+		if f.backwards {
 			changed = nil
 		}
 		if len(order) == 0 {
@@ -65,6 +67,12 @@ func (f *forwards) run() error {
 	return nil
 }
 
+func (f *forwards) isOffered() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.arrival.offered
+}
+
 func isClosed(c <-chan struct{}) bool {
 	select {
 	case <-c:
@@ -76,7 +84,7 @@ func isClosed(c <-chan struct{}) bool {
 
 // awaitLeaving returns false if the watches change meanwhile.
 func (f *forwards) awaitLeaving(changed <-chan struct{}) bool {
-	if f.refuted || f.excerpt.isWhole() {
+	if f.backwards || f.excerpt.isWhole() {
 		return true
 	}
 	select {
@@ -129,7 +137,7 @@ func (f *forwards) feed(ctx context.Context, stage chan<- bulk.Source, changed <
 func (f *forwards) put(cut blob.Cut, bytes []byte) error {
 	switch first, _ := f.excerpt.StepsAt(cut.Place); {
 	case cut == f.excerpt.LinksCut():
-		f.refuted = !f.excerpt.addLinks(bytes)
+		f.backwards = !f.excerpt.addLinks(bytes)
 	case cut.From == 0: // the chain's next piece, from a relay that has nothing else yet
 		if _, err := f.sink.Write(bytes); err != nil {
 			return err
@@ -137,9 +145,9 @@ func (f *forwards) put(cut blob.Cut, bytes []byte) error {
 	case f.excerpt.add(first+cut.From/blob.StepSize, bytes):
 		f.sink.written.Add(int64(len(bytes)))
 	default:
-		f.refuted = true
+		f.backwards = true
 	}
-	if f.copyToExcerpt(); f.refuted {
+	if f.copyToExcerpt(); f.backwards {
 		return errMismatch
 	}
 	return nil
@@ -147,11 +155,11 @@ func (f *forwards) put(cut blob.Cut, bytes []byte) error {
 
 // copyToExcerpt shows the watches what the key has proven, once there are links to check it by.
 func (f *forwards) copyToExcerpt() {
-	for ; f.shown < f.chain.next && !f.refuted && f.excerpt.hasLinks(); f.shown++ {
-		for step, end := f.excerpt.StepsAt(f.shown); step < end && !f.refuted; step++ {
+	for ; f.shown < f.chain.next && !f.backwards && f.excerpt.hasLinks(); f.shown++ {
+		for step, end := f.excerpt.StepsAt(f.shown); step < end && !f.backwards; step++ {
 			bytes := make([]byte, blob.StepSize)
 			n, _ := f.body.ReadAt(bytes, int64(step)*blob.StepSize) // too few do not match
-			f.refuted = !f.excerpt.add(step, bytes[:n])
+			f.backwards = !f.excerpt.add(step, bytes[:n])
 		}
 	}
 }
@@ -165,7 +173,7 @@ func (f *forwards) copyToChain() error {
 		}
 		_, err := f.chain.Write(piece)
 		if errors.Is(err, blob.ErrWrongPiece) {
-			f.refuted = true
+			f.backwards = true
 			break
 		} else if err != nil {
 			return err

@@ -177,9 +177,20 @@ func (e *excerpt) change(apply func()) {
 	defer e.mu.Unlock()
 	before := e.lacking()
 	if apply(); !slices.Equal(before, e.lacking()) {
-		close(e.changed)
-		e.changed = make(chan struct{})
+		e.signal()
 	}
+}
+
+// rethink has a fetch do so in any case.
+func (e *excerpt) rethink() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.signal()
+}
+
+func (e *excerpt) signal() {
+	close(e.changed)
+	e.changed = make(chan struct{})
 }
 
 // lacking lists the steps that the watches wait for. A player that has asked anew no longer waits for

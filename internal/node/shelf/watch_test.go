@@ -197,6 +197,20 @@ func TestASeekRedirectsAFetchThatIsUnderWay(t *testing.T) {
 	}
 }
 
+func TestABodyThatAnotherNodeWaitsForComesAsAChain(t *testing.T) {
+	first, second := newMember(t, 1<<24), newMember(t, 1<<24)
+	first.watch(t, claimOf(lecture), 0, 10, func() {})
+	source, relay := senderOf(t, withLinks(lecture), 0, first)
+	_, atFirst := first.get(t, source)
+	_, atSecond := second.get(t, first.offerTo(t, second))
+	relay.Grow(8)
+	eventually(func() bool { h, _ := second.Holds(lectureKey); return h.Proven > 0 || len(atSecond) > 0 })
+	relay.Grow(21)
+	if err := errors.Join((<-atFirst).Err, (<-atSecond).Err); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestExcerptsAreBounded(t *testing.T) {
 	reader := newMember(t, 1<<24)
 	watch := func(i int) *Watch {

@@ -142,9 +142,19 @@ func (c *Campus) slots() int {
 // describe is what this node tells a home of itself.
 func (c *Campus) describe() lender { return lender{wired: c.wired(), slots: c.slots()} }
 
-// passToShare is zero if this node is not to be named. A body that comes forwards cannot be passed on until it is whole.
+// keepsToItself reports whether a body comes forwards, which it could not if it were passed on meanwhile. A laptop cannot serve
+// a class alone, so that needs a lab machine for its home.
+func (c *Campus) keepsToItself(key blob.Key) bool {
+	if !c.Fetcher.IsForwards(key) || c.hasWhole(key) {
+		return false
+	}
+	homes := c.Overlay.Homes(key.Position())
+	return len(homes) > 0 && homes[0].Stable && homes[0].ID != c.Self.ID
+}
+
+// passToShare is zero if this node is not to be named.
 func (c *Campus) passToShare(key blob.Key) fetch.Pass {
-	if !c.lends() || c.Fetcher.IsForwards(key) && !c.hasWhole(key) {
+	if !c.lends() || c.keepsToItself(key) {
 		return 0
 	}
 	return c.Fetcher.CampusPass(key)
