@@ -7,8 +7,6 @@ import (
 	"crypto/sha256"
 
 	"github.com/cloudflare/circl/dh/x25519"
-	voied25519 "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	voix25519 "github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"driftwood/internal/member"
@@ -48,25 +46,19 @@ type Secret interface {
 
 // Standard is Ed25519, X25519, HKDF-SHA-256 and ChaCha20-Poly1305. That cipher needs no key
 // schedule, so a session keeps 32 bytes for it.
-//
-// Each operation on the curve comes from the library that is fastest at it, and gives the same bytes
-// as the standard library (journal/decisions/few-handshakes.md).
 type Standard struct{}
 
-// standardRules accept just the signatures that crypto/ed25519 does, with which package member checks the same certificates.
-var standardRules = &voied25519.Options{Verify: voied25519.VerifyOptionsStdLib}
-
 func (Standard) Sign(key ed25519.PrivateKey, statement []byte) member.Signature {
-	return member.Signature(voied25519.Sign(voied25519.PrivateKey(key), statement))
+	return member.Signature(ed25519.Sign(key, statement))
 }
 
 func (Standard) Verify(key member.PublicKey, statement []byte, signature member.Signature) bool {
-	return voied25519.VerifyWithOptions(key[:], statement, signature[:], standardRules)
+	return ed25519.Verify(key[:], statement, signature[:])
 }
 
 func (Standard) NewSecret(seed Key) Secret {
 	pair := &keyPair{private: x25519.Key(seed)}
-	voix25519.ScalarBaseMult((*[32]byte)(&pair.public), (*[32]byte)(&pair.private))
+	x25519.KeyGen(&pair.public, &pair.private)
 	return pair
 }
 
@@ -85,6 +77,7 @@ func (Standard) MAC(key Key, text []byte) [TagSize]byte {
 	return [TagSize]byte(mac.Sum(nil))
 }
 
+// keyPair uses CIRCL's X25519, which takes under half the time of the standard library's.
 type keyPair struct{ private, public x25519.Key }
 
 func (p *keyPair) Share() Share { return Share(p.public) }

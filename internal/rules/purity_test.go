@@ -33,9 +33,6 @@ var partlyHarmless = map[string]*regexp.Regexp{
 	"math/rand/v2":   oneOf(`New\w*|ChaCha8|PCG|Rand`),
 	"sync":           oneOf(`Pool`), // spare buffers decide nothing
 	"time":           oneOf(`Duration|Time|Unix\w*|\w+second|Second|Minute|Hour`),
-	// The rest of these may draw on the system's randomness.
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519": oneOf(`Options|PrivateKey|Sign|VerifyOptionsStdLib|VerifyWithOptions`),
-	"github.com/oasisprotocol/curve25519-voi/primitives/x25519":  oneOf(`ScalarBaseMult`),
 	// Nor does the timer by which this pool lets go of them.
 	module + "internal/pool": oneOf(`Of`),
 	// Nor does a mark, which only tests watch.

@@ -27,7 +27,7 @@ Simulated once: `rehearse large-campuses`, 2,400 nodes with 120, 60 and 60 labs,
 
 | Option | Gain | Price | |
 |---|---|---|---|
-| **A faster library** | A fifth to a quarter of each handshake's processor time (measured, below) | A dependency | Chosen |
+| A faster library | A fifth to a quarter of each handshake's processor time (measured, below) | Every signature would rest on a library that nobody keeps | [Built](few-handshakes-library.patch), and taken back |
 | **A certificate is checked once while it has a session** | Half the checks of a repeated hello, and of a caller that meets a restarted peer. Nothing for a first meeting | 16 B a session | Chosen |
 | Tickets that both ends derive, and labs save | Half of a restart's handshakes lose their signatures, and 5 to 11% of its upkeep goes (simulated) | Secrets on disk, and a second handshake to keep right | [Built](few-handshakes-tickets.patch), and not chosen |
 | Tickets that a lab need not store (RFC 5077) | The laptops' part of that | About 80 B on every welcome of every calm. When all labs restart the callers lose theirs too, so upkeep gains little | Reckoned |
@@ -55,7 +55,7 @@ Measured on a busy AMD EPYC: the best of 30 to 40 short runs, on two occasions. 
 That would be about 5% of a lab's processor time in the calm, and 9% after a restart (reckoned). No fleet was timed.
 Remembering certificates adds nothing in that benchmark (283, 256, 234). The profile of the restart has 1.45 checked hellos for each session, so there it should save another tenth of the time on hellos (reckoned).
 
-**The library's last commit is of 2023,** which is its weak point. So the tests compare its shares, signatures and verdicts with the standard library's, on odd points too, and going back is three lines of `suite.go`.
+**The library's last commit is of 2023,** so a flaw in it would get no fix, and that outweighs a twentieth of a lab's time. The patch has tests that compare its shares, signatures and verdicts with the standard library's, on odd points too.
 Expanding the authority's key beforehand saved 4 µs, and was left out. The simulator's prices for these operations were not lowered, so that its overloads stay as hard as they were.
 
 ### The tickets
