@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -100,11 +101,12 @@ func (l labs) askAboutSets() {
 		for _, holders := range disks {
 			least = min(least, len(slices.DeleteFunc(slices.Clone(holders), func(id string) bool { return slices.Contains(set, id) })))
 		}
-		question := []string{"ok-to-stop", "--for-good"}
-		if len(set) > 2 { // these would have to drain first
-			question = question[:1]
+		answer := l.run(append([]string{"ok-to-stop", "--for-good", "--json"}, set...)...)
+		code := answer.Code
+		var ruling client.Ruling
+		if json.Unmarshal([]byte(answer.Stdout), &ruling) == nil && len(ruling.Findings) == 1 && ruling.Findings[0].Code == "takes-copies" {
+			code = 0 // it is a yes once they are told to drain
 		}
-		code := l.run(append(question, set...)...).Code
 		outcomes[fmt.Sprintf("leaves %d, exit %d", least, code)]++
 	}
 	l.t.Log(outcomes, time.Since(began))
