@@ -193,3 +193,63 @@ func TestAnOffersWaitIsRoundedUpAndTakesNoByte(t *testing.T) {
 		}
 	}
 }
+
+// A crowdedHost takes the same time for each body, one after another.
+type crowdedHost struct {
+	host
+	env.Overlay
+	isLab   bool
+	waiting []func(peer.Time, env.Fetched)
+}
+
+func (h *crowdedHost) Self() peer.Info { return peer.Info{Role: peer.Role{Stable: h.isLab}} }
+
+func (h *crowdedHost) Fetch(_ blob.Key, _ int64, _ env.Purpose, _ env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	h.waiting = append(h.waiting, done)
+	return h
+}
+
+func TestAGetIsRefusedOnlyAtTheEndOfALineThatKeepsGrowing(t *testing.T) {
+	for name, c := range map[string]struct {
+		burst, perSecond int // of gets, where 25 a second can be brought
+		wait             time.Duration
+		isLab, refuses   bool
+	}{
+		"twice too many":      {perSecond: 50, wait: time.Second / 25, refuses: true},
+		"few enough":          {perSecond: 20, wait: time.Second / 25},
+		"a burst":             {burst: 100, wait: time.Second / 25},
+		"from prompt sources": {perSecond: 50},
+		"at a lab machine":    {perSecond: 50, wait: time.Second / 25, isLab: true},
+	} {
+		n, _ := newFetcher()
+		h := &crowdedHost{isLab: c.isLab}
+		n.Bodies, n.Overlay = h, h
+		refused, longest := 0, time.Duration(0)
+		get := func(began peer.Time) {
+			f := n.New(blob.Key{}, env.ForClient)
+			f.Done = func(now peer.Time, err error) {
+				if longest = max(longest, now-began); err == ErrBehind {
+					refused++
+				}
+			}
+			offerAfter(f, began, 1, c.wait)
+			f.Advance(began)
+		}
+		for range c.burst {
+			get(1)
+		}
+		for tick := 1; tick < 2000; tick++ {
+			now := time.Duration(tick) * 10 * time.Millisecond
+			if c.perSecond > 0 && tick%(100/c.perSecond) == 0 {
+				get(now)
+			}
+			if tick%4 == 0 && len(h.waiting) > 0 {
+				h.waiting[0](now, env.Fetched{})
+				h.waiting = h.waiting[1:]
+			}
+		}
+		if refused > 0 != c.refuses || c.refuses && (longest > 2*time.Second || refused > 500) {
+			t.Errorf("%s: %d were refused, and the slowest took %v", name, refused, longest)
+		}
+	}
+}

@@ -40,6 +40,7 @@ type Fetcher struct {
 
 	peak    peak
 	secret  []byte
+	line    line
 	strikes map[ring.ID]strike
 	intake  int64
 	reach   int64 // the most that its gets can hope for together, in bytes a second

@@ -27,6 +27,7 @@ type moving struct {
 	joinedAt     peer.Time // when it last gained a source
 	readBy       peer.Time // when its sources' disks should have read the body; zero if they are prompt
 	streamsUntil peer.Time // see IsStreaming
+	inLine       bool      // see line
 	attempts     int
 	received     int64 // by the transfers that have ended
 	fromHolders  int64 // what the sources of the last of those have sent
@@ -190,6 +191,10 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 			return
 		}
 	}
+	if !f.joinLine(now, first) {
+		f.Finish(now, ErrBehind)
+		return
+	}
 	f.attempts++
 	f.Size, f.pace, f.yielding, f.movedAt = first.Size, pace{}, false, now
 	f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first, f.transferred)
@@ -277,6 +282,7 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	f.received = f.Received()
 	f.transfer, f.sources, f.borrowed, f.successors, f.Body = nil, nil, nil, nil, result.Body
 	f.fromHolders = 0
+	f.leaveLine(now)
 	if f.purpose == env.ForClient {
 		f.count(now)
 		f.n.reach = max(f.n.reach, int64(float64(f.received)/max(now-f.Since, stepTime/4).Seconds()))
