@@ -60,7 +60,7 @@ Expanding the authority's key beforehand saved 4 µs, and was left out. The simu
 
 ### The tickets
 
-The patch follows TLS 1.3's `psk_dhe_ke`. **Nobody but its author has read it.**
+The patch follows TLS 1.3's `psk_dhe_ke`. It was made on top of the library's patch, but needs nothing of it. **Nobody but its author has read it.**
 
 - Each handshake's HKDF gives 32 more bytes, which are the ticket's secret. The first 32 are as before, so a calm costs no byte. A lab saves its sessions' tickets every 30 s, with each peer's id and terms. 5,000 would be about 350 KB, so their number is no obstacle.
 - A *resume* is a hello with the caller's id and the old session's in place of the certificate, and a MAC in place of the signature. The welcome is cut likewise. Both shares are fresh, and the secret is the salt, so a restored disk repeats no key and a stolen one opens no old traffic.
