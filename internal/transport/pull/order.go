@@ -30,7 +30,23 @@ func (r *Reader) StartInOrder(now peer.Time, size int64, had int, order []blob.C
 	f := r.Start(now, int64(len(order))*blob.StepSize, class, wake)
 	f.assembly = newAssembly(int64(len(order))*blob.PieceSize, 0)
 	f.chain, f.order, f.backwards = newLayout(size), slices.Clone(order), had
+	if f.beginsMidway() {
+		r.putBeforeOtherOrders(f)
+	}
 	return f
+}
+
+// beginsMidway reports whether the body's first step is not the first that is wanted, as after a seek.
+func (f *Fetch) beginsMidway() bool {
+	i := slices.IndexFunc(f.order, func(c blob.Cut) bool { return c.Place < f.chain.pieces })
+	return i >= 0 && (f.order[i].Place < f.chain.pieces-1 || f.order[i].From > blob.LinkSize)
+}
+
+// putBeforeOtherOrders serves a seek ahead of what was playing. Some players hang up on that only once the seek has been answered.
+func (r *Reader) putBeforeOtherOrders(f *Fetch) {
+	first := slices.IndexFunc(r.fetches, func(other *Fetch) bool { return other.order != nil })
+	f.due = r.fetches[first].due
+	r.fetches = slices.Insert(without(r.fetches, f), first, f)
 }
 
 // cut is what a slot is for.

@@ -38,3 +38,22 @@ func (t *transfer) addFor(size int64, sources ...*node) {
 	}
 	t.add()
 }
+
+func TestASeekGoesBeforeWhatWasPlayingAndTheNextPartDoesNot(t *testing.T) {
+	claim, n := blob.Claim{Size: 40 * blob.BlockSize}, newNetwork(1)
+	reader, source := n.add(4e6, 40*time.Millisecond), n.add(1e8, 0)
+	play := func(from int) *Fetch {
+		var order []blob.Cut
+		for step := from; step < blob.Steps(claim.Size); step++ {
+			order = append(order, claim.CutOf(step))
+		}
+		f := reader.reader.StartInOrder(n.now, blob.ChainSize(claim.Size), 0, order, traffic.Client, func() {})
+		(&transfer{Fetch: f, at: reader}).addFor(blob.ChainSize(claim.Size), source)
+		return f
+	}
+	playing, seek, next := play(60), play(30), play(0)
+	n.runUntil(func() bool { return playing.missing == 0 || seek.missing == 0 || next.missing == 0 })
+	if seek.missing > 0 {
+		t.Errorf("the seek lacks %d steps, what was playing %d, and the next part %d", seek.missing, playing.missing, next.missing)
+	}
+}
