@@ -99,6 +99,7 @@ func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
 		c.Young = func(id ring.ID) { n.Storage.Young(id) }
 	}
 	n.Overlay = overlay.New(now, c)
+	n.peers.Keeps = func() bool { return n.Overlay.Self().Keeper }
 	n.Mux.Stray = n.Overlay.CountStray
 	n.attach(mux.Overlay, overheard{n.Overlay, n})
 	n.attach(mux.Lookups, n.Overlay.Router())

@@ -124,6 +124,7 @@ type outgoing struct {
 	number         uint32
 	began, triedAt peer.Time
 	tries, sent    int
+	sentAt         peer.Time
 	unanswered     int // tries since the peer was last heard
 	heard          bool
 	doubted        bool
@@ -173,6 +174,9 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 		if silent && !rule.public && c.near == 0 { // which goes to an id and an address that any member can have named
 			e.Peers.noteSilence(now, c.to.ID)
 		}
+		if !c.heard && rule.toKeepers {
+			e.Peers.outage.noteMiss(now, c.began)
+		}
 		if !c.heard && now-c.began >= patience*slowWait && e.isSlow(now, c) {
 			e.slow.giveUp(now, c.to.ID)
 		}
@@ -201,7 +205,7 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	c.unanswered++
 	number := c.number
 	moot := func() bool { return e.open[number] != c }
-	e.Alarms.SetUnless(now+e.wait(now, c, congested), moot, func(now peer.Time) { e.try(now, c) })
+	e.Alarms.SetUnless(now+max(e.wait(now, c, congested), e.Peers.Slack(now)/2), moot, func(now peer.Time) { e.try(now, c) })
 }
 
 func (c *outgoing) isOverdue(now peer.Time) bool {
@@ -226,12 +230,14 @@ func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
 		return true
 	case rule.prompt && c.replaced: // a query that was only late would be answered twice
 		return false
-	case c.sent == 1 || c.heard || c.near > 0:
+	case now-c.sentAt < e.Peers.Slack(now): // it, or its answer, is likely to be waiting for a processor
+		return false
+	case c.sent == 1 || c.heard:
 		return true
-	case rule.public, c.doubted, e.Peers.Silent(now, c.to.ID):
+	case rule.public, rule.broad, c.doubted, e.Peers.Silent(now, c.to.ID):
 		return false
 	default:
-		return rule.class != Client || e.Peers.AffordFor(now, c.forOther, 1)
+		return rule.class != Client || !e.Peers.Unanswered(now) && e.Peers.AffordFor(now, c.forOther, 1)
 	}
 }
 
@@ -267,7 +273,7 @@ func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.D
 }
 
 func (e *Endpoint) sendRequest(now peer.Time, c *outgoing) {
-	if c.sent++; c.announce != nil {
+	if c.sent, c.sentAt = c.sent+1, now; c.announce != nil {
 		e.transmit(now, c, frameWaiting, c.announce)
 	} else {
 		e.transmit(now, c, frameRequest, c.request)
@@ -307,7 +313,7 @@ func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
 	behind := f.typ == frameWorking && len(f.bytes) > 0 && f.bytes[0] == noteBehind
 	known := c != nil && c.to.ID == from.ID && c.kind == f.kind
 	// Most hops of a lookup are idle laptops, which would hide the keepers' lag.
-	if (behind || known && !c.heard) && from.MayStore && from.ID != e.Self.ID && f.of == 1 && !rules[f.kind].prompt {
+	if (!known || behind || !c.heard) && from.MayStore && from.ID != e.Self.ID && f.of == 1 && !rules[f.kind].prompt {
 		e.Peers.lag.noteKeeper(now, from.ID, f.lag)
 	}
 	if rules[f.kind].class == Maintenance && !behind && (!known || !c.heard) {
@@ -349,6 +355,9 @@ func (e *Endpoint) noteFirstWord(now peer.Time, c *outgoing, from peer.Identity,
 	rule := rules[c.kind]
 	if rule.class == Client {
 		e.Peers.earn()
+	}
+	if rule.toKeepers {
+		e.Peers.outage.noteAnswer(now)
 	}
 	if typ == frameReply && rule.work == 0 && c.sent == 1 && !c.hastened {
 		e.Peers.NoteRoundTrip(now, from, took)

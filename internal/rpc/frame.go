@@ -98,7 +98,7 @@ func (e *Endpoint) sendParts(now peer.Time, to peer.Contact, typ frameType, kind
 		w.U8(uint8(typ) | uint8(kind))
 		w.U32(number)
 		if parts == 1 {
-			w.U8(uint8(e.Peers.lag.told(now) / lagUnit))
+			w.U8(uint8(e.Peers.told(now) / lagUnit))
 		} else {
 			w.U8(uint8(part))
 		}

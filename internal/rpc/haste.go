@@ -18,7 +18,7 @@ func (e *Endpoint) hasten(now peer.Time, c *outgoing) {
 		switch {
 		case !met && e.Peers.Met(now, c.to.Contact):
 			e.hasten(now, c)
-		case e.Peers.hastened+1 <= hasteBurst && !e.Peers.Congested(now) && !e.Peers.Silent(now, c.to.ID):
+		case e.Peers.hastened+1 <= hasteBurst && !e.Peers.Troubled(now) && !e.Peers.Silent(now, c.to.ID):
 			e.Peers.hastened++
 			c.hastened = true
 			e.transmit(now, c, frameRequest, c.request)

@@ -98,6 +98,10 @@ type rule struct {
 	reassures bool
 	// A public request holds no key, so it can ride in a handshake. It goes to strangers, so it is sent only twice.
 	public bool
+	// A call toKeepers goes to those of a key, wherever they are. Their silence tells of an outage.
+	toKeepers bool
+	// A broad request goes to many at once, of whom any few will do. So it too is sent only twice.
+	broad bool
 	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
 	// which has one part, though the caller has slept.
 	vital bool
@@ -136,15 +140,15 @@ var rules = [kinds]rule{
 	Answer:  {mayAsk: anybody, mayAnswer: anybody, prompt: true, public: true},
 	LookUp:  {mayAsk: anybody, mayAnswer: anybody, work: brief},
 	Locate:  {mayAsk: anybody, mayAnswer: keeper, work: brief},
-	Ask:     {mayAsk: anybody, mayAnswer: keeper, encloses: true, hasty: true},
+	Ask:     {mayAsk: anybody, mayAnswer: keeper, encloses: true, hasty: true, toKeepers: true},
 	Borrow:  {mayAsk: anybody, mayAnswer: anybody, encloses: true},
 	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief, reassures: true},
 	Have:    {mayAsk: anybody, mayAnswer: anybody, told: true},
-	Stock:   {mayAsk: anybody, mayAnswer: keeper},
-	Hail:    {mayAsk: anybody, mayAnswer: anybody},
+	Stock:   {mayAsk: anybody, mayAnswer: keeper, broad: true},
+	Hail:    {mayAsk: anybody, mayAnswer: anybody, broad: true},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
-	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true},
-	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},
+	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true, toKeepers: true},
+	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief, toKeepers: true},
 	Roll:    {mayAsk: anybody, mayAnswer: keeper},
 	Health:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
 	Tally:   {mayAsk: keeper, mayAnswer: keeper, work: brief},
@@ -158,7 +162,7 @@ var rules = [kinds]rule{
 	Rehash:  {mayAsk: publisher, mayAnswer: keeper, work: brief, progresses: true},
 	Outlook: {mayAsk: publisher, mayAnswer: keeper},
 	Settled: {mayAsk: publisher, mayAnswer: keeper},
-	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true},
+	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true, toKeepers: true},
 
 	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, told: true},
 	Publish: {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},

@@ -30,14 +30,16 @@ type samples struct {
 const (
 	// sampleGap keeps this machine's samples apart, so that the backlog of one pause gives only one.
 	sampleGap = 100 * time.Millisecond
-	// A sample fades by 1 ms in fade ms. A keeper's is capped, so that it is forgotten within ten seconds.
+	// A sample fades by 1 ms in fade ms. A keeper's is capped at what a frame can tell, and so is forgotten within 16 s.
 	// The node's own are not: the further it is behind, the fewer it gets, and the older they are.
-	fade, maxLag = 32, 300 * time.Millisecond
+	fade, maxLag = 32, 500 * time.Millisecond
+	// freshFor is how long a keeper's word may have a get refused. So a node may always make a calm's few, and hear the news.
+	freshFor = time.Second
 	// congestedLag is below the lag that begins an overload, so background work yields before clients are turned away.
 	congestedLag = 100 * time.Millisecond
 	// lagStep has background work all but stopped at the lag from which an overloaded node refuses gets.
 	lagStep = 10 * time.Millisecond
-	// thirdCopyStep has third copies down to their share when half of the gets are refused.
+	// thirdCopyStep has third copies down to their share before any get is refused.
 	thirdCopyStep = 50 * time.Millisecond
 	// Beyond swampedStep no client is served, and more copies at once would only have live machines taken for dead.
 	// leastAtRisk still go together, since a machine that keeps being frozen has few turns.
@@ -52,6 +54,9 @@ func (p *Peers) standingLag(now peer.Time) time.Duration {
 	return max(p.lag.here.median(now), p.lag.keepers.median(now))
 }
 
+// Slack is how much later than usual an answer may come, for its waits at both ends, and a handshake's at one.
+func (p *Peers) Slack(now peer.Time) time.Duration { return 3 * min(p.standingLag(now), staleRequest) }
+
 // Lagging reports whether the node is congested for want of processors, and not only of links.
 func (p *Peers) Lagging(now peer.Time) bool { return p.standingLag(now) > congestedLag }
 
@@ -59,9 +64,25 @@ func (p *Peers) Lagging(now peer.Time) bool { return p.standingLag(now) > conges
 // and would let calls in for many seconds before their median moved.
 func (p *Peers) Lag(now peer.Time) time.Duration { return max(p.standingLag(now), p.lag.surge(now)) }
 
+// PeakLag is Lag, but rises at once with two short waits in a row too, and falls only as they fade.
+// It is for work whose price comes a second after it has begun, when each lull would have let in a burst.
+func (p *Peers) PeakLag(now peer.Time) time.Duration {
+	return max(p.Lag(now), (p.lag.peakGoneAt-now)/fade)
+}
+
+// LagNow is what a get would meet, by the latest waits alone. A median is seconds old, for a laptop hears from few keepers,
+// and from none while it turns its gets away. It would go on doing that long after they had caught up.
+func (p *Peers) LagNow(now peer.Time) time.Duration {
+	lag, keepers := p.lag.here.lately(now), &p.lag.keepers
+	if now-keepers.at > freshFor {
+		return lag
+	}
+	return max(lag, min(keepers.median(now), keepers.lately(now)))
+}
+
 // Leeway is how much of a window of work a class may have under way, given the lag. It is never nothing.
 //
-// Clients have no window: package admission turns them away, which holds the lag under 250 ms. Background work has all but
+// Clients have no window: package admission turns them away, which holds the lag under half a second. Background work has all but
 // stopped before that begins. Third copies give way to an eighth and no further, and last copies not at all.
 func (p *Peers) Leeway(now peer.Time, class traffic.Class, window int) int {
 	lag := p.Lag(now)
@@ -106,13 +127,17 @@ func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
 
 // told is the lag that the node tells its callers. Two long waits in a row raise it at once, so that they hear of a flood
 // before their requests go stale and get no answer. One pause still does not.
-func (l *lag) told(now peer.Time) time.Duration {
-	return min(cmp.Or(l.surge(now), l.here.median(now)), maxLag)
+// Zero tells nothing.
+func (p *Peers) told(now peer.Time) time.Duration {
+	if p.Keeps != nil && !p.Keeps() {
+		return 0
+	}
+	return min(max(lagUnit, cmp.Or(p.lag.surge(now), p.lag.here.median(now))), maxLag)
 }
 
 // surge is the shorter of the last two waits here if both were long, and else zero.
 func (l *lag) surge(now peer.Time) time.Duration {
-	if lately := (min(l.here.goneAt[0], l.here.goneAt[1]) - now) / fade; lately > staleRequest/2 {
+	if lately := l.here.lately(now); lately > staleRequest/2 {
 		return lately
 	}
 	return 0
@@ -122,7 +147,7 @@ func (l *lag) isStale(now peer.Time) bool { return l.staleAt != 0 && l.staleAt =
 
 // noteKeeper lets no keeper raise more than two of the samples.
 func (l *lag) noteKeeper(now peer.Time, id ring.ID, told time.Duration) {
-	if told == 0 || !slices.Contains(l.lastKeepers[:], id) {
+	if told == lagUnit || told > 0 && !slices.Contains(l.lastKeepers[:], id) {
 		copy(l.lastKeepers[1:], l.lastKeepers[:])
 		l.lastKeepers[0] = id
 		l.keepers.add(now, min(told, maxLag))
@@ -138,3 +163,8 @@ func (s *samples) add(now peer.Time, wait time.Duration) {
 }
 
 func (s *samples) median(now peer.Time) time.Duration { return max(0, s.middle-now) / fade }
+
+// lately is the shorter of the last two.
+func (s *samples) lately(now peer.Time) time.Duration {
+	return max(0, min(s.goneAt[0], s.goneAt[1])-now) / fade
+}

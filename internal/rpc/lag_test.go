@@ -21,7 +21,7 @@ func TestAStandingQueueIsCongestionButPausesAreNot(t *testing.T) {
 	for range 10 {
 		hear(5, sampleGap, time.Millisecond)
 		now += time.Second
-		if hear(1000, 10*time.Microsecond, time.Second); p.Congested(now) || max(p.standingLag(now), p.lag.told(now)) > time.Millisecond {
+		if hear(1000, 10*time.Microsecond, time.Second); p.Congested(now) || p.standingLag(now) > time.Millisecond || p.told(now) > lagUnit {
 			t.Fatalf("a pause left a lag of %v", p.standingLag(now))
 		}
 	}

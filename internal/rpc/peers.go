@@ -20,10 +20,14 @@ type Peers struct {
 	// Sessions, if set, is link.Link.Met.
 	Sessions func(now peer.Time, with peer.Contact) bool
 
+	// Keeps, if set, reports whether this node is a keeper. No other tells its lag, or idle laptops would hide the keepers'.
+	Keeps func() bool
+
 	trouble  map[ring.ID]trouble
 	campuses []roundTrip
 	gauge    gauge
 	lag      lag
+	outage   outage
 	// Extra work for other nodes has a budget of its own, or a member could use up the one that this node's clients need.
 	own, forOthers extra
 	hastened       float64 // early repeats that answers have yet to pay for

@@ -152,7 +152,7 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 	if !begins || stale || s.load[from.ID] >= s.share(poolOf(from)) {
 		cost := from.Cost
 		// Silence would look like a crash, and be met with retries.
-		if rule := rules[f.kind]; begins && stale && rule.class == Client && !rule.prompt && f.index == 0 {
+		if rule := rules[f.kind]; begins && stale && rule.class == Client && !rule.prompt && !rule.told && f.index == 0 {
 			cost += e.send(now, from.Contact, frameWorking, f.kind, f.number, note(noteBehind, 0))
 		}
 		e.count(now, f.kind, cost)

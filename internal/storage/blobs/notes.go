@@ -37,16 +37,15 @@ func (s *Service) Notes(now peer.Time, from blob.Key, done func(now peer.Time, k
 // it adds the notes of the courses that the campus's lab machines follow. It fails only if nobody answered, and calls done once.
 func (s *Service) List(now peer.Time, from blob.Key, patience time.Duration, done func(peer.Time, Page, error)) {
 	var followed []blob.Key
-	var asked, over bool
-	var labsLeft int
+	var asked, awaitsLabs, over bool
 	until, finish := now+min(patience-budget.Answer, timeLimit), func(peer.Time) {}
 	askLabs := func(now peer.Time) {
 		if asked || s.Peers.Congested(now) {
 			return
 		}
-		asked, labsLeft = true, s.Campus.AskForNotes(now, from, func(now peer.Time, keys []blob.Key) {
+		asked, awaitsLabs = true, s.Campus.AskForNotes(now, from, func(now peer.Time, keys []blob.Key, isLast bool) {
 			followed = append(followed, keys...)
-			if labsLeft--; labsLeft == 0 {
+			if awaitsLabs = !isLast; isLast {
 				finish(now)
 			}
 		})
@@ -65,7 +64,7 @@ func (s *Service) List(now peer.Time, from blob.Key, patience time.Duration, don
 			page.Keys = blob.NotesPage(from, append(page.Keys, followed...))
 			done(now, page, err)
 		}
-		if askLabs(now); labsLeft == 0 || now >= until {
+		if askLabs(now); !awaitsLabs || now >= until {
 			finish(now)
 		} else {
 			s.Alarms.SetUnless(until, func() bool { return over }, finish)

@@ -124,7 +124,7 @@ func (p *poll) step(now peer.Time) {
 
 // doubtRoute has others look the list up, if this node's own lookup has not led to the keepers.
 func (p *poll) doubtRoute(now peer.Time) {
-	if !p.routed || p.keepers >= quorum.MinMembers || p.Peers.Congested(now) {
+	if !p.routed || p.keepers >= quorum.MinMembers || p.Peers.Troubled(now) {
 		return
 	}
 	p.routed = false

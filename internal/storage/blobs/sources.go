@@ -161,7 +161,7 @@ func (g *get) tryOtherLabs(now peer.Time, why need) bool {
 
 func (g *get) trySecondOpinions(now peer.Time) bool {
 	answered := g.fetch.Recorded() || g.fetch.Denied()
-	if g.reached >= SecondOpinions || answered || g.visit.Missed() || g.Peers.Congested(now) {
+	if g.reached >= SecondOpinions || answered || g.visit.Missed() || g.Peers.Troubled(now) {
 		return false
 	}
 	g.reached = SecondOpinions
@@ -189,8 +189,12 @@ func (g *get) tryAllKeepers(now peer.Time, why need) bool {
 	admitted := g.Door.Admit(now, admission.Proof)
 	live := slices.DeleteFunc(slices.Clone(g.keepers), func(k peer.Info) bool { return g.Peers.Silent(now, k.ID) })
 	likely := placement.Rank(g.key, live, nil, 2*placement.Copies)
+	live = slices.DeleteFunc(live, func(k peer.Info) bool { return !k.Stable && !placement.Includes(likely, k.ID) })
+	if admitted && !g.Peers.Afford(now, len(live)) {
+		live = likely
+	}
 	for _, k := range live {
-		if admitted && (k.Stable || placement.Includes(likely, k.ID)) {
+		if admitted {
 			g.fetch.Ask(now, fetch.Referral{Contact: k.Contact})
 		}
 	}
@@ -221,7 +225,7 @@ func (g *get) readOrGiveUp(now peer.Time) {
 	case g.holdersAreSilent() && !g.fetch.Disowned() && (!g.fetch.Missing() || g.visit.Missed()):
 		g.fetch.Finish(now, errNoHolder)
 	case g.searching != undecided && g.lookups > 0: // they may yet bring keepers
-	case g.reads < maxReads && !g.Peers.Congested(now) && (g.reads == 0 && g.fetch.Disowned() || g.Peers.Afford(now, readCalls)): // only a read can show a loss
+	case g.reads < maxReads && !g.Peers.Troubled(now) && (g.reads == 0 && g.fetch.Disowned() || g.Peers.Afford(now, readCalls)): // only a read can show a loss
 		g.reached, g.searching, g.proof = QuorumRead, pausing, nil
 		g.Alarms.SetUnless(now+time.Duration(min(g.reads, 1))*budget.Answer, g.fetch.Over, g.read)
 	case g.searching == undecided:

@@ -55,7 +55,7 @@ type Campus struct {
 	notices    notices
 	shunned    map[ring.ID]shunning
 	inVain     map[blob.Key]failure
-	noFollower map[ring.ID]peer.Time         // until when a lab machine is taken to follow nothing
+	followings map[ring.ID]following
 	deserted   bool                          // all the homes of some key were silent, and no machine of the campus has answered since
 	probes     map[ring.ID][]func(peer.Time) // under way, with who waits for each
 }
@@ -65,7 +65,7 @@ func New(parts Parts) *Campus {
 	c := &Campus{
 		Parts: parts, Get: func(peer.Time, blob.Key) func(peer.Time) { return nil },
 		visits: map[blob.Key]*Visit{}, shunned: map[ring.ID]shunning{}, probes: map[ring.ID][]func(peer.Time){},
-		inVain: map[blob.Key]failure{}, noFollower: map[ring.ID]peer.Time{},
+		inVain: map[blob.Key]failure{}, followings: map[ring.ID]following{},
 	}
 	rpc.Handle(c.Calls, rpc.Want, c.serveWant)
 	rpc.Handle(c.Calls, rpc.Stock, c.serveStock)

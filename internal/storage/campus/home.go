@@ -15,10 +15,10 @@ import (
 // cross again, so the home first sees for itself whether those whom it calls late are silent.
 func (c *Campus) receive(now peer.Time, r request) {
 	c.noteHeard(r.from.ID)
-	if doubtful := c.doubtful(now, r); len(doubtful) > 0 {
-		c.probe(now, doubtful, func(now peer.Time) { c.direct(now, r) })
-	} else {
+	if doubtful := c.doubtful(now, r); len(doubtful) == 0 {
 		c.direct(now, r)
+	} else if !c.probe(now, doubtful, func(now peer.Time) { c.direct(now, r) }) {
+		r.answer(now, answer{verdict: cross})
 	}
 }
 

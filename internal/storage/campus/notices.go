@@ -55,7 +55,9 @@ func (c *Campus) Beat(now peer.Time) {
 
 // followHomes is for a get that has lost its home. The class is still reading, so it tells of its latest reads at once.
 func (c *Campus) followHomes(now peer.Time) {
-	c.announce(now, c.movedSince(now, now-budget.Settle), false)
+	if !c.Peers.Troubled(now) { // else the next home is no better
+		c.announce(now, c.movedSince(now, now-budget.Settle), false)
+	}
 }
 
 func (c *Campus) hasMoved(now peer.Time, r read) bool {

@@ -2,6 +2,7 @@ package campus
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -62,8 +63,12 @@ func (c *Campus) noteHeard(id ring.ID) {
 	}
 }
 
-// probe finds out which of some machines are silent, and then calls done.
-func (c *Campus) probe(now peer.Time, machines []peer.Contact, done func(peer.Time)) {
+// probe finds out which of some machines are silent, and then calls done. It reports false, and does nothing, if that cannot be afforded.
+func (c *Campus) probe(now peer.Time, machines []peer.Contact, done func(peer.Time)) bool {
+	unasked := slices.DeleteFunc(slices.Clone(machines), func(m peer.Contact) bool { return c.probes[m.ID] != nil })
+	if c.Peers.Lagging(now) || !c.Peers.AffordFor(now, true, len(unasked)) {
+		return false
+	}
 	left := len(machines)
 	settle := func(now peer.Time) {
 		if left--; left == 0 {
@@ -73,6 +78,7 @@ func (c *Campus) probe(now peer.Time, machines []peer.Contact, done func(peer.Ti
 	for _, to := range machines {
 		c.hail(now, to, c.patience(now)/2, settle)
 	}
+	return true
 }
 
 // findAny passes on the first of some homes to answer, which will name a better one if there is any. If none answers, the get crosses.

@@ -245,7 +245,7 @@ func (v *Visit) askHome(now peer.Time, crawling bool) {
 	homes := v.homesLeft(now)
 	manySilent := v.deserted || time.Duration(len(v.late))*v.patience(now) > maxSolitaryWait
 	switch {
-	case len(homes) == 0:
+	case len(homes) == 0, v.calls > 0 && len(v.late) > 0 && v.Peers.Lagging(now): // the next would be as late
 		v.cross(now)
 	case !manySilent:
 		ask(now, homes[0], asHome)
@@ -253,8 +253,10 @@ func (v *Visit) askHome(now peer.Time, crawling bool) {
 		ask(now, v.home, asHome)
 	case slices.Contains(homes, v.Self.Contact): // as a home it probes all the better ones at once
 		ask(now, v.Self.Contact, asHome)
-	default:
+	case v.Peers.Afford(now, len(homes)) || !v.Peers.Troubled(now):
 		v.findAny(now, homes, func(now peer.Time, home peer.Contact) { ask(now, home, asHome) })
+	default:
+		v.cross(now)
 	}
 }
 

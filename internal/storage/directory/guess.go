@@ -43,7 +43,7 @@ func (d *Directory) Guess(now peer.Time, p partition.ID) []peer.Info {
 // meetOne has a lab machine open a session with one more keeper of a list that it has use for. Otherwise the slowest gets,
 // whose nearest holder is far and so is seldom asked, would also be the ones that wait for a handshake.
 func (d *Directory) meetOne(now peer.Time, list []peer.Info) {
-	if !d.Overlay.Self().Stable || d.Peers.Congested(now) || d.Budget.Left(now, d.Self.ID, budget.Meetings) <= 0 {
+	if !d.Overlay.Self().Stable || d.Peers.Troubled(now) || d.Budget.Left(now, d.Self.ID, budget.Meetings) <= 0 {
 		return
 	}
 	for first, i := d.Rand.IntN(len(list)), 0; i < len(list); i++ {
@@ -68,7 +68,7 @@ func (d *Directory) hail(now peer.Time, keeper peer.Info) {
 
 // survey looks up the part of a list that is missing or stale. Nobody waits for it, so it is done only now and then, and in no overload.
 func (d *Directory) survey(now peer.Time, p partition.ID) {
-	if now < d.surveyAt || d.Peers.Congested(now) {
+	if now < d.surveyAt || d.Peers.Troubled(now) {
 		return
 	}
 	from := p.Start()

@@ -93,9 +93,9 @@ func (f *Fetch) Recorded() bool { return len(f.named) > 0 }
 // Guess takes the key's keepers, of which those that rank first are likeliest to hold the body. The nearest of
 // those are asked first. The caller then calls Advance.
 func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
-	f.n.Alarms.SetUnless(now+usualTime, f.Over, func(now peer.Time) { f.late = true; f.Advance(now) })
+	f.n.Alarms.SetUnless(now+usualTime+f.n.Peers.Slack(now), f.Over, func(now peer.Time) { f.late = true; f.Advance(now) })
 	f.n.Alarms.SetUnless(now+2*usualTime, f.Over, func(now peer.Time) {
-		if len(f.answered) == 0 && f.ranked != nil && !f.Hopeless && !f.n.Peers.Congested(now) {
+		if len(f.answered) == 0 && f.ranked != nil && !f.Hopeless && !f.n.Peers.Troubled(now) {
 			f.deserted, f.ranked = true, slices.Concat(f.ranked, keepers)
 			f.Advance(now)
 		}
