@@ -4,10 +4,11 @@
 // A node has few calls of its own, and shares its processor and its keepers with many others, so a limit on its calls
 // at once would not bound the load. Instead every node refuses a share of new calls that grows with the standing lag,
 // as in Floyd and Jacobson's "Random Early Detection" (1993). Together they hold the lag where gets are still in time.
-// journal/decisions/shedding.md has the rivals, and how the limits were chosen.
+// journal/decisions/shedding.md has the rivals, and gets-are-refused-last.md how the limits were chosen.
 package admission
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -25,32 +26,32 @@ const (
 	Stream              // is a get for a file that somebody has begun to play, and is never turned away
 )
 
+// ErrOverloaded is the answer to a call that the node did not begin.
+var ErrOverloaded = errors.New("the network or this machine is overloaded: retry in a moment")
+
 // A ramp refuses nothing until the lag has passed its onset, for a machine that is merely busy has the smaller lags too.
 // It then refuses no calls up to one lag, and all of them from another.
 type ramp struct{ onset, none, all time.Duration }
 
 func (r ramp) share(lag time.Duration) float64 { return float64(lag-r.none) / float64(r.all-r.none) }
 
-const (
-	// late is the lag at which a get, which waits at about ten machines in turn, is about to miss its time.
-	late = 250 * time.Millisecond
-	// overloadMemory spans the gap between two calls at a quiet node. Within it, too, nothing is refused once the lag has gone.
-	overloadMemory = 10 * time.Second
-)
+// overloadMemory spans the gap between two calls at a quiet node. Within it, too, nothing is refused once the lag has gone.
+const overloadMemory = 10 * time.Second
 
-// ramps hold the lag below their onsets, where less is repeated in vain. Each class gives way until the next need not.
-// The gets' is long because the lag is known late: on a steep ramp the door swings, and processors lie idle.
+// ramps have each class give way entirely before the next begins to. Puts do so early, for their price shows only a second later,
+// and they can wait for their turn. A get waits at about five machines, so it would miss its two seconds at the top of its ramp.
+// That ramp is long because the lag is known late: on a steep one the door swings, and processors lie idle.
 var ramps = [Stream]ramp{
 	Proof: {100 * time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond},
-	Put:   {late, 10 * time.Millisecond, 50 * time.Millisecond},
-	Get:   {late, 50 * time.Millisecond, late},
+	Put:   {30 * time.Millisecond, 30 * time.Millisecond, 100 * time.Millisecond},
+	Get:   {250 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond},
 }
 
 // Door is a node's admission control. Its owner sets the exported fields.
 type Door struct {
-	Lag       func(now peer.Time) time.Duration // rpc.Peers.Lag
-	Rand      *rand.Rand
-	Processor *traffic.Processor // is told of every call
+	PeakLag, LagNow func(now peer.Time) time.Duration // those of rpc.Peers
+	Rand            *rand.Rand
+	Processor       *traffic.Processor // is told of every call
 
 	// A class's overload lasts for as long as some of its own calls have to be refused.
 	overloadEnds [Stream]peer.Time
@@ -58,17 +59,20 @@ type Door struct {
 
 // Overloaded reports whether gets are being turned away, or would be. A machine that is merely slow is not.
 func (d *Door) Overloaded(now peer.Time) bool {
-	return now < d.overloadEnds[Get] || d.Lag(now) > ramps[Get].onset
+	return now < d.overloadEnds[Get] || d.PeakLag(now) > ramps[Get].onset
 }
 
 // Admit reports whether a call may begin.
 func (d *Door) Admit(now peer.Time, class Class) bool {
 	d.Processor.Serve(now, traffic.Call)
-	lag := d.Lag(now)
+	lag := d.PeakLag(now)
 	for each, ramp := range ramps {
 		if lag > ramp.onset {
 			d.overloadEnds[each] = now + overloadMemory
 		}
+	}
+	if class == Get {
+		lag = d.LagNow(now)
 	}
 	if class == Stream || now >= d.overloadEnds[class] || d.Rand.Float64() >= ramps[class].share(lag) {
 		return true

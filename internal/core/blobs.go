@@ -16,23 +16,23 @@ import (
 const (
 	// maxSearches bounds the keys that are being looked for at once.
 	maxSearches = 1024
+	// inTime is the wait that a get is promised.
+	inTime = 2 * time.Second
 	// overtimeStep is how often a reader that is past its deadline checks that the body is still on the wire.
 	overtimeStep = 500 * time.Millisecond
 )
 
 var (
-	// ErrOverloaded is the answer to a call that the node did not begin.
-	ErrOverloaded = errors.New("the network or this machine is overloaded: retry in a moment")
+	// ErrOverloaded is the answer to a call that the node did not begin, or has shed.
+	ErrOverloaded = admission.ErrOverloaded
 	// ErrTooSlow is the answer at a call's deadline.
 	ErrTooSlow = errors.New("the search is taking too long: retry in a moment")
+
+	errCancelled = errors.New("nobody waits for the blob any more")
 )
 
-// Put is blobs.Service.Put, unless the node is too busy to begin it.
+// Put is blobs.Service.Put, once the node can hear the answers.
 func (n *Node) Put(now peer.Time, key blob.Key, size int64, isNote bool, done func(peer.Time, []ring.ID, error)) {
-	if !n.Storage.Blobs.Door.Admit(now, admission.Put) {
-		done(now, nil, ErrOverloaded)
-		return
-	}
 	// Until the node is briefed, storage would not hear the answers. If that takes long, the put's own retries cover it.
 	n.awaitOrders(now, putsPatience, n.Orders.Briefed, func(now peer.Time, _ error) { n.Storage.Blobs.Put(now, key, size, isNote, done) })
 }
@@ -57,7 +57,7 @@ func (r *Reader) Leave(now peer.Time) {
 	s := r.search
 	r.search = nil
 	if s != nil && !slices.ContainsFunc(s.readers, func(other *Reader) bool { return !other.gone() }) {
-		s.Cancel(now)
+		s.Cancel(now, errCancelled)
 	}
 }
 
@@ -101,6 +101,16 @@ func (n *Node) share(now peer.Time, r *Reader) {
 	s := &search{readers: []*Reader{r}}
 	r.search, n.searches[r.Key] = s, s
 	s.Pending = n.find(now, r.Key, func(now peer.Time, got blobs.Got) { n.end(now, r.Key, got) })
+	n.alarms.SetUnless(now+inTime, func() bool { return n.searches[r.Key] != s }, func(now peer.Time) { n.shed(now, s) })
+}
+
+// shed ends a search that has missed its time in an overload, unless its body is on its way or a player waits for it.
+// In its remaining seconds it would ask for as much as ten new gets, of machines that cannot keep up with those.
+func (n *Node) shed(now peer.Time, s *search) {
+	isPlayed := slices.ContainsFunc(s.readers, func(r *Reader) bool { return r.Class == admission.Stream })
+	if !isPlayed && s.WireTime() == 0 && n.Storage.Blobs.Door.Overloaded(now) && n.peers.Lagging(now) {
+		s.Cancel(now, ErrOverloaded)
+	}
 }
 
 // end gives a search's result to its readers.

@@ -41,7 +41,7 @@ func newBench(t *testing.T) *bench {
 		b.ends = append(b.ends, done)
 		return blobs.Pending{
 			WireTime: func() time.Duration { return b.wireTime },
-			Cancel:   func(now peer.Time) { b.cancelled++; done(now, blobs.Got{Err: errors.New("cancelled")}) },
+			Cancel:   func(now peer.Time, why error) { b.cancelled++; done(now, blobs.Got{Err: why}) },
 		}
 	}
 	return b
@@ -154,4 +154,28 @@ func TestAFullNodeBeginsNoSearchButSharesThoseThatItHas(t *testing.T) {
 	}
 	b.expect(b.get(key), ErrOverloaded)
 	b.expect(b.get(blob.Key{}), errUnanswered)
+}
+
+func TestOnlyAnOverloadShedsALateSearchAndOnlyOneThatNothingHasComeOf(t *testing.T) {
+	for name, c := range map[string]struct {
+		lag, wireTime time.Duration
+		class         admission.Class
+		want          error
+	}{
+		"an overload":       {time.Second, 0, admission.Get, ErrOverloaded},
+		"a busy machine":    {200 * time.Millisecond, 0, admission.Get, errUnanswered},
+		"a body on its way": {time.Second, time.Second, admission.Get, errUnanswered},
+		"a player":          {time.Second, 0, admission.Stream, errUnanswered},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			reader := b.get(key)
+			b.wireTime, reader.Class = c.wireTime, c.class
+			for now := inTime / 2; now < inTime; now += 200 * time.Millisecond {
+				b.peers.NoteLag(now, c.lag)
+			}
+			b.alarms.Ring(inTime)
+			b.expect(reader, c.want)
+		})
+	}
 }

@@ -24,4 +24,4 @@ The smaller share alone fails one of them. And a door that refused gets only fro
 Of those 95 ms, the command line's parser took 14, the packages' variables 12, the kernel's log 12 and the journal 10. The kernel's log is now searched for two words before it is matched. No gain from that shows beside the noise.
 The first second alone has twice the misses that are allowed. So a start would have to cost under half as much.
 
-**Tests.** `TestGetsStayInTimeOnBusyHostsAsAFifthIsLost`, `TestTinyGetsStayInTimeBesideARepair` and `TestTinyGetsStayInTimeBesideProofs`, which are marked.
+**Tests.** `TestGetsStayInTimeOnBusyHostsAsAFifthIsLost` and `TestTinyGetsStayInTimeBesideARepair`, which are marked. `TestTinyGetsStayInTimeBesideProofs` passes since [gets are refused last](../decisions/gets-are-refused-last.md).

@@ -155,7 +155,6 @@ func TestTinyGetsStayInTimeBesideARepair(t *testing.T) {
 }
 
 func TestTinyGetsStayInTimeBesideProofs(t *testing.T) {
-	known.Issue(t, "gets were in time")
 	readBesideProofs(t, measuredSize)
 }
 

@@ -69,10 +69,8 @@ type Pending struct {
 	// WireTime tells what the body which is on its way may need on this node's link, or zero if none is.
 	WireTime func() time.Duration
 	// Cancel stops its transfer, and ends it with an error at once.
-	Cancel func(peer.Time)
+	Cancel func(peer.Time, error)
 }
-
-var errCancelled = errors.New("nobody waits for the blob any more")
 
 // Get finds a blob and has the host fetch it ForClient. It calls done once.
 func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) Pending {
@@ -88,7 +86,7 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) Pe
 		g.setDeadline(now)
 		g.turn(now, exhausted)
 	}
-	return Pending{g.linkTime, func(now peer.Time) { g.fetch.Abandon(now, errCancelled) }}
+	return Pending{g.linkTime, g.fetch.Abandon}
 }
 
 func (g *get) phase() phase {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/mark"
 	"driftwood/internal/peer"
@@ -33,6 +34,8 @@ const (
 	lastCall = timeLimit + budget.Call
 	// slowStep is when a step that should be over is doubted: the list of keepers, or the key's own partition.
 	slowStep = 700 * time.Millisecond
+	// knockGap gives a put four draws at the door.
+	knockGap = 600 * time.Millisecond
 	// firstVoters is a full configuration's quorum and two to spare. Each costs a handshake and a sync,
 	// so the rest hear of the key by relay.
 	firstVoters = 9
@@ -71,7 +74,7 @@ type put struct {
 
 	doubters []peer.Info // keepers that will store it only if it insists
 	insists  bool
-	inquired time.Duration // before it joined the line
+	delayed  time.Duration // before it joined the line
 	obstacle env.Obstacle  // as the leaders last said
 
 	candidates []peer.Info // the preference list first
@@ -97,17 +100,25 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 	}
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
 	p.due = now + lastCall + p.timeAt(crawlRate)
-	if now < s.wary.until {
-		p.inquire(now, func(now peer.Time) {
-			p.inquired = now - p.began
-			p.joinLine(now)
-		})
-	} else {
+	p.knock(now)
+}
+
+// knock waits at the door for a moment, so that a busy spell delays a put and only an overload refuses it.
+func (p *put) knock(now peer.Time) {
+	switch admitted := p.Door.Admit(now, admission.Put); {
+	case admitted && now < p.wary.until:
+		p.inquire(now, p.joinLine)
+	case admitted:
 		p.joinLine(now)
+	case now+knockGap-p.began < budget.Call && !p.Door.Overloaded(now):
+		p.Alarms.SetUnless(now+knockGap, p.isOver, p.knock)
+	default:
+		p.finish(now, admission.ErrOverloaded)
 	}
 }
 
 func (p *put) joinLine(now peer.Time) {
+	p.delayed = now - p.began
 	if p.isSmall() {
 		p.window.waiting = append(p.window.waiting, p)
 		p.window.advance(now)
@@ -127,7 +138,7 @@ func (p *put) joinLine(now peer.Time) {
 func (p *put) start(now peer.Time) {
 	p.followLine(now)
 	p.chained = p.size > chainAbove && !p.uplink.isAmple(now)
-	p.began, p.until = now, now+timeLimit+p.timeAt(crawlRate)-p.inquired
+	p.began, p.until = now, now+timeLimit+p.timeAt(crawlRate)-p.delayed
 	p.findKeepers(now)
 }
 
@@ -247,7 +258,7 @@ func (p *put) findKeepers(now peer.Time) {
 	}
 	// If this node's own list has brought nothing, a hostile member on the route may have made it up.
 	p.Alarms.SetUnless(now+2*slowStep, stores.Closed, func(now peer.Time) {
-		if len(p.holders) == 0 && stores.Flowing() == 0 && !p.Peers.Congested(now) {
+		if len(p.holders) == 0 && stores.Flowing() == 0 && !p.Peers.Troubled(now) {
 			looking += p.Directory.SecondOpinions(now, partition.Of(p.key), take)
 		}
 	})

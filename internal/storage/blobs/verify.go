@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -55,7 +54,7 @@ type examined struct {
 // Verify tells which of up to keyset.MaxKeys blobs are as safe as if they had just been put. Of the others it says nothing.
 // It calls done once.
 func (s *Service) Verify(now peer.Time, keys []blob.Key, done func(now peer.Time, safe []blob.Key, err error)) {
-	if s.verifications == maxVerifications || !s.Door.Admit(now, admission.Put) {
+	if s.verifications == maxVerifications || s.Door.Overloaded(now) {
 		done(now, nil, errManyVerifications)
 		return
 	}
