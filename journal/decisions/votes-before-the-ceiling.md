@@ -59,17 +59,29 @@ A shorter wait for room was not built. A view takes five seconds to notice a dea
 
 ## The price
 
-A patch night's worst minute is 6,120 B/s in the mean of eight seeds, and was 5,356. The worst seed takes 6,866. Its mark follows, and every other trial keeps its bounds.
+A patch night's worst minute is 6,120 B/s in the mean of eight seeds, and was 5,356. The worst seed takes 6,866. Its mark follows, and every other trial of 70 nodes keeps its bounds.
+
+**A mass failure now passes the limit at a few labs, where it did not.** These are the worst minutes in B/s with full stores, among 1,200 nodes and on one seed each, with the labs that pass 5,000 in brackets. Seeds differ by a thousand and more.
+
+| | A fifth is lost | A split | Its heal | `consortium` loses a site |
+|---|---|---|---|---|
+| v0.3.1 | 4,778 (0) | 7,474 (57) | 7,790 (70) | 4,449 |
+| **As it is** | 5,465 (3) | 8,180 (60) | 9,571 (160) | 5,114 |
+| Deaths that are seen within 6 s of each other wait as before | 4,299 (0) | 10,762 (87) | 11,335 (105) | not run |
+| The same, unless the list has changed in the last 20 s ([patch](votes-before-the-ceiling-one-blow.patch)) | 5,759 (3) | 7,448 (51) | 8,847 (121) | not run |
+
+The third row lost the 404s on 3 seeds of 6 when three labs die every nine seconds. The fourth kept them on 12 of 12 and passed every story, but gained nothing clear, so neither was taken. More seeds might show a gain in either.
+
 The way down is fewer changes, not later ones: a keeper is in 24 lists, and each costs it as much.
 
 ## Wrong guesses
 
 - That the refusals after a vouch came from the 32 lists that a history can hold in doubt. The histories that we looked at had five or fewer. Their current list had lost its quorum.
 - That the margin fell because of the cut or the freeze. The independent check judges it at the calm start, before either. A cut does lower it too.
-- That replacing the dead had to wait for stillness, or each blow would cost two changes. The trials of mass failures stayed within their bounds without that wait.
+- That replacing the dead had to wait for stillness, or each blow would cost two changes. The small trials of mass failures stayed within their bounds without that wait. Then we believed that it was free, until the larger ones above.
 - One seed of the first story "acknowledged a put without a quorum". The story had swapped two machines' addresses at the instant of an answer, so the judge credited the wrong one. The seventh vote was real.
 
 ## What it does not do
 
 Thirty labs that reboot two every four seconds can still leave a gap until a vouch, with room or without. A leader that reboots in mid-change needs about six seconds to find its view and its followers again, and by then seven members are heirs.
-The contract allows that gap. On real processes it arose in every run of `generations`, and the vouch ended it within 12 s.
+The contract allows that gap. On real processes it arose in four runs of five of `generations`, and the vouch ended it within 13 s.
