@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -274,5 +276,23 @@ func TestLastCopiesGoFirstAfterFourCrashes(t *testing.T) {
 	}
 	if b.runLagging(time.Minute); with(2, others) > 0 {
 		t.Errorf("a minute later %d blobs still have two copies", with(2, others))
+	}
+}
+
+func TestABusySpellDelaysAPutAndOnlyAStandingLagRefusesIt(t *testing.T) {
+	for spell, want := range map[time.Duration]error{0: nil, 2 * time.Second: admission.ErrOverloaded} {
+		b, got := newBench(), errors.New("no answer")
+		b.run(15 * time.Second)
+		b.runLagging(time.Second)
+		b.hosts[0].Blobs.Put(b.now, blob.KeyOf(nil), 1, false, func(_ peer.Time, _ []ring.ID, err error) { got = err })
+		b.runLagging(spell)
+		for end := b.now + 3*time.Second - spell; b.now < end; b.run(100 * time.Millisecond) {
+			for _, h := range b.hosts {
+				h.env.Peers.NoteLag(b.now, 0)
+			}
+		}
+		if !errors.Is(got, want) {
+			t.Errorf("with %v more of lag the put got %v", spell, got)
+		}
 	}
 }
