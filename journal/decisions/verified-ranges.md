@@ -40,7 +40,7 @@ Its header is unchanged, because v0.3.1 takes a blob with any other for a file, 
 I first meant to add a request for ranges, with a path of its own through homes and holders. But the pull protocol already lets a reader ask for any chunk.
 So a reader *watches* a range, and the usual get then pulls in that order. Once the range has come the reader leaves, which ends the get. Storage's search, deadlines and takedowns apply as they were.
 
-- **Homes still fetch whole parts, once.** A reader that goes forwards has nothing that the key has proven, so it is not named as a lender until it is whole, like a guest.
+- **Homes still fetch whole parts, once.** A reader that goes forwards has nothing that the key has proven, so where the home is a lab it is not named as a lender until it is whole, like a guest.
 - **The list exists only once the home has the whole part.** Until then a reader takes the part's end, as before. On a slow link it first waits 300 ms, since such a block would hold up the one that it needs.
 - **A v0.3.1 source** says nothing of lists in its ticket, and sends the whole part.
 - **Steps lie apart from the body,** in up to 48 MB of memory, for a minute. That is the cache for small ranges, on a full disk too. A part that has come whole is hashed again by its key, and cached.
@@ -57,3 +57,68 @@ Readers who bring different proofs for one key share no steps, and no step reach
 A proof is of the blob as it is stored. For a restricted course, take it of the ciphertext, and put it in the encrypted manifest beside the ciphertext's key.
 Holders then need no secret, and a reader decrypts a step by setting CTR's counter to its offset: 30,720 is a multiple of 16. The wrapper's `Library.Watch` decrypts in `ReadAt`, so no plaintext is kept.
 A range cannot be checked against the plaintext's SHA-256. So, as above, whole readers must check both that and the proof, and `Body.Proof` must be the ciphertext's.
+
+## Measured
+
+The rig is an independent test's, with [these additions](../runs/verified-ranges.patch). Sixteen labs are on eight campuses. Students are behind NAT, 80 ms from theirs, with a buffer of 300 ms, and each run has fresh files.
+The model player needs two seconds of a lecture of 2 Mbit/s, or of 70% of a slower link, and 250 kB more to start. The target is 1.5 times nginx's p95, plus 300 ms.
+**The three cores were shared with simulations, and the rig called every run overloaded.** Its router's p99 lag was 2 to 7 ms, and up to 12 with mpv. A row has 2 to 6 starts and 3 to 48 seeks, so most p95s are the worst case.
+
+| p95, s, of each run | nginx with BBR | Target | v0.3.1 | Ranges, old congestion control | Ranges and [one window](one-window.md) |
+|---|---|---|---|---|---|
+| Start, 1 Mbit/s | 3.79, 3.77 | 5.96 | 18.6 | 5.58 | 5.37, 5.60 |
+| 4 | 1.84, 1.85 | 3.06 | 6.9 | **3.81** | **3.83, 3.32** |
+| 20 | 0.77, 0.75 | 1.43 | 1.68 | 1.41 | **1.53, 1.54** |
+| 100 | 0.81, 0.79 | 1.49 | 1.24 | 1.26 | 1.32 |
+| Seek, 1 Mbit/s | 1.71, 1.72 | 2.87 | 44.5 | **4.50** | 2.65, 2.62 |
+| 4 | 1.34, 1.33 | 2.30 | 16.0 | **2.90** | **2.45**, 2.18 |
+| 20 | 0.69, 0.66 | 1.29 | 3.58 | 0.96 | 0.74, 0.92 |
+| 100 | 0.76, 0.71 | 1.37 | 1.26 | 0.63 | 0.65 |
+
+With Cubic, nginx's seeks took 2.83, 2.54, 0.84 and 0.86 s. Lectures of 70% of the link played for 15 s with no stall, but for 3.4% in one run at 100 Mbit/s with the old congestion control.
+
+| mpv, one run, s: the start; the median and worst of six seeks | nginx | Driftwood |
+|---|---|---|
+| 1 Mbit/s | 2.8; 1.1, 2.3 | 4.3; 2.2, **6.3** |
+| 4 | 0.9; 0.6, 0.7 | 1.7; 0.9, **2.2** |
+| 20 | 0.6; 0.5, 0.6 | 1.0; 0.6, 0.9 |
+| 100 | 0.6; 0.4, 0.9 | 1.0; 0.2, 0.3 |
+
+| A class plays one lecture, one run each: median start, s; crossings | v0.3.1 | Now |
+|---|---|---|
+| Twelve students and two labs | 2.0; 2.26 | 1.4; 1.29 |
+| Ten students and no lab | 2.0; 2.02 | 1.8; 1.85 |
+| Eight students and two labs, behind 20 Mbit/s | not run | 2.3; 1.65 |
+| Four students, where all labs run v0.3.1 | | 0.8; 1.28 |
+
+Those crossings count all bytes from other campuses, with the old congestion control. Why they are so far above one, in both versions, was not traced.
+
+### What each change gained
+
+These are single runs, taken in turn, of the median seek at 1 Mbit/s.
+
+| Change | Seconds |
+|---|---|
+| v0.3.1 | 33 |
+| Forwards, in blocks of 60 KiB | 4.1 to 5.3 |
+| A get that is played keeps its source while the link does its best, and pulls one piece at a time | 3.05 |
+| One window | 2.80 |
+| Steps of 30 KiB | 2.56 |
+
+Fetching while the name is looked up overlaps 0.1 to 0.5 s of each seek (traced, not measured apart). Serving a seek before what was playing took mpv's median from 3.3 to 2.2 s at 1 Mbit/s, and from 1.9 to 0.9 s at 4.
+
+## Wrong guesses
+
+- *Blocks of 60 KiB will do.* They needed no new state, but two seconds at 1 Mbit/s then take four blocks, and the p95 missed by 0.3 s. Steps cost 8 MB more of outlines, and 2% of the bytes, since two share a datagram.
+- *Storage need not know.* It counts whole pieces every 200 ms, so at 1 Mbit/s every source looked stuck. It changed source every half second, and lost the piece each time.
+- *A reader that goes forwards need never lend.* With no lab on the campus one laptop then served the class, whose start took 3.4 s. There readers lend as before, and one that is waited for goes backwards.
+- *A player hangs up before it seeks.* The model does. ffmpeg waits for the new answer, which the old range starved.
+- My first lecture for mpv was one minute, repeated. Its parts were the same blobs, so most seeks hit the cache and beat nginx.
+
+## What is left
+
+- **A start takes about ten round trips before its first byte:** the name, a folder at each level, the manifest, and two for the part. That is the miss at 4 and 20 Mbit/s. Reading a folder's manifests ahead would remove about four.
+- **A real player's worst seeks on slow links miss the target.** They were not traced. A cancelled transfer still drains for 0.2 to 0.5 s at 1 Mbit/s.
+- **A file of up to 4 MiB has no manifest, and so no proof.** Its folder's entry could carry one.
+- **Going straight to the holders was not built.** It would save the home's fetch of a cold part, 0.15 to 0.25 s, and cost a lookup and a handshake (reckoned). A class at home would also load three holders, and not forty campuses.
+- A lab that fetches for its campus still moves a whole part for a small range.
