@@ -43,6 +43,9 @@ const round = 512
 // AtRisk reports whether the work mends a blob with under three live copies.
 func (c Class) AtRisk() bool { return c == ThirdCopy || c == LastCopy }
 
+// Share is the part that a class has of whatever clients want too.
+func (c Class) Share() float64 { return float64(weights[c]) / float64(weights[c]+weights[Client]) }
+
 // Set says yes or no for each class.
 type Set [Classes]bool
 

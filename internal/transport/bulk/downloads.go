@@ -54,7 +54,7 @@ func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Re
 		} else {
 			c.fetch = d.reader.Resume(now, request.Size, request.Had, request.Class, c.wake)
 		}
-		c.over = c.fetch.Taken()
+		c.fetch.ForOthers, c.over = request.ForOthers, c.fetch.Taken()
 	})
 	err := c.run(ctx, request.Sources)
 	return c.finish(), err

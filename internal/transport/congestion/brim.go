@@ -17,6 +17,8 @@ const (
 	leastMissed = 5
 	// It no longer is after about four losses in five that came at under half of its depth.
 	doubtFade, mostDoubt = 0.8, 2.5
+	// drainRounds is how long a cut takes to show in full.
+	drainRounds = 2
 	// A dip holds the pace to dipShare of what is carried. Dips come half as often each time, down to longestDipGap.
 	dipShare, longestDipGap = 0.875, 4 * time.Second
 )

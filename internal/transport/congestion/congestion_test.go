@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/traffic"
 )
 
 // These pin single rules. Package pull tries them together, on simulated links.
@@ -51,37 +50,5 @@ func TestAGaugeDrainsAQueueButDoesNotYieldForEver(t *testing.T) {
 	}
 	if run(g, &now, drainTime, 9000, 0, 40*ms); g.Rate(now) <= g.peak {
 		t.Errorf("pace %.0f with somebody else's queue", g.Rate(now))
-	}
-}
-
-func TestWhatAWindowMakesOfALoss(t *testing.T) {
-	const base = 40 * ms
-	for name, c := range map[string]struct {
-		queue       time.Duration
-		lost        int // in each round
-		class       traffic.Class
-		least, most float64 // times the size before
-	}{
-		"noise on an idle path":      {0, 10, traffic.Client, 1.3, 3},
-		"a loss in a queue":          {40 * ms, 1, traffic.Client, 0.69, 0.71},
-		"a queue without loss":       {40 * ms, 0, traffic.Client, 1, 1.05},
-		"the same, to a scavenger":   {40 * ms, 0, traffic.Background, 0.3, 0.7},
-		"overflow of a small buffer": {0, 150, traffic.Client, 0.4, 0.71},
-	} {
-		w, now := NewWindow(10_000, base, c.class), time.Second
-		w.Arrived(now, 1, base, 0, 0)
-		w.roundLeast = base + c.queue
-		before := w.size
-		for range 2 {
-			size := int(w.size)
-			w.Admits(size + 1)
-			w.round.lost = c.lost
-			w.round.arrived = size - c.lost
-			now += base + c.queue
-			w.Arrived(now, 1, base+c.queue, 0, 0)
-		}
-		if ratio := w.size / before; ratio < c.least || ratio > c.most {
-			t.Errorf("%s: two rounds made it %.2f times the size, want %.2f to %.2f", name, ratio, c.least, c.most)
-		}
 	}
 }

@@ -24,6 +24,7 @@ type Floor struct {
 	queued  time.Duration // the part of it that was probably spent in a queue which still stands
 	next    time.Duration // the least of those that have all been longer
 	since   peer.Time     // the first of those
+	detour  detour
 }
 
 // Of returns a campus's floor.
@@ -63,7 +64,15 @@ func (f *Floor) Queue(now peer.Time, rtt, standing time.Duration) time.Duration 
 		f.least, f.next = min(f.next, rtt), peer.Never
 	}
 	f.queued = min(f.queued, standing)
-	return rtt - f.least + f.queued
+	return rtt - f.least + f.queued - min(f.detour.length, rtt-f.least)
+}
+
+// detoured is the round trip by a detour, or zero if there is none.
+func (f *Floor) detoured() time.Duration {
+	if f.detour.length == 0 {
+		return 0
+	}
+	return f.least + f.detour.length
 }
 
 // Least is the round trip without queues, if that is known and below a bound.

@@ -28,11 +28,9 @@ const (
 	bloatedQueue = 100 * time.Millisecond
 	// feedbackTime is how long the effects of a pace may take to show.
 	feedbackTime = 250 * time.Millisecond
-	// Background work takes spareShare of a link, and measures the link again after spareTime.
-	spareShare, spareTime = 0.5, 4 * time.Second
 )
 
-// Gauge paces all transfers in one direction of a node's link.
+// Gauge paces all that a source sends by one way out, so that the asks wait in the source, where it decides their order.
 type Gauge struct {
 	Pacer
 	limit      float64 // the operator's, or zero
@@ -53,12 +51,11 @@ type Gauge struct {
 	contendedUntil peer.Time // see Contend
 	drainedAt      peer.Time // when the queue was last short
 	loweredAt      peer.Time
-	probedAt       peer.Time // when background work last got the whole pace, or the peak last rose
 }
 
 // NewGauge knows nothing of its link yet. A limit of zero is none.
 func NewGauge(limit float64) *Gauge {
-	return &Gauge{limit: limit, peak: firstPeak, headroom: mostHeadroom, heardAt: -feedbackTime, probedAt: -spareTime}
+	return &Gauge{limit: limit, peak: firstPeak, headroom: mostHeadroom, heardAt: -feedbackTime}
 }
 
 // Rate is the pace: above the peak while the queue is short, and below it to drain a long one.
@@ -86,18 +83,6 @@ func (g *Gauge) capped(rate float64) float64 {
 		return min(rate, g.limit)
 	}
 	return rate
-}
-
-// Spare is the pace for background work: half of the link. Only a full link shows how much that is, and
-// there may be no other traffic to fill it. So now and then the work has the whole pace, for as long as the peak rises.
-func (g *Gauge) Spare(now peer.Time) float64 {
-	if now-g.probedAt >= spareTime {
-		g.probedAt = now
-	}
-	if now-g.probedAt < feedbackTime {
-		return g.Rate(now)
-	}
-	return spareShare * min(g.peak, g.Rate(now))
 }
 
 // Standing is the queue that a transfer starting now is likely to meet, and would mistake for distance.
@@ -159,12 +144,10 @@ func (g *Gauge) learn(now peer.Time) {
 	rate, binds := g.sample.rate(now), now < g.bindsUntil
 	contended := now < g.contendedUntil
 	overflows := g.sample.overflowed() && (g.queue > 2*gaugeQueue || contended) // transfers that begin in a full buffer see no queue
+	overflows = overflows || contended && g.queue > 2*gaugeQueue && g.sample.lost > g.sample.arrived/32
 	bloated := g.queue > bloatedQueue && rate < g.peak/2
 	swamped := overflows || bloated || contended && g.queue > 2*gaugeQueue && rate < g.peak/3
 	shown := min(rate, g.lastRate, g.peak*(1+g.headroom))
-	if shown > g.peak*(1+leastHeadroom) {
-		g.probedAt = now
-	}
 	g.peak = max(g.peak, shown)
 	g.troubled = g.queue > 4*gaugeQueue || g.sample.overflowed()
 	if g.queue < 2*gaugeQueue {
@@ -172,9 +155,9 @@ func (g *Gauge) learn(now peer.Time) {
 	}
 	switch {
 	case (binds || contended) && g.queue > gaugeQueue:
-		g.headroom, g.mark, g.probedAt = leastHeadroom, g.peak, now-feedbackTime // a full link needs no more measuring
+		g.headroom, g.mark = leastHeadroom, g.peak
 	case g.peak > g.mark*(1+g.headroom*2/3):
-		g.headroom, g.mark, g.probedAt = min(2*g.headroom, mostHeadroom), g.peak, now
+		g.headroom, g.mark = min(2*g.headroom, mostHeadroom), g.peak
 	}
 	due := contended || binds && now-g.loweredAt > feedbackTime
 	if due && swamped && g.lastSwamped {

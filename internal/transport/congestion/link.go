@@ -16,10 +16,9 @@ const (
 	firstDoubt, longestDoubt = 2 * time.Second, 10 * time.Minute
 )
 
-// Link is the Gauge of one direction of a node's own link. It learns from transfers, of which any may be slow for a reason at the other end,
-// or be falsely reported. Trouble on this node's link reaches them all. So bad news counts only as far as a second
+// Link is the Gauge of a source's own link, or of its campus's. It learns from readers' reports, of which any may be slow for a reason at the other end,
+// or be false. Trouble on this link reaches them all. So bad news counts only as far as a second
 // peer bears it out, and what one peer alone has taken off the peak is put back for the next.
-// On the uplink the peers are readers, and on the downlink sources.
 type Link struct {
 	*Gauge
 	latest [2]witness // the last two peers to report, newest first
@@ -68,6 +67,9 @@ func (l *Link) Capacity(now peer.Time) float64 {
 	}
 	return l.capped(max(l.peak, l.guess))
 }
+
+// InDoubt reports whether peers on this campus have shown the link to be slower than the guess.
+func (l *Link) InDoubt(now peer.Time) bool { return now < l.doubtUntil }
 
 // Near notes traffic with this node's own campus, which is paced at the Capacity at least.
 func (l *Link) Near(now peer.Time) {

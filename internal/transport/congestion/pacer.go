@@ -1,10 +1,10 @@
 // Package congestion decides how fast bodies may move. It does no I/O and reads no clock.
 //
-// A Gauge belongs to one direction of a node's own link. It remembers that link's rate from one
-// transfer to the next, which spares each its slow start. A Window belongs to one path, and answers
-// for everything between the two ends: it takes what is idle, as FAST TCP does (Wei et al., 2006),
-// and where a queue stands it behaves as CUBIC does (RFC 9438). A Trunk does the same for
-// a queue that all of a node's paths share.
+// The reader is in charge. All that it asks of other campuses goes through one Window, and all that it asks of its own through another.
+// A Window steers by the queue that its datagrams meet, as Swift does (Kumar et al., 2020): the more urgent its oldest transfer, the longer the queue
+// that it puts up with. Beside TCP it has what CUBIC would (RFC 9438). It remembers its peak from one transfer to the next, which spares each its slow start.
+//
+// A source only sends what it is asked for. Its Gauge spaces that out at the rate of its link.
 //
 // Amounts are full datagrams, and rates are datagrams a second: 100 Mbit/s is about 10,000.
 package congestion

@@ -4,110 +4,96 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 // After a split, all of a campus's labs copy blobs through its uplink for hours, and at any moment a few have a student waiting.
-// So a trunk that carries only copies is patient: it takes what is idle, and leaves a queue to those who are not.
+// Repair then takes what is idle, by its aim. This file is about what it keeps when the queue does not go away.
 const (
-	// patientQueue is the datagrams that it keeps in a queue even so, beyond the allowed one.
-	patientQueue = 4
-	// A queue that stands for patientTime is no get's, so the trunk then competes as TCP does. After patienceCycle it is patient again,
-	// at the same time as all others that meet the queue, in case that is their own.
-	patientTime, patienceCycle = 5 * time.Second, 25 * time.Second
-	// Each moment without the queue takes back forgiveness times as much of that time. TCP's own dips are too short to matter.
-	forgiveness = 3
+	// A queue stands if it is over standingQueue, which repair does not build. Each moment without it takes back forgiveness times as much of that time.
+	standingQueue, forgiveness = 22 * time.Millisecond, 12
+	// Gets have it all for headStart. Then stranded copies keep strandedShare of what they carried alone, and blobs at risk ever more.
+	headStart, strandedShare = 3 * time.Second, 0.1
+	// After patientTime those have their whole share, and compete as TCP does. Without a rate of their own to go by they wait only for briefPatience.
+	patientTime, briefPatience = 20 * time.Second, 5 * time.Second
+	// After patienceCycle they are patient again, at the same time as all others that meet the queue, in case that is their own.
+	patienceCycle = 40 * time.Second
 	// Last copies compete as lastFlows TCP flows, which is their weight beside clients, and gain at least lastGrowth of their rate in a second.
-	lastFlows, lastGrowth = 4, 1.5
-	// A client that finds copies there starts at hastenedStart of the peak, and keeps pressingShare of it during its head start.
-	hastenedStart, pressingShare = 0.4, 0.25
-	// copyShare is what copies keep of such a window, half of it during a head start, and twice when it is swamped.
-	copyShare = 0.25
+	lastFlows, lastGrowth = 4, 0.75
+	// leastAtRisk is 2 Mbit/s. A source learns that it must make room for a blob at risk only from the losses that it reports.
+	leastAtRisk = 200
 )
 
-// Demand sums up a trunk's transfers.
+// Demand sums up a window's transfers.
 type Demand struct {
-	Load     float64
-	CopyLoad float64 // the part of that for blobs at risk
-	Wanted   int     // the datagrams that have yet to come
-	Clients  bool    // some are for a get or a put
-	Copies   bool    // some are for blobs at risk
-	Last     bool    // some of those have one copy left
-	Defers   bool    // a get from afar is due sooner, and meets a queue, in which short round trips would starve it
-	Squeezed bool    // see Usage.Low
-	Swamped  bool    // clients have long wanted more than there is, so that to give way to them gains nothing
-	Ahead    bool    // see traffic.Queue.ClientsFirst
+	Load            float64
+	Flying, Repairs int // datagrams, and those of them that are for repair
+	Wanted          int // the datagrams that have yet to come
+	Classes         traffic.Set
+	Defers          bool          // a get from afar is due sooner and meets a queue, in which short round trips would starve it
+	Oldest          time.Duration // the age of the oldest get, or zero if there is none
 }
 
-func (d Demand) patient() bool { return d.Copies && !d.Clients }
+func (d Demand) clients() bool { return d.Classes[traffic.Client] }
+func (d Demand) atRisk() bool  { return d.Classes[traffic.ThirdCopy] || d.Classes[traffic.LastCopy] }
 
-// pressing reports whether the trunk puts up with some loss, since those that it meets are probably patient, and about to give way.
-func (d Demand) pressing() bool { return d.Copies && d.Clients && d.Ahead }
-
-// SetDemand must be called whenever that has changed.
-func (t *Trunk) SetDemand(d Demand) {
-	t.load, t.demand = d.Load, d
-	if d.patient() && t.unhastened > 0 {
-		t.rate = min(t.rate, t.unhastened)
-		t.fair = min(t.fair, t.rate)
-	}
-	if !d.Clients {
-		t.unhastened = 0
-	}
+// patience is for how long repair has given way.
+type patience struct {
+	stood      time.Duration // in this patienceCycle
+	idleRate   float64       // what repair carries while nobody else waits. Those of all nodes behind an uplink add up to its rate
+	repairSize float64       // the window's, before clients came
 }
 
-// Hasten opens a trunk that carries copies for a client's new transfer.
-func (t *Trunk) Hasten(now peer.Time) {
-	onlySpares := t.demand.Wanted > 0 && !t.demand.Clients
-	if !t.demand.Copies && !onlySpares {
-		return
-	}
-	if !t.demand.Clients {
-		t.unhastened, t.demand.Clients, t.busySince = t.carried, true, now
-	}
-	share := hastenedStart * float64(t.span+t.queue) / float64(t.span)
-	t.rate = max(t.rate, min(share, 1)*t.peak)
-	t.fair, t.cubic, t.cutAt = t.rate, cubic{0, now}, now
-	t.beginRound(now)
+// Crowded reports whether clients wait behind a queue, so that repair may have only its share, and not what they leave.
+func (w *Window) Crowded(now peer.Time) bool {
+	return w.demand.clients() && w.Queue(now) > allowedQueue/2
 }
 
-// Patient reports whether copies should still leave a queue to others.
-func (t *Trunk) Patient() bool { return !t.demand.Swamped && t.stood < patientTime }
-
-// insists reports whether last copies are taking their share from whatever keeps the queue full.
-func (t *Trunk) insists() bool { return t.demand.Last && t.stood >= patientTime }
-
-// AdmitsCopy keeps copies out of a window that was opened for clients, for they would take it from other nodes' clients.
-func (t *Trunk) AdmitsCopy() bool {
-	d := t.demand
-	switch {
-	case !d.Clients || !t.Congested():
-		return true
-	case d.Swamped:
-		return !d.Squeezed || d.CopyLoad <= 2*copyShare*d.Load
-	case d.Ahead:
-		return d.CopyLoad <= copyShare/2*d.Load
-	}
-	return !d.Squeezed || d.CopyLoad <= copyShare*d.Load
+// Squeezed reports whether repair has a quarter of a window that other nodes press on. More would be taken from their clients.
+func (w *Window) Squeezed() bool {
+	return w.usual < cubicBeta*w.best && 4*w.demand.Repairs > w.demand.Flying
 }
 
-// TakeForCopy follows Take.
-func (t *Trunk) TakeForCopy(n int, base time.Duration) { t.demand.CopyLoad += Load(float64(n), base) }
-
-// giveWay ends a round, in which a queue stood or did not.
-func (t *Trunk) giveWay(now peer.Time, queued bool) {
-	if took := now - t.round.began; t.blind || t.queue+t.trough > 2*allowedQueue {
-		t.stood = (t.stood + took) % patienceCycle
+// wait ends a sample.
+func (w *Window) wait(took time.Duration, filled bool) {
+	if w.queue > standingQueue || w.blind {
+		w.stood = (w.stood + took) % patienceCycle
 	} else {
-		t.stood = max(t.stood-forgiveness*took, 0)
+		w.stood = max(w.stood-forgiveness*took, 0)
 	}
-	if queued && t.demand.patient() && t.Patient() {
-		t.fair = min(t.fair, t.carried+patientQueue/t.span.Seconds())
+	if !w.demand.clients() && w.stood == 0 && filled {
+		w.idleRate += (w.carried - w.idleRate) * min(took.Seconds(), 1)
+	}
+	if w.demand.atRisk() && w.rtt < bloatedQueue {
+		w.capacity.peak = max(w.capacity.peak, leastAtRisk)
+	}
+	if flows := w.flows(); flows == 0 {
+		w.fair = newCubic(w.heardAt, w.kept()*w.idleRate*w.rtt.Seconds())
+	} else if flows == lastFlows && filled {
+		w.fair.size *= 1 + lastGrowth*took.Seconds()
 	}
 }
 
-func (t *Trunk) pressingRate() float64 {
-	if t.demand.pressing() {
-		return pressingShare * t.peak
+// kept is the part of idleRate that repair keeps while others wait.
+func (w *Window) kept() float64 {
+	for _, class := range []traffic.Class{traffic.LastCopy, traffic.ThirdCopy, traffic.Stranded} {
+		if w.demand.Classes[class] && w.stood >= headStart {
+			return max(class.Share()*min(float64(w.stood)/float64(patientTime), 1), strandedShare)
+		}
+	}
+	return 0
+}
+
+// flows is how many TCP flows the window stands for.
+func (w *Window) flows() float64 {
+	insists := w.stood >= patientTime || w.stood >= briefPatience && w.idleRate == 0
+	switch {
+	case w.demand.Defers:
+		return 0
+	case insists && w.demand.Classes[traffic.LastCopy]:
+		return lastFlows
+	case insists && w.demand.atRisk(), w.demand.clients():
+		return 1
 	}
 	return 0
 }

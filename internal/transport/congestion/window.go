@@ -1,165 +1,276 @@
 package congestion
 
 import (
-	"math"
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
 )
 
 const (
-	// allowedQueue is the queue that a window may build without answering to loss. Below it a loss is
-	// taken for noise on the line, which is how 1% of it comes to cost 1%.
-	allowedQueue = 8 * time.Millisecond
-	// maxHostDelay is how long asks may wait inside the two machines, for a core or their turn, without
-	// starving the path. Such waiting fills no buffer on the way.
-	maxHostDelay = 40 * time.Millisecond
-	// leastRound keeps a LAN's rounds long enough to measure a rate in.
+	// leastRound keeps a LAN's rounds long enough to measure in.
 	leastRound = 10 * time.Millisecond
 	// leastWindow keeps enough in flight for a later datagram to reveal a loss.
 	leastWindow = 4
 	// MaxWindow fills 1 Gbit/s at 80 ms.
 	MaxWindow = 8192
-	// idleGain is the growth in a round that met no queue at all. A window that is larger than its source
-	// has use for shrinks only by idleShrink, for one slow round may be chance.
-	idleGain, idleShrink = 1.5, 0.9
-	// waryRounds is how long a window that overflowed a buffer keeps to CUBIC, queue or none.
-	waryRounds = 16
-	// CUBIC's constants: the cut, the curve's scale, and the growth per round that matches Reno.
-	cubicBeta, cubicC, renoGrowth = 0.7, 0.4, 0.53
+	// fullQueue is what a window as large as its peak builds if it has the link to itself. It grows no further into a queue:
+	// that would gain nothing, and overflow the buffer as soon as another node began.
+	fullQueue = 7 * time.Millisecond
+	// A get that finds a queue starts at crowdedStart of the peak, less as that queue nears crowdedQueue, and with CUBIC's window at fairStart.
+	crowdedStart, crowdedQueue, fairStart = 0.8, 60 * time.Millisecond, 0.2
+	// contestedTime outlasts the gaps between the gets of a busy hour.
+	contestedTime = 3 * time.Second
+	// blindWindow bounds a new node's first for blindTime, since it cannot tell a queue from distance yet.
+	blindWindow, blindTime = 128, 500 * time.Millisecond
+	// An overflow leaves overflowBeta of what was carried. The next round adds leastGrowth at most, which doubles in each that loses little.
+	overflowBeta, leastGrowth = 0.7, 1.0 / 16
+	// Once others' queue has gone, a get's window is back at vacatedShare of the peak within vacatedCount datagrams.
+	vacatedShare, vacatedCount = 0.25, 16
+	// policedLoss is more than the worst radio's. Without a queue it shows a link that drops its excess, whose rate is learnt policedHaste times as fast.
+	policedLoss, policedHaste = 0.27, 4
+	// A download is long if it keeps the window busy for over longTime, which a get of a usual blob does not.
+	longTime = 1200 * time.Millisecond
 )
 
-// Window bounds what is asked of one source and has not yet arrived. It changes once a round trip.
+// Window bounds what a node has asked for and not yet had, from all its sources in one direction: on its campus, or beyond.
+// It grows while the queue that they all meet is under its aim (aim.go), and shrinks while that is longer.
+//
+// Its sources are at different distances, so its size is a rate. Each datagram in flight is a load on that, by its round trip.
 type Window struct {
-	Patient bool // see Trunk.Patient
+	Pacer
+	meter
+	patience
+	near     bool
+	capacity capacity
+	demand   Demand
 
 	size     float64
-	base     time.Duration // the least round trip seen; until one is, a guess
-	measured bool
-	queue    time.Duration // the least of the last round
-	class    traffic.Class
+	filledAt peer.Time // when it last held something back
+	growth   float64   // the most gain
+	grownAt  peer.Time
+	cutAt    peer.Time // what was asked for before is no reason for another cut
+	cutFor   ring.ID   // the one source that overflowed then, or zero
 
-	round      tally
-	roundLeast time.Duration
-	hostDelay  time.Duration // the most of this round
-	filled     bool          // the window held something back in this round
-	recovering bool          // this round's losses date from before the last cut
-	wary       int
-	longest    time.Duration // of the rounds' least round trips
-	doubtful   bool          // it has met a full buffer, which its base may include
-	cubic      cubic
+	wokeAt         peer.Time // when it was last idle
+	blind          bool      // it then met a campus with no floor, so a queue may pass for distance
+	blindUntil     peer.Time
+	blindRate      float64
+	contestedUntil peer.Time // other nodes have lately filled the way
+
+	fair       cubic
+	long       bool
+	depth      time.Duration // the queue at the last overflow
+	rivalUntil peer.Time
+	brim       brim
+	dip        dip
+	shallow    bool // it keeps to fair
 }
 
-// cubic is CUBIC's curve, in datagrams.
-type cubic struct {
-	plateau   float64 // W_max
-	plateauAt peer.Time
-}
-
-func (c *cubic) cut(now peer.Time, from, to float64) {
-	*c = cubic{from, now + time.Duration(math.Cbrt((from-to)/cubicC)*float64(time.Second))}
-}
-
-// growth is that of one round.
-func (c *cubic) growth(now peer.Time, size float64) float64 {
-	curve := c.plateau + cubicC*math.Pow((now-c.plateauAt).Seconds(), 3)
-	return min(max(curve-size, renoGrowth), size/2)
-}
-
-// NewWindow starts at a rate that both ends' links are known to carry. A background copy never competes for a queue, and one at risk is patient.
-func NewWindow(rate float64, rtt time.Duration, class traffic.Class) Window {
-	w := Window{base: rtt, class: class}
-	w.resize(rate * (rtt + allowedQueue).Seconds())
+// NewWindow starts at a rate. One that is near takes that for its link's, and one that is not for a cautious guess.
+func NewWindow(rate float64, near bool) *Window {
+	const longAgo = -time.Hour
+	w := &Window{meter: meter{heardAt: longAgo}, near: near, capacity: capacity{peak: rate, headroom: mostHeadroom}, wokeAt: longAgo, cutAt: longAgo}
+	if near {
+		w.capacity.headroom = leastHeadroom
+	}
 	return w
 }
 
-// Base is the path's round trip without queues.
-func (w *Window) Base() time.Duration { return w.base }
+// SetDemand must be called whenever that has changed.
+func (w *Window) SetDemand(d Demand) {
+	if w.demand.clients() && !d.clients() && d.Wanted > 0 { // repair does not inherit what was opened for clients
+		w.size = min(w.size, w.repairSize)
+	}
+	w.demand = d
+	w.long = w.long || float64(d.Wanted) > w.capacity.peak*longTime.Seconds()
+}
 
-// RTT is the path's round trip as it is now.
-func (w *Window) RTT() time.Duration { return w.base + w.queue }
+// Peak is the most that it has lately carried.
+func (w *Window) Peak() float64 { return w.capacity.peak }
 
-// Admits reports whether there is room for one more, and notes when there is not.
-func (w *Window) Admits(outstanding int) bool {
-	room := float64(outstanding) < w.size
-	w.filled = w.filled || !room
+// Rate is the pace. It goes no further above the peak than it must until something has come.
+func (w *Window) Rate(now peer.Time) float64 {
+	switch {
+	case w.heardAt >= w.wokeAt:
+		return w.capacity.pace()
+	case now < w.blindUntil:
+		return w.blindRate
+	}
+	return w.capacity.peak * (1 + leastHeadroom)
+}
+
+// Level is that of the latest datagrams.
+func (w *Window) Level() Level { return w.brim.level }
+
+// HasRoom reports whether more may be asked for now.
+func (w *Window) HasRoom(now peer.Time) bool {
+	return w.Ready(now) && (w.demand.Load < w.size || float64(w.demand.Flying) < w.fair.size)
+}
+
+// meet notes a new transfer, whose campus may have had no floor.
+func (w *Window) meet(now peer.Time, p *Path, unknown bool) {
+	w.capacity.meet(p.source)
+	if w.idle(now) && now-w.wokeAt >= forgetTime {
+		w.wake(now, p, unknown)
+	}
+	if p.queue < allowedQueue && p.floor.foundAt < w.wokeAt { // this offer has surely met no queue
+		w.blind = false
+	}
+	if p.class == traffic.Client && !w.demand.clients() && w.demand.Flying > 0 { // nor does a client inherit repair's troubles
+		w.repairSize, w.growth = min(w.size, w.demand.Load), 1
+		w.usual, w.loss, w.capacity.short, w.capacity.headroom = w.capacity.peak, 0, 0, mostHeadroom
+	}
+	w.open(now, p)
+	w.demand.Classes[p.class] = true
+}
+
+func (w *Window) wake(now peer.Time, p *Path, unknown bool) {
+	if w.heardAt < 0 && p.base > allowedQueue {
+		w.blindUntil, w.blindRate = now+blindTime, min(w.capacity.peak, blindWindow*p.weight())
+	}
+	w.wokeAt, w.demand, w.patience, w.usual, w.best = now, Demand{}, patience{}, w.capacity.peak, 0
+	w.size, w.growth, w.fair = 0, 1, newCubic(now, 0)
+	w.long, w.shallow, w.depth, w.dip = false, false, time.Hour, dip{}
+	if w.blind = unknown && p.base > 2*allowedQueue; w.blind { // to give way might be to starve, behind a queue that it cannot see
+		w.stood = briefPatience
+	}
+}
+
+// open widens the window for a client's path whose queue has just become known. One source's overflow is no reason to hold back another.
+func (w *Window) open(now peer.Time, p *Path) {
+	if recovers := w.growth < 1 && (w.cutFor == 0 || w.cutFor == p.source || w.blind && p.RTT() > w.rtt); recovers || p.class != traffic.Client {
+		return
+	}
+	start := min(w.Rate(now), w.capacity.peak)
+	if now < w.blindUntil {
+		start = min(start, blindWindow*p.weight())
+	}
+	if size := fairStart * start * p.RTT().Seconds(); size > w.fair.size && !w.demand.clients() {
+		w.fair = newCubic(now, size)
+	}
+	switch {
+	case w.demand.clients() && now < w.contestedUntil: // or all who share the queue would take each gap in it at once
+	case p.queue <= allowedQueue:
+		w.size, w.growth = max(w.size, start), 1
+	case !w.demand.clients():
+		share := crowdedStart * max(1-float64(p.queue)/float64(crowdedQueue), fairStart)
+		w.size, w.contestedUntil = max(w.size, share*start), now+contestedTime
+	}
+}
+
+// room is in datagrams on a path.
+func (w *Window) room(now peer.Time, p *Path) float64 {
+	room := w.fair.size - float64(w.demand.Flying)
+	if !w.shallow {
+		room = max(room, (max(w.size, w.due())-w.demand.Load)/p.weight())
+	}
+	if room <= 0 {
+		w.filledAt = now
+	}
 	return room
 }
 
-// Room is how many may be asked for at once, if it Admits one. It goes a little over, so that batches stay whole.
-func (w *Window) Room(outstanding int) int {
-	return max(int(w.size)-outstanding, int(w.size/8), 1)
+func (w *Window) take(now peer.Time, n int, load float64) {
+	w.demand.Flying += n
+	w.demand.Load += load
+	w.Spend(now, n, w.dip.limit(now, w.Rate(now)))
 }
 
-// Overflows reports whether a loss is likely to be a full buffer's, which no smaller window can prevent.
-func (w *Window) Overflows(outstanding int) bool {
-	return outstanding < 2*leastWindow && w.RTT() > bloatedQueue && w.queue > allowedQueue
-}
-
-// Lost notes one datagram's loss.
-func (w *Window) Lost() { w.round.lost++ }
-
-// Arrived notes datagrams with their time on the network and in the two machines.
-// Shared is the part of their queue that a Trunk answers for.
-func (w *Window) Arrived(now peer.Time, count int, rtt, hostDelay, shared time.Duration) {
-	if !w.measured {
-		w.longest, w.base, w.measured = rtt, rtt, true
-		w.round, w.roundLeast, w.cubic = tally{began: now}, rtt, cubic{w.size, now}
+func (w *Window) arrived(now peer.Time, p *Path, count int, queue time.Duration) {
+	w.measure(now, p, count, queue)
+	w.brim.arrived(count, queue)
+	g, n := min(gain(p.base, min(queue, p.queue), w.aim(p.class)), w.growth), float64(count)
+	if g < 0 && p.queue <= w.shortest.least()+ownQueue {
+		w.size = max(w.size+g*n*p.weight(), 0)
 	}
-	w.base, w.roundLeast = min(w.base, rtt), min(w.roundLeast, rtt)
-	w.round.arrived += count
-	w.hostDelay = max(w.hostDelay, hostDelay)
-	if now-w.round.began >= max(w.roundLeast, leastRound) {
-		w.queue, w.longest = w.roundLeast-w.base, max(w.longest, w.roundLeast)
-		w.endRound(now, min(shared, w.queue))
-		w.round, w.roundLeast, w.hostDelay, w.filled = tally{began: now}, rtt, 0, false
+	if now-w.filledAt <= p.Wait()+leastRound {
+		w.grow(now, p, g, n)
+	}
+	if w.size = min(w.size, w.Rate(now)); w.queue > fullQueue {
+		w.size = min(w.size, w.capacity.peak)
+	}
+	if s, from, ended := w.endSample(now, p.source); ended {
+		w.learn(now, s, from)
 	}
 }
 
-func (w *Window) endRound(now peer.Time, shared time.Duration) {
-	// This much keeps up the round's rate, with no more than the allowed queue.
-	rate := w.round.rate(now)
-	queue, harmless := w.queue-shared, rate*(w.base+shared+allowedQueue).Seconds()
-	recovering := w.recovering
-	w.recovering, w.wary = false, max(w.wary-1, 0)
-	if w.RTT()+2*allowedQueue < w.longest { // the buffer is deep enough to give warning
-		w.wary = 0
+func (w *Window) grow(now peer.Time, p *Path, gain, n float64) {
+	w.fair.grow(now, n/max(w.fair.size, float64(w.demand.Flying)), w.flows())
+	if gain <= 0 {
+		return
+	}
+	w.size = max(w.size, min(w.demand.Load, w.fair.size*p.weight())) + gain*n*p.weight()
+	if p.queue < allowedQueue/2 && w.growth == 1 && !w.blind && p.class == traffic.Client {
+		vacated := vacatedShare * w.capacity.peak
+		w.size = max(w.size, min(vacated, w.size+vacated*n/vacatedCount))
+	}
+}
+
+func (w *Window) lost(now peer.Time, p *Path, askedAt peer.Time, level Level) {
+	w.brim.lost(w.heardAt, level)
+	w.sample.lost++
+	if noise := w.growth < 1 && p.queue < allowedQueue/2; askedAt >= w.cutAt && !noise {
+		w.size = max(w.size-p.weight(), 0)
 	}
 	switch {
-	case recovering:
-	case w.round.overflowed():
-		w.cut(now, min(cubicBeta*w.size, harmless))
-		w.wary, w.doubtful = waryRounds, true
-	case w.class == traffic.LastCopy && !w.Patient: // its trunk answers for its share
-		if w.filled {
-			w.resize(idleGain * w.size)
-		}
-	case queue <= allowedQueue && w.wary == 0:
-		if w.filled {
-			gain := idleGain - (idleGain-1)*float64(queue)/float64(allowedQueue)
-			enough := gain*harmless + rate*min(2*w.hostDelay, maxHostDelay).Seconds() + leastWindow
-			w.resize(min(max(enough, idleShrink*w.size), gain*w.size))
-		}
-		w.cubic = cubic{w.size, now}
-	case w.class == traffic.Background, w.class == traffic.Stranded:
-		w.resize(min(w.size, harmless+1))
-	case w.round.lost > 0 && w.doubtful && queue > allowedQueue:
-		w.cut(now, cubicBeta*w.size)
-	case w.round.lost > 0:
-		w.cut(now, min(w.size, max(cubicBeta*w.size, harmless)))
-	case w.class.AtRisk() && w.Patient:
-		w.resize(min(w.size+renoGrowth, harmless+patientQueue/2))
-	case w.filled:
-		w.resize(w.size + w.cubic.growth(now, w.size))
+	case askedAt < w.fair.cutAt:
+	case p.queue > allowedQueue, w.long && w.brim.full(level):
+		w.compete(now, p)
+	case w.long && w.demand.Oldest == 0 && w.brim.needsDip():
+		w.dip.beginIfDue(now, w.rtt+allowedQueue, max(w.carried, w.usual))
 	}
 }
 
-func (w *Window) cut(now peer.Time, size float64) {
-	before := w.size
-	w.resize(size)
-	w.cubic.cut(now, before, w.size)
-	w.recovering = true
+// learn ends a sample, which came from one source or else from zero.
+func (w *Window) learn(now peer.Time, s tally, from ring.ID) {
+	took, filled := now-s.began, w.filledAt >= s.began
+	policed := w.loss > policedLoss && s.lost > s.arrived/8
+	overflowed := policed || s.lost > s.arrived/2+leastWindow || s.overflowed() && w.queue > allowedQueue
+	if policed && w.queue < allowedQueue {
+		w.learnCapacity(now, s, from, policedHaste*took, true)
+	} else {
+		w.learnCapacity(now, s, from, took, overflowed)
+	}
+	w.learnGrowth(now, s, from, overflowed)
+	w.wait(took, filled)
+	w.heedBrim(now)
 }
 
-func (w *Window) resize(size float64) { w.size = min(max(size, leastWindow), MaxWindow) }
+func (w *Window) learnCapacity(now peer.Time, s tally, from ring.ID, took time.Duration, overflowed bool) {
+	c, queued, lossy := &w.capacity, overflowed || w.queue > allowedQueue/2, s.lost > s.arrived/8+1
+	c.rise(min(w.carried, w.Rate(now)), from, queued, lossy)
+	if (overflowed || queued && w.demand.clients() && w.strains()) && (w.carried < c.peak || lossy) {
+		c.fall(took, lossy)
+	}
+	if w.Standing(now) > 2*allowedQueue && max(w.carried, w.last) < cubicBeta*c.peak {
+		w.contestedUntil = now + contestedTime
+	} else if min(w.carried, w.last) > c.peak/(1+leastHeadroom) {
+		w.contestedUntil = now
+	}
+}
+
+// strains reports whether the window asks for its peak. One that has given way to others shows nothing of that.
+func (w *Window) strains() bool {
+	return w.size > w.capacity.peak/(1+leastHeadroom) && w.heardAt-w.filledAt < w.rtt+leastRound || w.queue > bloatedQueue
+}
+
+func (w *Window) learnGrowth(now peer.Time, s tally, from ring.ID, overflowed bool) {
+	switch {
+	case now-w.cutAt < w.rtt:
+	case overflowed:
+		w.cut(now, overflowBeta*w.carried*w.rtt.Seconds()/(w.rtt-w.queue+allowedQueue).Seconds(), from)
+		w.depth = w.queue
+		if now-w.fair.cutAt > drainRounds*w.rtt {
+			w.fair.cut(now, min(w.fair.size, float64(w.demand.Flying)), pacedBeta)
+		}
+	case now-w.grownAt >= w.rtt && (s.lost <= s.arrived/16 || w.queue < allowedQueue/2):
+		w.growth, w.grownAt = min(2*w.growth, 1), now
+	}
+}
+
+// cut has the window grow only slowly at first, since others that have met the same overflow are about to grow too.
+func (w *Window) cut(now peer.Time, size float64, source ring.ID) {
+	w.size, w.growth, w.cutAt, w.cutFor = min(w.size, size), leastGrowth, now, source
+}

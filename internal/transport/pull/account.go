@@ -33,7 +33,8 @@ type account struct {
 	lean    peer.Allowance
 	opensAt peer.Time              // when the waste is paid off
 	turns   [traffic.Classes]int64 // the datagrams that it has had of each class
-	tally   uint64                 // the last count of readers that it was in
+	lag     pullLag
+	tally   uint64 // the last count of readers that it was in
 }
 
 func (s *Server) accountOf(reader ring.ID) *account {
@@ -166,12 +167,9 @@ func (s *Server) settle(u *Upload) {
 	}
 }
 
-// readyAt is when an upload may have its next batch, as far as its class and its reader's conduct go.
+// readyAt is when an upload may have its next batch, as far as its outlet, its class and its reader's conduct go.
 func (s *Server) readyAt(u *Upload) peer.Time {
-	at := s.hog.readyAt(u.grant.reader.ID)
-	if u.class == traffic.Background {
-		at = max(at, s.spare.ReadyAt())
-	}
+	at := max(s.hog.readyAt(u.grant.reader.ID), s.outletFor(s.now, u.grant).readyAt(u.class))
 	switch a := u.grant.account; {
 	case u.sent > 0:
 		return at

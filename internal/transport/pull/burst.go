@@ -49,6 +49,7 @@ func (r *Reader) noteCrowding(now peer.Time, elapsed time.Duration) {
 }
 
 func (r *Reader) isStarved(now peer.Time, f *Fetch) bool {
-	inLine := r.inBurst && f.class == traffic.Client && r.asked-f.askedCount < starvedBy
-	return now-f.askedAt > starvedAfter && !inLine
+	unopened := !f.begun && now-f.began < ticketLife/8 // so its source has nothing to keep open
+	inLine := r.inBurst && f.class == traffic.Client && (unopened || r.asked-f.servedCount < starvedBy)
+	return now-f.servedAt > starvedAfter && !inLine
 }

@@ -36,7 +36,7 @@ func (n *network) holders() (list []*node) {
 	for i := range 12 {
 		h := n.add(lab, time.Duration(10+4*i)*ms)
 		rate, _ := firstRates(true)
-		h.server.uplink.Guess(rate, rate)
+		h.server.beyond.Guess(rate, rate)
 		list = append(list, h)
 	}
 	return list

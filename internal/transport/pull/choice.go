@@ -103,13 +103,13 @@ func (c *claim) expected(now peer.Time, chunks int) time.Duration {
 	if c.unasked != 0 {
 		askedAt = now
 	}
-	return max(askedAt+s.window.RTT()-now, time.Duration(chunks)*s.gap, s.overdue(now)) + s.setback()
+	return max(askedAt+s.path.RTT()-now, time.Duration(chunks)*s.gap, s.overdue(now)) + s.setback()
 }
 
 // thief returns the usable stream that would bring a piece soonest, if that is within a time.
 func (f *Fetch) thief(now peer.Time, piece int, within time.Duration) (best *stream) {
 	for _, s := range f.streams {
-		delay := s.delay(f.chunksOf(piece)) + 3*s.trunk.Standing(now) // where there is a queue, it would hold others up too
+		delay := s.delay(f.chunksOf(piece)) + 3*s.window.Standing(now) // where there is a queue, it would hold others up too
 		if delay < within && s.has(piece) && f.claimOf(s, piece) == nil && s.usable(now) {
 			best, within = s, delay
 		}

@@ -23,7 +23,7 @@ func (f *flow) addFrom(reader *node, class traffic.Class, source func() *node) {
 	f.all = append(f.all, t)
 	var look func()
 	look = func() {
-		if t.over {
+		if t.most = max(t.most, t.Shares()[0].Bytes); t.over {
 			f.addFrom(reader, class, source)
 		} else {
 			reader.after(10*ms, look)
@@ -34,7 +34,7 @@ func (f *flow) addFrom(reader *node, class traffic.Class, source func() *node) {
 
 func (f *flow) bytes() (sum float64) {
 	for _, t := range f.all {
-		sum += float64(t.Shares()[0].Bytes)
+		sum += float64(max(t.most, t.Shares()[0].Bytes))
 	}
 	return sum
 }
@@ -73,7 +73,7 @@ var bottlenecks = map[string]bottleneck{
 	},
 	"download limit": func(n *network) func() (*node, *node) {
 		h := n.add(lab, 10*ms)
-		h.reader.downlink = newGauge(slowRate)
+		h.reader.limit = float64(slowRate) / peer.MaxDatagram
 		return func() (*node, *node) { return h, n.add(lab, 10*ms) }
 	},
 	"slow uplink": func(n *network) func() (*node, *node) {

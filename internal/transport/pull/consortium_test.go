@@ -3,6 +3,7 @@ package pull
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ type consortium struct {
 	holders        int  // in reach
 	asked          int  // of those at first. The rest are asked once the get is slow
 	loss           float64
+	random         *rand.Rand // of the workload, which is thus the same whatever the transport does
 
 	tcp    int           // campuses that have an endless TCP download
 	copies int           // that each lab fetches at once, without end
@@ -30,7 +32,7 @@ type consortium struct {
 }
 
 // busiestHour has the links and the load of eight campuses whose uplinks are 60% full.
-var busiestHour = consortium{campuses: 8, labs: 2, uplink: 80e6, buffer: 50 * ms, load: 0.576, size: twoMB, holders: 4, asked: 1, loss: 0.001}
+var busiestHour = consortium{campuses: 8, labs: 2, uplink: 80e6, buffer: 50 * ms, load: 0.576, size: twoMB, holders: 4, asked: 2, loss: 0.001}
 
 // An hour is what came of it.
 type hour struct {
@@ -61,7 +63,7 @@ func (c consortium) build(n *network) (members []*member) {
 	const laptops = 6
 	for i := range c.campuses {
 		m := &member{campus: n.campus(c.uplink)}
-		m.id, m.rtt, m.trunk.depth = onSite+peer.Campus(i), 3*ms+time.Duration(n.random.IntN(26))*ms, c.buffer
+		m.id, m.rtt, m.trunk.depth = onSite+peer.Campus(i), 3*ms+time.Duration(c.random.IntN(26))*ms, c.buffer
 		m.out = &queue{rate: c.uplink, depth: c.buffer}
 		for range c.labs {
 			m.labs = append(m.labs, m.add(lab))
@@ -77,9 +79,9 @@ func (c consortium) build(n *network) (members []*member) {
 
 // holdersFor picks a lab on each of some other campuses, the nearest first.
 func (c consortium) holdersFor(home *node, members []*member) (holders []*node) {
-	for _, i := range home.random.Perm(len(members)) {
+	for _, i := range c.random.Perm(len(members)) {
 		if m := members[i]; m.campus != home.site && len(holders) < c.holders {
-			holders = append(holders, m.labs[home.random.IntN(len(m.labs))])
+			holders = append(holders, m.labs[c.random.IntN(len(m.labs))])
 		}
 	}
 	slices.SortStableFunc(holders, func(a, b *node) int { return cmp.Compare(home.distance(a), home.distance(b)) })
@@ -114,7 +116,7 @@ func (h *node) call(to *node, answered func(rtt time.Duration)) {
 // get passes on the reader's transfer once that has begun.
 func (c consortium) get(m *member, members []*member, size int, begun func(*transfer)) {
 	const slowAfter = 350 * ms
-	home, reader := m.labs[m.random.IntN(len(m.labs))], m.random.IntN(len(m.labs)+len(m.laptops))
+	home, reader := m.labs[c.random.IntN(len(m.labs))], c.random.IntN(len(m.labs)+len(m.laptops))
 	holders := c.holdersFor(home, members)
 	var crossing *transfer
 	ask := func(holders []*node) {
@@ -147,18 +149,18 @@ func (c consortium) get(m *member, members []*member, size int, begun func(*tran
 func (c consortium) run(seed uint64, span time.Duration) (h hour) {
 	const warmUp, grace = 4 * time.Second, 10 * time.Second
 	n := newNetwork(seed)
-	n.loss, n.jitter = c.loss, ms
+	n.loss, n.jitter, c.random = c.loss, ms, rand.New(rand.NewPCG(seed, 1))
 	members := c.build(n)
 	var bytes float64
 	var gets []*time.Duration
 	offer := func(load float64, until peer.Time) {
-		for gap := float64(wireTime(c.size, load*c.uplink)) / float64(c.campuses); n.now < until; n.runFor(time.Duration(n.random.ExpFloat64() * gap)) {
+		for gap := float64(wireTime(c.size, load*c.uplink)) / float64(c.campuses); n.now < until; n.runFor(time.Duration(c.random.ExpFloat64() * gap)) {
 			size, began, took := c.size, n.now, new(time.Hour)
 			if c.uneven {
-				size = c.size/4 + n.random.IntN(3*c.size/2)
+				size = c.size/4 + c.random.IntN(3*c.size/2)
 			}
 			bytes, gets = bytes+float64(size), append(gets, took)
-			c.get(members[n.random.IntN(len(members))], members, size, func(t *transfer) {
+			c.get(members[c.random.IntN(len(members))], members, size, func(t *transfer) {
 				t.ended = func() {
 					if t.whole() {
 						*took = n.now - began
@@ -197,11 +199,11 @@ func (c consortium) run(seed uint64, span time.Duration) (h hour) {
 }
 
 func (c consortium) addRivals(members []*member) (copies *flow, downloads []*cubic) {
-	copies = new(flow)
+	copies, c.random = new(flow), members[0].random
 	for i, m := range members {
 		for _, keeper := range m.labs {
 			for range c.copies {
-				copies.addFrom(keeper, c.class, func() *node { return c.holdersFor(keeper, members)[m.random.IntN(c.holders)] })
+				copies.addFrom(keeper, c.class, func() *node { return c.holdersFor(keeper, members)[c.random.IntN(c.holders)] })
 			}
 		}
 		if i < c.tcp {

@@ -37,22 +37,22 @@ var (
 
 // Fetch is one body on its way.
 type Fetch struct {
+	// ForOthers has it wait behind the node's own gets while the link is slow. Others can turn elsewhere, and those cannot.
+	ForOthers bool
+
 	assembly
+	seat
 	class    traffic.Class
 	patience patience
 	wake     func()
 
-	streams    []*stream
-	began      peer.Time
-	due        int64 // the reader's count of asks at which it would end, with the link to itself
-	askedAt    peer.Time
-	askedCount int64 // the reader's, then
-	movedAt    peer.Time
-	behind     time.Duration // the slowest pace that is put up with
-	firstByte  time.Duration
-	begun      bool // it has asked for something
-	inLine     bool // its sources may not open the body yet: see mostUnpaid
-	stalled    bool
+	streams   []*stream
+	began     peer.Time
+	movedAt   peer.Time
+	behind    time.Duration // the slowest pace that is put up with
+	firstByte time.Duration
+	inLine    bool // its sources may not open the body yet: see mostUnpaid
+	stalled   bool
 }
 
 // Share is one source's part in a fetch.
@@ -106,7 +106,7 @@ func (f *Fetch) checkProgress(now peer.Time, queued time.Duration) {
 	var grace time.Duration // for another source to come, which a caller who sets the patience would rather see to itself
 	for _, s := range f.streams {
 		if s.fault == NoFault {
-			alive, owed, rtt = true, owed || s.outstanding > 0, max(rtt, s.window.RTT())
+			alive, owed, rtt = true, owed || s.outstanding > 0, max(rtt, s.path.RTT())
 		}
 		if s.Patience == 0 {
 			grace = refusedTime
@@ -134,7 +134,8 @@ func (f *Fetch) chargeSources(now peer.Time, elapsed time.Duration) {
 	}
 	for _, s := range f.streams {
 		due := s.awaited() || f.class == traffic.Client && !f.Ready()
-		if due && s.trunk.HasRoom(now) {
+		drips := s.outstanding > 0 && s.window.Carried(now)*f.patience.dripGap.Seconds() < 1 // and so do all its rivals together
+		if due && (s.window.HasRoom(now) || drips) {
 			f.behind += elapsed / s.leniency()
 			return
 		}

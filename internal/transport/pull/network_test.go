@@ -291,6 +291,7 @@ type transfer struct {
 	*Fetch
 	at     *node
 	got    int
+	most   int64 // that its first source had sent, which a failure takes back
 	paused bool
 	grew   func() // may be nil
 	ended  func() // and so may this

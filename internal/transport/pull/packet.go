@@ -131,9 +131,10 @@ type pull struct {
 	queue         time.Duration
 	firstAsk      uint32 // the number of the first run's first ask; the rest follow on
 	runs          []run
+	sent          stamp
 }
 
-// wireClasses are the classes in a pull's first byte. A stranded copy passes for a spare one there.
+// wireClasses are the classes in a pull's first byte. A stranded copy passes for a spare one there, and has a flag at the end.
 var wireClasses = [traffic.Classes]uint8{traffic.Background: 1, traffic.Stranded: 1, traffic.ThirdCopy: 2, traffic.LastCopy: 3}
 
 // These share a pull's first byte with its class.
@@ -160,6 +161,8 @@ func (p pull) write(w *wire.Writer) {
 		w.U16(uint16(r.chunk))
 		w.U16(uint16(r.count))
 	}
+	w.U32(uint32(p.sent))
+	w.Flags(p.class == traffic.Stranded)
 }
 
 func parsePull(plain []byte) (p pull, ok bool) {
@@ -172,6 +175,13 @@ func parsePull(plain []byte) (p pull, ok bool) {
 	p.runs = make([]run, r.Count(maxRuns))
 	for i := range p.runs {
 		p.runs[i] = run{int(r.U16()), int(r.U16())}
+	}
+	if r.More() {
+		var stranded bool
+		p.sent = stamp(r.U32())
+		if r.Flags(&stranded); stranded {
+			p.class = traffic.Stranded
+		}
 	}
 	return p, r.OK() && class >= 0
 }

@@ -28,12 +28,6 @@ const (
 	mostUntaken = (4 << 20) / blob.PieceSize
 	// pausedAfter without a tick, this process was held up, which is not its sources' fault.
 	pausedAfter = 50 * time.Millisecond
-	// starvedAfter gives a fetch one tick ahead of the others of its class, so that none waits for ever.
-	starvedAfter = 200 * time.Millisecond
-	// Clients that keep the downlink busy for swampedAfter are late whatever repair does.
-	swampedAfter = 8 * time.Second
-	// trickle is the chunks that a repair gets then: 23 KB/s, which keeps it alive.
-	trickle = 4
 	// What a source's round trip is taken to be if nothing is known of it.
 	campusRTT, distantRTT = 3 * time.Millisecond, 50 * time.Millisecond
 	// maxBacklog is what the socket's buffer holds. A reader that is slower than its link would lose more.
@@ -45,14 +39,14 @@ const (
 // Reader runs all of a node's fetches, which share its downlink.
 type Reader struct {
 	send       func(to netip.AddrPort, datagram []byte)
-	downlink   *congestion.Link
-	near, far  *congestion.Trunk
-	usage      congestion.Usage
+	limit      float64 // the operator's, in datagrams a second, or else infinite
+	limited    congestion.Pacer
+	near, far  *congestion.Window
 	floors     congestion.Floors
 	reordering reordering
 	queue      traffic.Queue
-	spare      congestion.Pacer // keeps spare copies from filling a link that the machine's user may want
-	fetches    []*Fetch         // by when they are due
+	spare      spare
+	fetches    []*Fetch // by when they are due
 	streams    map[uint32]*stream
 	lastStream uint32 // odd ones come from other campuses, which shows even after they have ended
 	heardAt    peer.Time
@@ -70,7 +64,7 @@ type Reader struct {
 
 // NewReader sends with a function that does not keep the datagram. The limit is in bytes a second, and zero is none.
 func NewReader(send func(to netip.AddrPort, datagram []byte), limit int64) *Reader {
-	r := &Reader{send: send, downlink: newGauge(limit), streams: map[uint32]*stream{}, floors: congestion.Floors{}}
+	r := &Reader{send: send, limit: cmp.Or(float64(limit)/peer.MaxDatagram, math.Inf(1)), streams: map[uint32]*stream{}, floors: congestion.Floors{}}
 	r.Locate(false)
 	return r
 }
@@ -78,9 +72,7 @@ func NewReader(send func(to netip.AddrPort, datagram []byte), limit int64) *Read
 // Locate says whether this node is wired, which decides what its link is taken for until that has been measured. Call it first.
 func (r *Reader) Locate(wired bool) {
 	near, far := firstRates(wired)
-	r.downlink.Guess(near, far)
-	r.near, r.far = congestion.NewTrunk(near), congestion.NewTrunk(far)
-	r.near.Seniority = !wired
+	r.near, r.far = congestion.NewWindow(near, true), congestion.NewWindow(far, false)
 }
 
 // firstRates are the usual links on a campus, where a wrong guess is found out at once, and what a few new nodes can take from beyond it together.
@@ -99,7 +91,9 @@ func (r *Reader) BytesReceived() int64 { return r.received }
 func (r *Reader) BytesCrossed() int64 { return r.crossed }
 
 // Rate is the downlink's pace, in bytes a second.
-func (r *Reader) Rate(now peer.Time) int64 { return int64(r.downlink.Rate(now) * ChunkSize) }
+func (r *Reader) Rate(now peer.Time) int64 {
+	return int64(min(max(r.near.Rate(now), r.far.Rate(now)), r.limit) * ChunkSize)
+}
 
 // Start begins a fetch of at most blob.MaxChainSize bytes, which Stop must end. The reader calls wake when
 // there is a piece to take, or the fetch has stalled.
@@ -112,8 +106,8 @@ func (r *Reader) Start(now peer.Time, size int64, class traffic.Class, wake func
 
 // Resume is Start for a caller that had some pieces before.
 func (r *Reader) Resume(now peer.Time, size int64, had int, class traffic.Class, wake func()) *Fetch {
-	f := &Fetch{assembly: newAssembly(size, had), class: class, patience: ofAClient, wake: wake, began: now, askedAt: now, askedCount: r.asked, movedAt: now}
-	f.due = r.asked + int64(f.chunks-f.firstChunk(had))
+	f := &Fetch{assembly: newAssembly(size, had), class: class, patience: ofAClient, wake: wake, began: now, movedAt: now}
+	f.seat = seat{due: r.asked + int64(f.chunks-f.firstChunk(had)), servedCount: r.asked, servedAt: now}
 	if class != traffic.Client {
 		f.patience = ofARepair
 	}
@@ -128,35 +122,20 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 	if !ok || len(f.streams) >= MaxSources || slices.ContainsFunc(f.streams, func(s *stream) bool { return s.name == t.name && !s.retired }) {
 		return false
 	}
-	r.downlink.Meet(now, source.ID)
-	trunk, guess := r.far, distantRTT
+	window, guess := r.far, distantRTT
 	if source.Near {
-		trunk, guess = r.near, campusRTT
-		r.downlink.Near(now)
+		window, guess = r.near, campusRTT
 	}
-	floor := r.floors.Of(source.Campus)
-	floor.Suppose(source.UsualRTT)
-	trunk.Meet(now, floor, source.RTT)
-	if f.class == traffic.Client {
-		trunk.Hasten(now)
-	}
-	rate := min(float64(t.rate), r.downlink.Rate(now))
-	first := rate
-	if f.class != traffic.Client && (f.class == traffic.Background || trunk.Standing(now) == 0) {
-		first = 0 // on a link that is slower than any gauge measures, most of a larger first window would be lost
-	}
-	if f.class.AtRisk() { // it goes on where the last one left off, for a ticket promises only a client's share
-		first = max(first, trunk.Carried(now)/float64(len(r.fetches)))
-	}
+	offer := congestion.Offer{Source: source.ID, Floor: r.floors.Of(source.Campus), RTT: source.RTT, Guess: guess, Rate: min(float64(t.rate), r.limit), Class: f.class}
+	offer.Floor.Suppose(source.UsualRTT)
 	r.lastStream += 2 - r.lastStream%2
 	if !source.Near {
 		r.lastStream++
 	}
 	s := &stream{
 		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces, links: t.links,
-		trunk: trunk, floor: floor, reordering: &r.reordering, aliveAt: now,
-		window: congestion.NewWindow(first, cmp.Or(source.RTT, floor.Least(guess)), f.class),
-		gap:    time.Duration(float64(time.Second) / rate),
+		window: window, path: window.Open(now, offer), reordering: &r.reordering, aliveAt: now,
+		gap: time.Duration(float64(time.Second) / min(offer.Rate, window.Rate(now))),
 	}
 	r.streams[s.id] = s
 	f.streams, f.movedAt, f.behind = append(f.streams, s), now, 0
@@ -175,8 +154,7 @@ func (r *Reader) Stop(now peer.Time, f *Fetch) {
 		delete(r.streams, s.id)
 	}
 	r.fetches = slices.DeleteFunc(r.fetches, func(other *Fetch) bool { return other == f })
-	r.weigh(now, r.near)
-	r.weigh(now, r.far)
+	r.weigh(now)
 }
 
 // Reject takes back a piece that has proved wrong, with all that were taken after it, and gives its source up.
@@ -194,7 +172,7 @@ func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece, later ...*Piece) {
 	r.Tick(now)
 }
 
-// Tick finds what was lost, asks for as much as the downlink has room for, and sends the pulls.
+// Tick finds what was lost, asks for as much as the windows have room for, and sends the pulls.
 func (r *Reader) Tick(now peer.Time) {
 	elapsed := now - r.tickedAt
 	r.noteCrowding(now, elapsed)
@@ -215,8 +193,7 @@ func (r *Reader) Tick(now peer.Time) {
 			r.review(now, f)
 		}
 	}
-	r.weigh(now, r.near)
-	r.weigh(now, r.far)
+	r.weigh(now)
 	if r.backlog < maxBacklog-maxBacklog/8 { // so that one pull asks for several pieces
 		r.share(now, counted)
 		r.hedge(now)
@@ -252,136 +229,11 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 			f.drop(s, Silent)
 		}
 		s.findLosses(now)
-		if s.Near {
-			r.downlink.Near(now)
-		}
 		s.probeIfLate(now-r.lag, max(r.crowding-bearable, 0))
 		r.backlog += s.backlog()
 	}
 	f.checkProgress(now, queued)
-}
-
-// weigh tells a trunk what is on the way, and what is still wanted.
-func (r *Reader) weigh(now peer.Time, trunk *congestion.Trunk) {
-	d := congestion.Demand{Ahead: r.queue.ClientsFirst(now), Squeezed: r.usage.Low(), Swamped: r.queue.Busy(now) > swampedAfter}
-	for _, f := range r.fetches {
-		var uses bool
-		var load float64
-		for _, s := range f.streams {
-			if s.trunk == trunk && f.active() {
-				load, uses = load+s.load(now), true
-			}
-		}
-		d.Load += load
-		if f.class.AtRisk() {
-			d.CopyLoad += load
-		}
-		if trunk == r.near && !uses && !d.Clients && f.class == traffic.Client && f.active() {
-			d.Defers = r.far.Queues(now)
-		}
-		if uses {
-			d.Wanted += f.missing * pieceChunks
-			d.Clients, d.Copies = d.Clients || f.class == traffic.Client, d.Copies || f.class.AtRisk()
-			d.Last = d.Last || f.class == traffic.LastCopy
-		}
-	}
-	trunk.SetDemand(d)
-}
-
-// A turn lets a fetch ask for so many chunks.
-type turn struct {
-	*Fetch
-	left  int
-	extra bool // it was starved, and has its usual turn as well
-}
-
-// lineUp orders each class's fetches for one tick, the starved ones first.
-func (r *Reader) lineUp(now peer.Time) (lines [traffic.Classes][]turn) {
-	for _, f := range r.fetches {
-		if starved := r.isStarved(now, f); starved && f.class == traffic.Client {
-			lines[f.class] = append(lines[f.class], turn{f, math.MaxInt, true})
-		} else if starved {
-			lines[f.class] = append(lines[f.class], turn{f, trickle, true})
-		}
-	}
-	for _, f := range r.fetches {
-		lines[f.class] = append(lines[f.class], turn{f, math.MaxInt, false})
-	}
-	return lines
-}
-
-// share deals out what the downlink has room for, a run at a time, to the class whose turn it is.
-// A fetch that leaves room unused has its sources charged with the time since the last tick.
-func (r *Reader) share(now peer.Time, elapsed time.Duration) {
-	lines := r.lineUp(now)
-	lookahead := min(max(sharedLookahead/max(len(r.fetches), 1), leastLookahead), mostLookahead)
-	for r.hasRoom(now) {
-		var waiting traffic.Set
-		for class, line := range lines {
-			waiting[class] = len(line) > 0
-		}
-		class, found := r.queue.Next(waiting)
-		if !found {
-			return
-		}
-		t := &lines[class][0]
-		var asked int
-		if t.left > 0 && r.mayAsk(now, t.Fetch) {
-			asked = r.ask(now, t.next(now, lookahead), t.left)
-		}
-		if asked > 0 {
-			t.left -= asked
-			continue
-		}
-		if !t.extra {
-			t.chargeSources(now, min(elapsed, now-t.began))
-		}
-		lines[class] = lines[class][1:]
-	}
-}
-
-// hedge spends what room is left on pieces that are late.
-func (r *Reader) hedge(now peer.Time) {
-	for _, f := range r.fetches {
-		for asked := 1; asked > 0 && r.hasRoom(now) && r.mayAsk(now, f); {
-			thief := f.next(now, 0)
-			if thief == nil {
-				thief = f.steal(now)
-			}
-			asked = r.ask(now, thief, math.MaxInt)
-		}
-	}
-}
-
-func (r *Reader) hasRoom(now peer.Time) bool { return r.backlog < maxBacklog && r.downlink.Ready(now) }
-
-func (r *Reader) mayAsk(now peer.Time, f *Fetch) bool {
-	return f.active() && (f.class != traffic.Background || r.spare.Ready(now))
-}
-
-// ask has a stream, which may be nil, ask for up to most chunks. It returns how many.
-func (r *Reader) ask(now peer.Time, s *stream, most int) int {
-	if s == nil {
-		return 0
-	}
-	f := s.fetch
-	if !s.trunk.Admits(now) {
-		most = probeSize
-	}
-	rate := min(r.downlink.Rate(now), s.trunk.Rate())
-	asked := s.askPending(now, min(most, int(math.Ceil(rate*batchTime.Seconds()))))
-	f.askedAt, f.askedCount, f.begun = now, r.asked, true
-	r.asked, r.backlog = r.asked+int64(asked), r.backlog+asked
-	s.trunk.Take(now, asked, s.base())
-	if f.class.AtRisk() {
-		s.trunk.TakeForCopy(asked, s.base())
-	}
-	r.downlink.Take(now, asked)
-	r.queue.Charge(now, f.class, asked)
-	if f.class == traffic.Background {
-		r.spare.Spend(now, asked, r.downlink.Spare(now))
-	}
-	return asked
+	f.scouts = r.mayScout(f)
 }
 
 // Deadline is when Tick must next be called. Tick should also follow AddSource at once.

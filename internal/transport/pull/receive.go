@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/traffic"
 )
 
 // A sample is answers that were asked for, sent and received together, and so are measured as one.
@@ -107,30 +106,15 @@ func (r *Reader) accept(now peer.Time, s *stream, d data) {
 	}
 }
 
-// measure tells the path's window, its trunk and the downlink of count datagrams.
+// measure tells a path of count datagrams.
 func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count int) {
 	if count == 0 {
 		return
 	}
 	s, rtt := m.stream, max(now-m.askedAt-m.held, 0)
 	if m.held >= longestDelay { // or longer
-		rtt = min(rtt, s.window.RTT())
+		rtt = min(rtt, s.path.RTT())
 	}
-	standing := s.trunk.Standing(now)
-	s.trunk.Arrived(now, s.id, count, rtt, s.floor.Queue(now, rtt, standing))
-	if s.fetch.class == traffic.Background { // which yields to any queue
-		standing = 0
-	}
-	s.window.Patient = s.trunk.Patient()
-	s.window.Arrived(now, count, rtt, m.held+waited, standing)
-	queue := rtt - s.window.Base()
-	s.heard(now, m.askedAt, count, queue, m.held+waited)
-
-	lost := int(s.lost - s.gauged)
-	r.usage.Arrived(now, count)
-	r.downlink.Report(now, s.ID, s.Near, count, lost, queue)
-	if s.fetch.class.AtRisk() && r.queue.Busy(now) > crowdedAfter && !r.usage.Low() {
-		r.downlink.AtRisk(now, lost)
-	}
-	s.gauged = s.lost
+	s.path.Arrived(now, count, rtt, m.held+waited)
+	s.heard(now, m.askedAt, count, rtt-s.path.Least())
 }

@@ -357,7 +357,7 @@ func TestArrivalsOutOfTimeDoNotStopAFetch(t *testing.T) {
 	tr := reader.get(twoMB, source)
 	n.runFor(5 * ms)
 	for range 100 {
-		tr.streams[0].heard(n.now-time.Second, n.now, 1, 0, 0)
+		tr.streams[0].heard(n.now-time.Second, n.now, 1, 0)
 		n.runFor(ms)
 	}
 	if n.runFor(time.Minute); !tr.whole() {

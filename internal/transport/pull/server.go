@@ -13,7 +13,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
-	"driftwood/internal/transport/congestion"
 	"driftwood/internal/wire"
 )
 
@@ -81,20 +80,18 @@ type Server struct {
 	outUntil peer.Time // the host has lately been running out
 	host     Host
 	random   io.Reader
-	uplink   *congestion.Link
+	uplink   *outlet
+	beyond   *outlet // nil unless the node is wired, and has no limit that the two would have to share
+	limited  bool
 	campus   peer.Campus
 	hog      hog
-	spare    congestion.Pacer // holds spare copies back while others meet a queue
-	urgentAt peer.Time        // when another class last had a batch
-	waste    peer.Allowance   // of all readers together
+	waste    peer.Allowance // of all readers together
 	accounts map[ring.ID]*account
 	now      peer.Time // of the latest pull or tick
 	tally    uint64    // numbers the counts of readers
 	grants   map[uint64]*grant
 	byAge    []*grant
 	uploads  []*Upload
-	queue    traffic.Queue
-	turns    [traffic.Classes]int64 // of the upload that was served last in each class
 	sent     int64
 	batches  int64
 	scratch  [peer.MaxDatagram]byte
@@ -103,14 +100,10 @@ type Server struct {
 // NewServer takes its secrets from random. The limit is in bytes a second, and zero is none.
 func NewServer(host Host, random io.Reader, limit int64) *Server {
 	return &Server{
-		host: host, random: random, uplink: newGauge(limit),
+		host: host, random: random, uplink: newOutlet(float64(limit) / peer.MaxDatagram), limited: limit > 0,
 		waste:    peer.Allowance{Rate: crowdWaste * wasteRate, Burst: crowdWaste * wasteBurst},
 		accounts: map[ring.ID]*account{}, grants: map[uint64]*grant{},
 	}
-}
-
-func newGauge(limit int64) *congestion.Link {
-	return congestion.NewLink(congestion.NewGauge(float64(limit) / peer.MaxDatagram))
 }
 
 // Grant makes a ticket. The body will go to reader's address and to no other, and only once the ticket has
@@ -130,9 +123,9 @@ func (s *Server) grant(now peer.Time, key blob.Key, size int64, reader peer.Iden
 	g := s.newGrant(a)
 	*g = grant{key: key, size: size, reader: reader.Contact, keeper: reader.MayStore, account: a, expires: now + ticketLife, reused: reused}
 	g.near = reader.Campus == s.campus
-	s.meet(now, g)
+	out := s.meet(now, g)
 	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
-	g.rate = uint32(max(s.uplink.Rate(now)/float64(1+s.clients(now)), 1))
+	g.rate = uint32(max(out.Rate(now)/float64(1+s.clients(now, out)), 1))
 	g.pieces, s.grants[g.name] = newLayout(size).pieces, g
 	return g
 }
@@ -162,24 +155,24 @@ func (s *Server) forgetOldGrants(now peer.Time) {
 	}
 }
 
-// clients counts the readers that a new one would have to share the uplink with.
-func (s *Server) clients(now peer.Time) int {
+// clients counts the readers that a new one would have to share an outlet with.
+func (s *Server) clients(now peer.Time, out *outlet) int {
 	return s.readers(func(u *Upload) bool {
-		rival := u.class == traffic.Client || u.class.AtRisk() && !s.queue.ClientsFirst(now)
-		return rival && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
+		rival := u.class == traffic.Client || u.class.AtRisk() && !out.queue.ClientsFirst(now)
+		return rival && s.outletFor(now, u.grant) == out && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
 	})
 }
 
 // Busy reports that a crowd has left so little of the uplink that a reader had better look elsewhere.
 func (s *Server) Busy(now peer.Time) bool {
-	clients := s.clients(now)
+	clients := s.clients(now, s.uplink)
 	return clients > 1 && s.uplink.Rate(now)/float64(1+clients) < busyRate
 }
 
 // Engaged reports that one more reader would get less than a laptop's link.
 func (s *Server) Engaged(now peer.Time) bool {
 	const mostOfALink = 4 * busyRate
-	clients := s.clients(now)
+	clients := s.clients(now, s.uplink)
 	return clients > 0 && s.uplink.Capacity(now)/float64(1+clients) < mostOfALink
 }
 
@@ -196,14 +189,20 @@ func (s *Server) Capacity(now peer.Time) int64 { return int64(s.uplink.Capacity(
 func (s *Server) Locate(campus peer.Campus, wired bool) {
 	s.campus = campus
 	s.uplink.Guess(firstRates(wired))
+	if s.beyond = nil; wired && !s.limited {
+		s.beyond = newOutlet(0)
+		s.beyond.Guess(firstRates(wired))
+	}
 }
 
-// meet must come before anything is done for a grant's reader.
-func (s *Server) meet(now peer.Time, g *grant) {
-	s.uplink.Meet(now, g.reader.ID)
+// meet must come before anything is done for a grant's reader. It returns the reader's outlet.
+func (s *Server) meet(now peer.Time, g *grant) *outlet {
+	out := s.outletFor(now, g)
+	out.Meet(now, g.reader.ID)
 	if g.near {
-		s.uplink.Near(now)
+		out.Near(now)
 	}
+	return out
 }
 
 // Receive handles a pull, which has waited so long since it reached this machine.
@@ -217,8 +216,8 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		g.stream, g.nextAsk, g.sent, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, 0, false
 	}
 	g.lastPull, g.expires = h.number, now+ticketLife
-	s.meet(now, g)
-	s.observe(now-waited, g, p)
+	out := s.meet(now, g)
+	s.observe(now-waited, out, g, p)
 	switch {
 	case p.done:
 		g.closed = true
@@ -230,12 +229,12 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		if g.upload == nil {
 			g.upload = newUpload(g, p.class)
 			grown = g.available() > g.pieces
-			g.unseenQueue = s.uplink.Standing(now, g.reader.ID, g.near)
+			g.unseenQueue = out.Standing(now, g.reader.ID, g.near)
 			g.account.uploads++
 			s.uploads = append(s.uploads, g.upload)
 		}
-		g.upload.enqueue(now-waited, p)
-		*g.upload.turn() = max(*g.upload.turn(), s.turns[g.upload.class]) // idleness earns no credit
+		g.upload.enqueue(now-waited-g.account.lag.of(now-waited, p.sent), p)
+		*g.upload.turn() = max(*g.upload.turn(), out.turns[g.upload.class]) // idleness earns no credit
 		s.Tick(now)
 		if g.upload != nil && (grown || p.calls) {
 			s.sendNote(g)
@@ -271,17 +270,17 @@ func (g *grant) sealer() *sealer {
 }
 
 // observe feeds a reader's report to the gauge, unless it tells of more than was sent, or asked for.
-func (s *Server) observe(now peer.Time, g *grant, p pull) {
+func (s *Server) observe(now peer.Time, out *outlet, g *grant, p pull) {
 	if p.arrived <= g.arrived || p.lost < g.lost || p.arrived > g.sent || uint64(p.lost) > g.nextAsk {
 		return
 	}
-	s.uplink.Report(now, g.reader.ID, g.near, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
-	if p.class.AtRisk() && s.overloaded(now) {
-		s.uplink.AtRisk(now, int(p.lost-g.lost))
+	out.Report(now, g.reader.ID, g.near, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
+	if p.class.AtRisk() && s.overloaded(now, out) {
+		out.AtRisk(now, int(p.lost-g.lost))
 	}
 	g.arrived, g.lost = p.arrived, p.lost
-	if p.class != traffic.Background && s.uplink.Overrun(s.hog.reader) { // a spare copy is meant to be crowded out
-		s.hog.complain(now, g.reader.ID, s.uplink)
+	if p.class != traffic.Background && out.Overrun(s.hog.reader) { // a spare copy is meant to be crowded out
+		s.hog.complain(now, g.reader.ID, out.Link)
 	}
 }
 
@@ -289,14 +288,14 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 // A source meets the queues of all its readers' campuses, so it waits until that time, multiplied by their uploads, is overloadedAfter.
 const crowdedAfter, overloadedAfter = 2 * time.Second, 10 * time.Second
 
-func (s *Server) overloaded(now peer.Time) bool {
-	busy := s.queue.Busy(now)
+func (s *Server) overloaded(now peer.Time, out *outlet) bool {
+	busy := out.queue.Busy(now)
 	if busy <= crowdedAfter {
 		return false
 	}
 	var together time.Duration
 	for _, u := range s.uploads {
-		if u.class == traffic.Client {
+		if u.class == traffic.Client && s.outletFor(now, u.grant) == out {
 			together += busy
 		}
 	}
@@ -374,45 +373,45 @@ func (s *Server) Tick(now peer.Time) {
 		}
 	}
 	s.trim(now)
-	for u := s.next(now); u != nil && s.uplink.Ready(now); u = s.next(now) {
-		batch := u.dequeue(min(int(math.Ceil(s.uplink.Rate(now)*batchTime.Seconds())), MaxBatch))
-		s.uplink.Take(now, batch.count)
+	for u := s.next(now); u != nil; u = s.next(now) {
+		out := s.outletFor(now, u.grant)
+		batch := u.dequeue(min(int(math.Ceil(out.Rate(now)*batchTime.Seconds())), MaxBatch))
+		out.take(now, u.class, batch.count)
 		s.hog.take(now, u.grant.reader.ID, batch.count)
-		s.giveWay(now, u.class, batch.count)
 		s.sent += int64(batch.Size)
 		u.grant.account.unpaid[u.class] -= u.unpaid()
 		u.sent += int64(batch.Size)
 		u.grant.account.unpaid[u.class] += u.unpaid()
 		u.grant.sent += uint32(batch.count)
 		s.batches++
-		s.turns[u.class], u.servedAt, u.busy = *u.turn(), s.batches, true
+		out.turns[u.class], u.servedAt, u.busy = *u.turn(), s.batches, true
 		*u.turn() += int64(batch.count)
-		s.queue.Charge(now, u.class, batch.count)
 		s.host.Transmit(u, batch)
 	}
 }
 
-// giveWay keeps spare copies to their share of a full link. The queue alone would let them have every gap between others' asks.
-func (s *Server) giveWay(now peer.Time, class traffic.Class, datagrams int) {
-	const share, lately = 1.0 / 16, 20 * time.Millisecond
-	if class != traffic.Background {
-		s.urgentAt = now
-	} else if now-s.urgentAt < lately && s.uplink.Full(now) {
-		s.spare.Spend(now, datagrams, share*s.uplink.Rate(now))
+// next picks an upload for an outlet that is free.
+func (s *Server) next(now peer.Time) *Upload {
+	if u := s.nextAt(now, s.uplink); u != nil || s.beyond == nil {
+		return u
 	}
+	return s.nextAt(now, s.beyond)
 }
 
-// next picks the class whose turn it is, its reader that has had least, and that reader's upload that has waited longest.
-func (s *Server) next(now peer.Time) *Upload {
+// nextAt picks the class whose turn it is, its reader that has had least, and that reader's upload that has waited longest.
+func (s *Server) nextAt(now peer.Time, out *outlet) *Upload {
+	if !out.Ready(now) {
+		return nil
+	}
 	var heads [traffic.Classes]*Upload
 	var waiting traffic.Set
 	for _, u := range s.uploads {
-		ready := !u.busy && len(u.waiting) > 0 && s.readyAt(u) <= now
+		ready := !u.busy && len(u.waiting) > 0 && s.outletFor(now, u.grant) == out && s.readyAt(u) <= now
 		if ready && (!waiting[u.class] || u.goesBefore(heads[u.class])) {
 			heads[u.class], waiting[u.class] = u, true
 		}
 	}
-	if class, found := s.queue.Next(waiting); found {
+	if class, found := out.queue.Next(waiting); found {
 		return heads[class]
 	}
 	return nil
@@ -427,7 +426,7 @@ func (s *Server) Deadline() peer.Time {
 	deadline := peer.Never
 	for _, u := range s.uploads {
 		if !u.busy && len(u.waiting) > 0 {
-			deadline = min(deadline, max(s.uplink.ReadyAt(), s.readyAt(u)))
+			deadline = min(deadline, s.readyAt(u))
 		} else if !u.ended() {
 			deadline = min(deadline, u.heardAt+uploadIdle)
 		}

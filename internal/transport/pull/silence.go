@@ -46,7 +46,7 @@ func (s *stream) leniency() time.Duration {
 }
 
 func (s *stream) patience() time.Duration {
-	return cmp.Or(s.Patience, s.fetch.patience.stall+2*s.window.RTT())
+	return cmp.Or(s.Patience, s.fetch.patience.stall+2*s.path.RTT())
 }
 
 // callAfter is how long an awaited source may say nothing before it is asked for a note. A relay's last one may have been lost.
@@ -63,19 +63,24 @@ func (s *stream) probeIfLate(now peer.Time, crowding time.Duration) {
 	if s.fault != NoFault || s.passed == len(s.asks) || s.fetch.inLine {
 		return
 	}
-	rtt, late := s.window.RTT(), s.fetch.patience.late
+	rtt, late := s.path.Wait(), s.fetch.patience.late
 	due := max(s.heardAt, s.asks[s.passed].at+rtt) + max(late, rtt/4, MaxBatch*s.gap/2)
 	if s.silent() {
 		due = s.probedAt + max(rtt+late, min((rtt+late)<<min(s.probes-1, 3), s.fetch.patience.stall/8))
 	}
-	if now < due+crowding {
+	if now < due+crowding || !s.window.Ready(now) {
 		return
 	}
 	if !s.silent() {
 		s.lateAt = now
 	}
 	s.probes, s.probedAt = s.probes+1, now
-	for i := range probeSize {
+	size := probeSize
+	if s.window.Rate(now) < crawlRate { // the second would be lost to the first, and be probed for in turn
+		size = 1
+	}
+	s.path.Take(now, size)
+	for i := range size {
 		oldest := &s.asks[min(s.passed+i, len(s.asks)-1)]
 		oldest.doubled = true
 		s.ask(now, oldest.claim, run{oldest.chunk, 1})

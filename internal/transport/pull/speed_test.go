@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/luck"
 	"driftwood/internal/traffic"
 )
@@ -208,7 +209,7 @@ func TestLimitsAreKept(t *testing.T) {
 		n := newNetwork(1)
 		reader, source := n.add(laptop, 0), n.add(laptop, 20*ms)
 		if atReader {
-			reader.reader.downlink = newGauge(limit)
+			reader.reader.limit = float64(limit) / peer.MaxDatagram
 		} else {
 			source.server = NewServer(source, source.server.random, limit)
 		}

@@ -60,7 +60,7 @@ func (n *network) divide(rate float64, depth time.Duration, sources []*node) {
 	near, _ := firstRates(true)
 	for _, s := range sources {
 		s.up.rate, s.up.depth = rate/float64(len(sources)), depth
-		s.server.uplink.Guess(near, near)
+		s.server.beyond.Guess(near, near)
 	}
 	n.after(20*ms, func() { n.divide(rate, depth, sources) })
 }

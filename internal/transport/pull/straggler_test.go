@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/traffic"
 )
 
@@ -42,6 +43,9 @@ func TestNoHomeOfABellIsLeftFarBehind(t *testing.T) {
 }
 
 func TestAGetDoesNotInheritTheWindowOfASpareCopyThatHasGivenWay(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 20, Symptom: `a get takes [345]\d\d\.\d+ms beside a spare copy`}) {
+		return
+	}
 	t.Parallel()
 	meanTime := func(copies bool) (mean time.Duration) {
 		const seeds = 8

@@ -22,10 +22,6 @@ const (
 	reportEvery = 4 * time.Millisecond
 	// gapMemory is how many datagrams the mean gap between them looks back: more than a batch.
 	gapMemory = 64
-	// Even the least window overflows the buffer of a very slow link. A repair then pauses between its asks: half as long again
-	// after each round trip with a loss, and a little less after each chunk, which settles at a loss of some percent.
-	// It still asks in every second round trip, for the loss may be somebody else's doing.
-	leastPause, pauseMemory = 10 * time.Millisecond, 32
 )
 
 // An ask is a chunk that a source owes.
@@ -34,7 +30,7 @@ type ask struct {
 	chunk     int
 	at        peer.Time
 	overtaken peer.Time        // when a later ask was first answered
-	level     congestion.Level // of the trunk then
+	level     congestion.Level // of the window then
 	settled   bool             // answered, or given up for lost
 	doubled   bool             // the chunk has been asked for again
 }
@@ -64,9 +60,8 @@ type stream struct {
 	id     uint32
 	name   uint64
 	sealer sealer
-	window congestion.Window
-	trunk  *congestion.Trunk
-	floor  *congestion.Floor
+	window *congestion.Window
+	path   congestion.Path
 
 	pieces  int      // how many the source has
 	links   bool     // see ticket
@@ -89,16 +84,12 @@ type stream struct {
 	agedAt   peer.Time // when repeated last moved on
 
 	arrived, lost, reported uint32
-	gauged                  uint32        // the losses that the downlink knows of
 	queueSum                time.Duration // of the arrivals since the last report
 	heardAt                 peer.Time     // when it last answered an ask
 	aliveAt                 peer.Time     // when it last sent anything, or was not awaited
 	gap                     time.Duration // the mean time that the source takes for a chunk
-	inHosts                 time.Duration // the mean time that an ask spends in the two machines
 	probes                  int           // since it was last heard
 	lateAt, probedAt        peer.Time
-	pause                   time.Duration // between two asks
-	askedAt, slowedAt       peer.Time
 	fault                   Fault
 	retired                 bool
 	bytes                   int64
@@ -117,7 +108,7 @@ func (s *stream) owed() int {
 
 // delay is how long the source would take to send so many more chunks.
 func (s *stream) delay(chunks int) time.Duration {
-	delay := max(s.window.RTT(), time.Duration(s.owed())*s.gap) + time.Duration(chunks)*s.gap + s.setback()
+	delay := max(s.path.RTT(), time.Duration(s.owed())*s.gap) + time.Duration(chunks)*s.gap + s.setback()
 	if s.firstAsk == 0 && len(s.asks) == 0 {
 		delay += openingTime
 	}
@@ -130,23 +121,34 @@ func (s *stream) overflows() bool { return s.lost >= s.arrived/10+probeSize }
 // setback is what its losses are likely to add to a piece's time.
 func (s *stream) setback() time.Duration {
 	if s.overflows() {
-		return s.window.RTT()
+		return s.path.RTT()
 	}
 	return 0
 }
 
 // usable reports whether the stream can take another ask, or two for one chunk.
 func (s *stream) usable(now peer.Time) bool {
-	if s.fetch.class.AtRisk() && !s.trunk.AdmitsCopy() {
-		return false
-	}
-	return now-s.askedAt >= s.pause && s.fault == NoFault && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding) && (s.trunk.Admits(now) || s.scouts())
+	return s.fault == NoFault && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.room(now) > 0
 }
 
-// scouts reports whether the stream may ask for a little though the trunk is full: its path may not be.
-func (s *stream) scouts() bool { return s.fetch.class == traffic.Client && !s.fetch.begun }
+// room is how many chunks the stream may ask for now. Where clients wait, repair gets its share and not what they leave.
+func (s *stream) room(now peer.Time) int {
+	if s.fetch.class != traffic.Client && !s.fetch.owed && s.window.Crowded(now) {
+		return 0
+	}
+	var least int
+	if s.fetch.scouts {
+		least = probeSize
+	}
+	return s.path.Room(now, s.outstanding, least)
+}
 
-func (s *stream) base() time.Duration { return s.trunk.Base(s.floor, s.window.Base()) }
+// flying is what the stream has on the way. Asks that are long overdue fill no shared buffer.
+func (s *stream) flying(now peer.Time) int {
+	since := now - s.path.Wait() - s.window.Queue(now) - goneAfter
+	overdue, _ := slices.BinarySearchFunc(s.asks, since, func(a ask, t peer.Time) int { return cmp.Compare(a.at, t) })
+	return min(s.outstanding, len(s.asks)-overdue)
+}
 
 // backlog is what the source may soon send, beyond what keeps the path full.
 func (s *stream) backlog() int {
@@ -155,19 +157,7 @@ func (s *stream) backlog() int {
 		return 0
 	}
 	gap := max(s.gap, 1)
-	return int(float64(min(s.outstanding, int((s.window.Base()+soon)/gap))) * float64(soon) / float64(s.window.Base()+soon))
-}
-
-// load is what the stream has on the way. Asks that wait in a machine fill no buffer, and those that are long overdue fill no shared one.
-func (s *stream) load(now peer.Time) float64 {
-	if s.outstanding == 0 || s.fault != NoFault {
-		return 0
-	}
-	since := now - s.base() - 2*s.trunk.Standing(now) - goneAfter
-	overdue, _ := slices.BinarySearchFunc(s.asks, since, func(a ask, t peer.Time) int { return cmp.Compare(a.at, t) })
-	flying := min(s.outstanding, len(s.asks)-overdue)
-	rtt := float64(s.window.RTT() + 1)
-	return congestion.Load(float64(flying)*rtt/(rtt+float64(s.inHosts)), s.base())
+	return int(float64(min(s.outstanding, int((s.path.Least()+soon)/gap))) * float64(soon) / float64(s.path.Least()+soon))
 }
 
 func (s *stream) hasPending() bool {
@@ -182,11 +172,8 @@ func (s *stream) askPending(now peer.Time, most int) int {
 	if !s.hasPending() {
 		return 0
 	}
-	if s.pause > 0 {
-		most = 1
-	}
 	c := s.pending[0]
-	r := c.nextRun(min(most, s.window.Room(s.outstanding)))
+	r := c.nextRun(min(most, s.room(now)))
 	c.askedAt = now
 	s.ask(now, c, r)
 	if c.lost&c.bit(r.chunk) != 0 && s.asksTwice() {
@@ -200,7 +187,7 @@ func (s *stream) askPending(now peer.Time, most int) int {
 
 // asksTwice reports whether a second loss would cost a round trip of its own, and the path has room to prevent that.
 func (s *stream) asksTwice() bool {
-	clear := s.window.RTT() < s.floor.Least(s.window.Base())+stealMargin && s.lost < s.arrived/2+probeSize
+	clear := s.path.Queue() < stealMargin && s.lost < s.arrived/2+probeSize
 	return s.fetch.fresh == s.fetch.pieces && (clear || s.owed() <= 2*probeSize)
 }
 
@@ -212,7 +199,7 @@ func (s *stream) ask(now peer.Time, c *claim, r run) {
 	for i := range r.count {
 		s.asks = append(s.asks, ask{claim: c, chunk: r.chunk + i, at: now})
 	}
-	s.outstanding, s.askedAt = s.outstanding+r.count, now
+	s.outstanding += r.count
 	if last := len(s.runs) - 1; s.repeated[0] > 0 && s.runs[last].chunk+s.runs[last].count == r.chunk {
 		s.runs[last].count += r.count
 	} else {
@@ -253,23 +240,18 @@ func (s *stream) settle(now peer.Time, number uint32, chunk int) (peer.Time, boo
 	s.asks[i].settled = true
 	s.outstanding--
 	for ; s.passed <= int(i); s.passed++ {
-		s.asks[s.passed].overtaken, s.asks[s.passed].level = now, s.trunk.Level()
+		s.asks[s.passed].overtaken, s.asks[s.passed].level = now, s.window.Level()
 	}
 	return s.asks[i].at, true
 }
 
 // heard notes count answers that came together.
-func (s *stream) heard(now, askedAt peer.Time, count int, queue, inHosts time.Duration) {
+func (s *stream) heard(now, askedAt peer.Time, count int, queue time.Duration) {
 	n := time.Duration(count)
 	s.arrived += uint32(count)
-	s.inHosts += (inHosts - s.inHosts) * n / min(time.Duration(s.arrived), gapMemory+n)
-	s.gap += (max(now-max(s.heardAt, askedAt+s.window.Base()), 0) - n*s.gap) / min(time.Duration(s.arrived)+gapMemory/8, gapMemory+n)
+	s.gap += (max(now-max(s.heardAt, askedAt+s.path.Least()), 0) - n*s.gap) / min(time.Duration(s.arrived)+gapMemory/8, gapMemory+n)
 	s.heardAt, s.probes = now, 0
 	s.queueSum += n * queue
-	s.pause -= s.pause * n / (pauseMemory + n)
-	if s.pause < leastPause {
-		s.pause = 0
-	}
 }
 
 // findLosses gives up asks that were overtaken longer ago than reordering explains.
@@ -279,19 +261,13 @@ func (s *stream) findLosses(now peer.Time) {
 		if a.settled {
 			continue
 		}
-		if now-a.overtaken < max(s.window.Base()/16, s.reordering.allowance(now)) {
+		if now-a.overtaken < max(s.path.Least()/16, s.reordering.allowance(now)) {
 			break
 		}
 		s.forsake(now, s.firstAsk, a.overtaken)
 		s.outstanding--
 		s.lost++
-		s.trunk.Lost(s.id, a.at, a.level)
-		if !s.trunk.Congested() || s.fetch.class == traffic.Background {
-			s.window.Lost()
-		}
-		if s.fetch.class != traffic.Client && s.window.Overflows(s.outstanding) && a.at > s.slowedAt {
-			s.pause, s.slowedAt = min(max(s.pause*3/2, s.window.RTT()/4), 2*s.window.RTT()), now
-		}
+		s.path.Lost(now, a.at, a.level)
 		if !a.doubled {
 			s.askAgain(a)
 		}
@@ -313,7 +289,7 @@ func (s *stream) hasNews(now peer.Time) bool {
 
 // pull makes the next pull, in scratch.
 func (s *stream) pull(now peer.Time, scratch []byte, done bool) []byte {
-	p := pull{class: s.fetch.class, done: done, calls: now-s.aliveAt >= s.callAfter(), arrived: s.arrived, lost: s.lost, runs: s.runs}
+	p := pull{class: s.fetch.class, done: done, calls: now-s.aliveAt >= s.callAfter(), arrived: s.arrived, lost: s.lost, runs: s.runs, sent: stampOf(now)}
 	p.queue = s.queueSum / time.Duration(max(s.arrived-s.reported, 1))
 	p.firstAsk = s.firstAsk + uint32(len(s.asks))
 	for _, r := range s.runs {
