@@ -51,6 +51,7 @@ type Campus struct {
 	errands    int       // those of them that were begun for others
 	hedges     int       // and those that have asked the holders too
 	slowUntil  peer.Time // see dropErrand
+	flowsUntil peer.Time // see isInLine
 	halls      halls
 	notices    notices
 	shunned    map[ring.ID]shunning

@@ -234,3 +234,44 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+// A crossing is a home's transfer from another campus.
+type crossing struct {
+	env.Bodies
+	env.Transfer
+	received int64
+}
+
+func (c *crossing) Fetch(blob.Key, int64, env.Purpose, env.Source, func(peer.Time, env.Fetched)) env.Transfer {
+	return c
+}
+
+func (c *crossing) Received() int64 { return c.received }
+
+func TestAHomeWhoseGetsFlowLetsNoReaderCrossBesideIt(t *testing.T) {
+	const step = 200 * time.Millisecond
+	for rate, inLine := range map[float64]bool{2e6 / 8: false, 30e6 / 8: true} {
+		transfer := new(crossing)
+		b := newBench(&machine{Bodies: transfer, lab: true, has: true, rate: 1e9 / 8})
+		b.ask(memberOf(9), wantOf(key, 1))
+		f := b.Fetcher.New(key, env.ForClient)
+		f.Borrow(b.now, env.Source{Offer: env.Offer{Size: blob.MaxSize}}, true)
+		b.newVisit(key).fetch = f
+		transfer.received, b.now = int64(rate*step.Seconds()), b.now+step
+		b.Alarms.Ring(b.now)
+
+		behind := wantOf(key, 1)
+		behind.served, behind.behind = true, true
+		var w wire.Writer
+		var a answer
+		b.ask(memberOf(9), behind).Write(&w)
+		r := wire.NewReader(w)
+		if a.Read(r); a.inLine != inLine {
+			t.Errorf("at %.0f bytes a second the reader is told %+v", rate, a)
+		}
+		reader := &Visit{fetch: &fetch.Fetch{Since: b.now}, trusted: true}
+		if reader.waitsInLine(b.now, a, 2*promptCall) || reader.waitsInLine(b.now, a, time.Millisecond) != inLine || reader.waitsInLine(b.now+longestLine, a, 0) {
+			t.Errorf("at %.0f bytes a second the reader waits until %v", rate, reader.inLineUntil-b.now)
+		}
+	}
+}

@@ -17,6 +17,11 @@ import (
 const (
 	// maxHedges is the parts of a file that are read at once. More gets that are all behind are likely to be in each other's way.
 	maxHedges = 8
+	// A home whose gets together bring leastUplink bytes a second is taken to be waiting for the uplink. Its word for that stands for lineLife,
+	// and a reader heeds it up to the age of longestLine.
+	leastUplink, lineLife, longestLine = 16e6 / 8, time.Second, 6 * time.Second
+	// A call that takes under promptCall has met no queue on the home's own link.
+	promptCall = 20 * time.Millisecond
 	// A won race stands for a hall's other readers for winLife. A lost one does for longer, since it has held them all up.
 	winLife, lossLife = 2 * time.Second, 10 * time.Second
 )
@@ -25,7 +30,7 @@ const (
 func (v *Visit) hedge(now peer.Time) {
 	isStuck := v.isStuck(now)
 	switch {
-	case v.stage != onCampus, !isStuck && !v.fetch.IsBehind(), v.Peers.Congested(now):
+	case v.stage != onCampus, !isStuck && !v.fetch.IsBehind(), v.Peers.Congested(now), now < v.inLineUntil:
 	case !v.hedged && v.hedges < maxHedges:
 		v.hedged, v.hedges = true, v.hedges+1
 		v.askHolders(now)
@@ -61,7 +66,28 @@ func (v *Visit) mayLeave(now peer.Time) bool {
 // isBehind reports whether the get is ready to race, or to leave on the word of one that has.
 // In a burst of gets, one that has little to go is only waiting for its turn.
 func (v *Visit) isBehind(now peer.Time) bool {
-	return v.fetch.MayRace(now) && v.mayLeave(now) && (v.hedges < maxHedges || v.fetch.HasFarToGo())
+	return now >= v.inLineUntil && v.fetch.MayRace(now) && v.mayLeave(now) && (v.hedges < maxHedges || v.fetch.HasFarToGo())
+}
+
+// isInLine reports whether this home's fetch of a body is slow only because the campus's uplink is shared.
+// A reader that crossed beside it would win its race, by taking from older gets, and the body would cross twice.
+func (c *Campus) isInLine(now peer.Time, key blob.Key) bool {
+	v := c.visits[key]
+	if v == nil || v.fetch == nil || !v.fetch.FromAfar() {
+		return false
+	}
+	if v.fetch.Intake() >= leastUplink {
+		c.flowsUntil = now + lineLife
+	}
+	return now < c.flowsUntil
+}
+
+// waitsInLine reports whether the get heeds such an answer. It does not if the queue seems to be on the home's own link.
+func (v *Visit) waitsInLine(now peer.Time, a answer, took time.Duration) bool {
+	if a.inLine && v.trusted && took < promptCall {
+		v.inLineUntil = min(now+lineLife, v.fetch.Since+longestLine)
+	}
+	return now < v.inLineUntil
 }
 
 // advise is a home's answer to a reader that is behind, and for which it has no better source.

@@ -125,7 +125,7 @@ func (c *Campus) assign(now peer.Time, r request) {
 	choice := choice{c, now, h, r, reader}
 	source := choice.source()
 	if r.served && source != nil && source.ID == reader.source {
-		a := answer{verdict: stay}
+		a := answer{verdict: stay, inLine: c.isInLine(now, r.key)}
 		if r.behind {
 			a.verdict = c.advise(now, h, reader)
 		}

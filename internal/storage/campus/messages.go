@@ -136,6 +136,7 @@ type answer struct {
 	spares  fetch.Referrals // more laptops that have all of it
 	doubted bool            // they may have left, and the home is finding out
 	swept   bool            // the one that is to cross need ask only the holders
+	inLine  bool            // the body is waiting its turn at the campus's uplink
 }
 
 // keepsSeat reports whether a home that has given this answer waits to hear how the get ends.
@@ -148,6 +149,8 @@ func (m answer) Write(w *wire.Writer) {
 	switch m.verdict {
 	case cross:
 		w.Flags(m.swept)
+	case stay, raceAlone, raceForAll:
+		w.Flags(m.inLine)
 	case offered:
 		w.Flags(m.afar)
 		m.offer.Write(w)
@@ -169,6 +172,10 @@ func (m *answer) Read(r *wire.Reader) {
 	case cross:
 		if r.More() {
 			r.Flags(&m.swept)
+		}
+	case stay, raceAlone, raceForAll:
+		if r.More() {
+			r.Flags(&m.inLine)
 		}
 	case offered:
 		r.Flags(&m.afar)

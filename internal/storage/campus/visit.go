@@ -22,9 +22,10 @@ type Visit struct {
 	stage   stage
 	crossed func(peer.Time)
 
-	askHolders func(peer.Time)
-	hedged     bool      // it has called that
-	askedAt    peer.Time // when it turned to its present home
+	askHolders  func(peer.Time)
+	hedged      bool      // it has called that
+	askedAt     peer.Time // when it turned to its present home
+	inLineUntil peer.Time // that has said to wait
 
 	home    peer.Contact // the last one asked
 	seated  bool         // it waits to hear of the end
@@ -86,6 +87,7 @@ func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, askHolders, 
 	v.fetch, v.askHolders, v.crossed, v.stage, v.miss = f, askHolders, crossed, onCampus, missed
 	v.swept = c.hasSwept(now, key)
 	f.Since, f.Began, f.Failed, f.Hedge = now, v.began, v.failed, v.hedge
+	f.ForOthers = v.errand != 0
 	v.watch(now)
 	return v
 }
@@ -379,10 +381,12 @@ func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Durat
 		v.setbacks++
 		v.call(now, a.next.Contact, v.want(asHome, v.passToShare(v.key)))
 	case stay, raceAlone, raceForAll, leave:
+		waits := v.waitsInLine(now, a, took)
 		switch {
 		case !v.fetch.Transferring(): // that source has failed meanwhile
 			v.setbacks++
 			v.askHome(now, false)
+		case waits:
 		case a.verdict == leave:
 			v.leave(now, false)
 		case a.verdict != stay:

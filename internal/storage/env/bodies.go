@@ -139,6 +139,8 @@ type Source struct {
 	// Patience is how long it may give no sign of life. Zero leaves that to the transport, which allows a client's source a second.
 	// One that waits for its own source, its disk or its uplink says so, and is alive. A relay may bring nothing for six seconds.
 	Patience time.Duration
+	// ForOthers, on a transfer's first source, has it wait behind the node's own gets if the link is slow.
+	ForOthers bool
 	// Dropped takes back a source that a Transfer was given. It ends the pieces that it has begun, and may be added again.
 	Dropped bool
 }

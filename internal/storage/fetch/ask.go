@@ -30,6 +30,7 @@ type asking struct {
 	exists    bool // somebody has the body
 	swamped   bool // and a disk that would be late with it
 	late      bool // it has had its usualTime
+	narrow    bool // see narrowFor
 	deserted  bool // and has had no answer in as long again
 	passes    map[ring.ID]Pass
 }
@@ -64,7 +65,7 @@ func (f *Fetch) width() int {
 	switch {
 	case f.deserted:
 		return 2 * placement.Copies
-	case len(f.ranked) > 0 && f.ranked[0].Stable && !f.late:
+	case len(f.ranked) > 0 && f.ranked[0].Stable && !f.late && !f.narrow:
 		return 1
 	}
 	return 2
@@ -116,6 +117,7 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 		return 3 * f.n.Peers.Timeout(k.Campus)
 	}
 	slices.SortStableFunc(likely, func(a, b peer.Info) int { return cmp.Compare(distance(a), distance(b)) })
+	f.narrow = f.purpose == env.ForClient && now < f.n.narrowUntil && len(likely) > 0 && likely[0].Campus != f.n.Self.Campus
 	f.onLaptops = len(likely) > 0 && !likely[0].Stable
 	if f.placed && (f.Hedge != nil || f.Hopeless) { // a home asks those, or has asked them
 		f.ranked = nil

@@ -36,6 +36,8 @@ type Fetch struct {
 	Hopeless bool
 	// OffCampus has a likely holder on this campus asked last, and not first.
 	OffCampus bool
+	// ForOthers says that none of this node's own clients waits for the body.
+	ForOthers bool
 
 	// FirstOffer is when the first node that the fetch asked made an offer, or zero. Size is that of the body being fetched.
 	FirstOffer peer.Time

@@ -253,3 +253,26 @@ func TestAGetIsRefusedOnlyAtTheEndOfALineThatKeepsGrowing(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterASlowGetFromAfarTheNextAsksTwoLabsAtOnce(t *testing.T) {
+	n, _ := newFetcher()
+	var labs []peer.Info
+	for id := range ring.ID(4) {
+		labs = append(labs, peer.Info{Contact: peer.Contact{ID: id + 1}, Campus: far + peer.Campus(id), Role: peer.Role{Stable: true}})
+	}
+	widthAt := func(now peer.Time) int {
+		f := n.New(blob.Key{}, env.ForClient)
+		f.Dry = func(peer.Time) {}
+		f.Guess(now, labs)
+		defer f.asks.Close()
+		return f.width()
+	}
+	before := widthAt(1)
+	slow := n.New(blob.Key{}, env.ForClient)
+	offer(slow, 1, 9, far)
+	slow.Advance(1)
+	n.Alarms.Ring(1 + stepTime)
+	if soon, later := widthAt(time.Second), widthAt(time.Second+narrowFor); before != 1 || soon != 2 || later != 1 {
+		t.Errorf("a get asks %d before, %d soon after and %d later", before, soon, later)
+	}
+}

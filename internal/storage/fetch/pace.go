@@ -23,6 +23,8 @@ const (
 	stepTime = 200 * time.Millisecond
 	// A get aims to end within aimTime, which leaves the rest of its two seconds for a change of source.
 	aimTime = 1200 * time.Millisecond
+	// For narrowFor after a get from another campus has been slow, the next ones draw on two holders from the start.
+	narrowFor = 5 * time.Second
 	// At goodRate even 8 MB come in time. It is in bytes a second, as is crawlRate.
 	goodRate, crawlRate = 40e6 / 8, 200 << 10
 )
@@ -37,6 +39,9 @@ func (n *Fetcher) fills(bytes int64, in time.Duration) bool {
 
 // IsSlow reports whether the transfer will be late, and the node's gets together bring little.
 func (f *Fetch) IsSlow() bool { return f.transfer != nil && f.slow && f.intake < goodRate }
+
+// Intake is what the node's gets together have brought in the transfer's latest steps, in bytes a second.
+func (f *Fetch) Intake() int64 { return max(f.intake, f.intakeBefore) }
 
 // IsBehind reports whether the transfer is too slow to be in time, and another source might do better.
 func (f *Fetch) IsBehind() bool { return f.transfer != nil && f.behind }
@@ -73,6 +78,9 @@ func (f *Fetch) watch(since peer.Time) {
 			f.behind, f.crawling, f.movedAt = false, false, now
 		}
 		n.reach = max(n.reach, min(f.intake, f.intakeBefore)) // pieces that have waited for a lost one count in one step
+		if isLate && f.FromAfar() && len(f.borrowed) == 0 {
+			n.narrowUntil = now + narrowFor
+		}
 		f.watch(now)
 		if f.behind || f.crawling {
 			f.Advance(now)

@@ -38,12 +38,13 @@ type Fetcher struct {
 	// Carried, if the host sets it, counts the bytes of all bodies that have reached this node, proven or not.
 	Carried func() int64
 
-	peak    peak
-	secret  []byte
-	line    line
-	strikes map[ring.ID]strike
-	intake  int64
-	reach   int64 // the most that its gets can hope for together, in bytes a second
+	peak        peak
+	secret      []byte
+	line        line
+	strikes     map[ring.ID]strike
+	intake      int64
+	narrowUntil peer.Time // see narrowFor
+	reach       int64     // the most that its gets can hope for together, in bytes a second
 }
 
 // New begins to serve.
