@@ -1,5 +1,7 @@
 # One window for all of a node's transfers
 
+*The trunk and the streams' windows have since become [one window](shared-uplinks.md).*
+
 **The problem.** Each stream had its own window, which opened at the rate of the node's own link. Three sources took up to five times a Cubic download's share.
 Eleven homes behind one uplink each opened as if they had it alone. And sixteen gets overflowed their reader's socket.
 

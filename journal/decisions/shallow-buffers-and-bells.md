@@ -1,5 +1,7 @@
 # Loss without a queue: shallow buffers, and homes that begin together
 
+*The trunk and the streams' windows have since become [one window](shared-uplinks.md).*
+
 **The problem.** A [trunk](one-window.md) takes loss for a radio's unless it sees a queue of 8 ms. A buffer of 5 ms never shows one, so TCP kept 6% of such a link.
 Nor does a new home see a queue that was there before its first datagram: eleven lost 16 datagrams in 100, and forty lost 59. Figures are simulated unless they say otherwise.
 
