@@ -55,6 +55,7 @@ Half of the labs' requests were from searches that were already late, each of wh
 
 ## What is left
 
+- **Twice the load, at 80% of the best, is not shown on real processes.** That fleet's best was not found: it is over 890 a second. No flood of puts was played on real processes with this door.
 - The first ten seconds of a sudden flood serve under half of the best, and a get in an overload still costs several times a calm one's datagrams.
 - While gets alone overload a fleet, no put is taken and no 404 is given.
 - On shared cores a refusal takes from the labs: 2,100 calls a second at the laptops and the lab's own driver had over four fifths of the three cores.

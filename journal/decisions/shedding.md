@@ -3,7 +3,7 @@
 At twice the load that the machines could take, 40 real nodes did 29% of their best, and 63 answers came later than the contract allows.
 [The first door](overload.md#a-door) stayed open until a get had failed, and then allowed one search at a time until its gauges fell. So it swung between
 all and next to nothing. We replaced it. **A node now refuses a share of new calls that grows with the lag**, here or at the keepers.
-[The manual](../../docs/design/overload.md#the-model) has the rule.
+[The manual](../../docs/design/overload.md#the-model) has the rule. The ramps below have [since been changed](gets-are-refused-last.md).
 
 All real runs were on cores of a machine that was busy with other work. One build's best varied from 650 to 950 gets a second on a core, and one build
 served 742 under overload in one run and 468 in the next. So only large differences mean anything, and the simulator has the finer ones.

@@ -47,6 +47,8 @@ We had also guessed that the budget alone would end the collapse. It cut the dat
 
 ## What is left
 
+- **That the collapse is over is not shown.** With a tenth of the 560 as labs, and before searches were shed, 14% of the gets in reach were in time in the half minute of the restart, and 48% in the next.
+  So that fleet was recovering, but slowly. The old code was not run with that share of labs, nor the final code at all.
 - **A restart still doubles the datagrams** for some seconds (simulated: 12 times the calm's in the worst two, where it was 15). A node's first failing get spends the budget's whole burst, and the rest is the ring's and the roster's.
 - **A split is as dear as it was** where campuses have under 40 labs (simulated: 22 datagrams a second for 23). The ring, the keepers' views and repair make it so.
 - **Looking for a follower's notes is outside the budget,** since nobody else knows them. It waits for a home's answer, and then still asks up to 256 labs a minute. A mark in the roster would end that.
