@@ -93,7 +93,7 @@ func (f *fetch) Add(source env.Source) {
 		return
 	}
 	select {
-	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience, Dropped: source.Dropped}:
+	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience, Wait: source.Wait, Dropped: source.Dropped}:
 	default:
 	}
 }

@@ -52,6 +52,7 @@ type Source struct {
 	Campus   peer.Campus
 	Near     bool          // on this node's campus
 	Patience time.Duration // how long it may give no sign of life; zero is the usual
+	Wait     time.Duration // for its disk, as it has said
 	Dropped  bool          // it was given before, and is to begin no more pieces
 }
 

@@ -138,7 +138,7 @@ func (c *call) end(err error) error {
 
 // add asks at once, unless another source is already waiting, which may be a better one.
 func (c *call) add(source Source, last bool) {
-	from := pull.Source{ID: source.ID, Addr: source.Addr, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}
+	from := pull.Source{ID: source.ID, Addr: source.Addr, Ticket: source.Ticket, RTT: source.RTT, UsualRTT: source.UsualRTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience, Wait: source.Wait}
 	c.do(func(now peer.Time) {
 		if source.Dropped {
 			c.fetch.Retire(source.ID)

@@ -20,6 +20,8 @@ const (
 	repeats = 3
 	// reportEvery is how often a source hears of its datagrams when there is nothing new to ask.
 	reportEvery = 4 * time.Millisecond
+	// A disk's wait of over longWait is worth one more round trip: see room.
+	longWait = 100 * time.Millisecond
 	// gapMemory is how many datagrams the mean gap between them looks back: more than a batch.
 	gapMemory = 64
 )
@@ -51,6 +53,8 @@ type Source struct {
 	Near     bool // on the reader's campus
 	// Patience is how long it may give no sign of life while the reader waits for it. Zero is as long as the fetch may stall.
 	Patience time.Duration
+	// Wait is how long it has said that its disk may take before the first byte.
+	Wait time.Duration
 }
 
 // A stream is one source's part in a fetch. Its asks are numbered, and the source answers in order.
@@ -135,6 +139,9 @@ func (s *stream) usable(now peer.Time) bool {
 func (s *stream) room(now peer.Time) int {
 	if s.fetch.class != traffic.Client && !s.fetch.owed && s.window.Crowded(now) {
 		return 0
+	}
+	if s.Wait > longWait && s.arrived == 0 { // until its disk has read the body, more asks would only take the place of others'
+		return max(0, 1-s.outstanding)
 	}
 	var least int
 	if s.fetch.scouts {
