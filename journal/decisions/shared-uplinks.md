@@ -72,6 +72,8 @@ Six cores of a busy machine, and shortened workloads. One run each, where three 
 
 An earlier run of that hall had 609 late or refused, on every campus alike, while the harness's router lagged by 34 ms. Its bell had a p99 of 893 ms. We take that for the machine's doing, and have not shown it.
 
+At 1% loss the p99 of first reads was 796 ms against 744, which one run cannot tell from noise. **The split has no valid run with this design:** it overloaded the six cores. Nor has `lecture-hall` at its full length.
+
 ## What we guessed wrong
 
 - That more feedback would help. Each brake that we took out gained more than any that we put in.
