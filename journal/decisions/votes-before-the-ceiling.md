@@ -84,4 +84,4 @@ The way down is fewer changes, not later ones: a keeper is in 24 lists, and each
 ## What it does not do
 
 Thirty labs that reboot two every four seconds can still leave a gap until a vouch, with room or without. A leader that reboots in mid-change needs about six seconds to find its view and its followers again, and by then seven members are heirs.
-The contract allows that gap. On real processes it arose in four runs of five of `generations`, and the vouch ended it within 13 s.
+The contract allows that gap. On real processes it arose in six runs of seven of `generations`, and each vouch ended it within the minute.
