@@ -85,9 +85,13 @@ func (r *run) openForwards(t *transfer) (Body, error) {
 		}
 	})
 	var body Body
+	began, had := time.Now(), r.readyOf(t)
 	err := ctx.Err()
 	if err == nil {
 		body, err = r.library.openPart(ctx, t.Span)
+	}
+	if err == nil && ok && float64(t.to-had) >= fastRate*time.Since(began).Seconds() { // from a relay it shows all at once
+		r.library.gauge.note(t.to-had, began)
 	}
 	if err != nil && ctx.Err() != nil && r.ctx.Err() == nil {
 		return Body{}, nil
@@ -100,6 +104,12 @@ func (r *run) grow(t *transfer, ready int64) {
 	if !t.arrived {
 		r.toCome, t.ready = r.toCome-(ready-t.ready), ready
 	}
+}
+
+func (r *run) readyOf(t *transfer) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return t.ready
 }
 
 func (r *run) hasEnded(t *transfer) bool {

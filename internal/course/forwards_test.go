@@ -155,3 +155,21 @@ func TestAFileIsTheSameWithAndWithoutProofs(t *testing.T) {
 		}
 	})
 }
+
+func TestAWholeFileGoesForwardsOnlyUntilTheLinkHasProvedFast(t *testing.T) {
+	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+		file, content := addProven(store, honestly)
+		store.Delay(func(blob.Key) time.Duration { return blockTime })
+		watched := 0
+		library.Watch = func(blob.Range, func(int64)) (blob.Excerpt, bool) { // nothing shows before the part is whole, as behind a relay
+			watched++
+			return &excerpt{nil, make(chan struct{})}, true
+		}
+		reader := library.NewReader(t.Context(), file)
+		defer reader.Close()
+		reader.Forwards, reader.Steady = true, true
+		if got, err := io.ReadAll(reader); err != nil || !bytes.Equal(got, content) || watched != 1 {
+			t.Errorf("read %d bytes, with %d parts forwards: %v", len(got), watched, err)
+		}
+	})
+}
