@@ -89,9 +89,14 @@ With Cubic, nginx's seeks took 2.83, 2.54, 0.84 and 0.86 s. Lectures of 70% of t
 | Twelve students and two labs | 2.0; 2.26 | 1.4; 1.29 |
 | Ten students and no lab | 2.0; 2.02 | 1.8; 1.85 |
 | Eight students and two labs, behind 20 Mbit/s | not run | 2.3; 1.65 |
-| Four students, where all labs run v0.3.1 | | 0.8; 1.28 |
+| Four students, where all other campuses' labs run v0.3.1 | | 0.8; 1.28 |
+| Three students, of an edition that v0.3.1 published, with one window | | 1.1; 1.81 |
 
-Those crossings count all bytes from other campuses, with the old congestion control. Why they are so far above one, in both versions, was not traced.
+Those crossings count all bytes from other campuses, with the old congestion control unless a row says otherwise. Why they are so far above one, in both versions, was not traced.
+
+Whole files of 256 MiB were timed by `make bench`, in turn with the commit before, on cores too busy to resolve 5%.
+`/files` took 0.81 and 0.76 s against 0.72 and 0.67 at first. A part that came through a relay showed all at once and measured no rate, so every part went forwards and was hashed twice, which may be why.
+With that mended it took 0.80, 0.77, 1.32 and 1.20 s against 0.74, 0.97, 1.46 and 1.29, and `fetch` 0.97, 1.40, 2.13 and 2.07 against 1.06, 1.29, 2.05 and 1.72. The bench's seek at 100 Mbit/s fell from 207-322 ms to 93-95.
 
 ### What each change gained
 
