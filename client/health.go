@@ -50,6 +50,8 @@ type BlobHealth struct {
 	OneCopy     int64 `json:"one_copy"`
 	TwoCopies   int64 `json:"two_copies"`
 	ThreeOrMore int64 `json:"three_or_more"`
+	// Stranded are those of OneCopy and TwoCopies that have three copies with those on dark campuses, or on labs that may be starting.
+	Stranded int64 `json:"stranded"`
 	// Unsure could not be counted, since their holders disagree.
 	Unsure int64 `json:"unsure"`
 }
@@ -68,6 +70,7 @@ type CampusHealth struct {
 	// Down and Closed count lab machines that do not answer. The latter are off at their usual hours.
 	Down       int64            `json:"down"`
 	Closed     int64            `json:"closed"`
+	Dark       bool             `json:"dark"` // its labs fell silent together with those of another campus
 	UsedBytes  int64            `json:"used_bytes"`
 	LimitBytes int64            `json:"limit_bytes"`
 	Versions   map[string]int64 `json:"versions"`

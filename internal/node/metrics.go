@@ -105,6 +105,7 @@ func (n *Node) storageMetrics(p *metricsPage) {
 	p.metric("journal_syncs_total", "Syncs of the journal.").value(n.journal.syncs)
 	p.metric("journal_sync_seconds_total", "The time that they took. At over a second each, puts are refused.").seconds(n.journal.waited)
 	p.metric("blobs_at_risk", "This node's blobs that have under three copies that are live and awake, or are on too few campuses.").value(int64(s.Repair.AtRisk))
+	p.metric("blobs_stranded", "This node's blobs that have under three live copies, but three with those that are away.").value(int64(s.Repair.Stranded))
 	p.metric("blobs_short", "This node's blobs that are safe, but due for one more copy.").value(int64(s.Repair.Short))
 	p.metric("partitions", "Partitions of the ring that this node leads.").value(int64(s.Reconfig.Partitions))
 	p.metric("partitions_refusing_puts", "Those of its partitions that cannot record a put.").value(int64(s.Reconfig.RefusingPuts))

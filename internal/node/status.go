@@ -148,6 +148,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if stats.Repair.AtRisk > 0 {
 		add("at-risk", "%d of this node's blobs have too few live copies: repair is at work, and needs machines with room", stats.Repair.AtRisk)
 	}
+	if stats.Repair.Stranded > 0 {
+		add("away", "%d of this node's blobs have too few copies in reach, while the other labs are cut off or starting: `driftwood health` says more", stats.Repair.Stranded)
+	}
 	if !isShunned && stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 && len(n.core.Storage.Missing()) > 0 && now-n.started > joinPatience {
 		add("doubt", "so many machines are missing that absent keys get 503, and puts may too: bring them back, or %s", env.WriteOffAdvice)
 	}

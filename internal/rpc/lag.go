@@ -85,6 +85,9 @@ func (p *Peers) LagNow(now peer.Time) time.Duration {
 // Clients have no window: package admission turns them away, which holds the lag under half a second. Background work has all but
 // stopped before that begins. Third copies give way to an eighth and no further, and last copies not at all.
 func (p *Peers) Leeway(now peer.Time, class traffic.Class, window int) int {
+	if class == traffic.Stranded && !p.Processor.HasClients(now) { // then the lag holds up nobody
+		class = traffic.ThirdCopy
+	}
 	lag := p.Lag(now)
 	halvings := lag / swampedStep
 	switch class {
@@ -115,6 +118,7 @@ func (p *Peers) Share(now peer.Time, class traffic.Class, window int) int {
 
 // NoteLag takes how long the message that is about to be delivered has waited in this machine.
 func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
+	p.Processor.Waited(waited)
 	l := &p.lag
 	if l.staleAt = 0; waited > staleRequest {
 		l.staleAt = now

@@ -5,7 +5,6 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/traffic"
 	"driftwood/internal/wire"
 )
 
@@ -146,7 +145,7 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 	isUpkeep := rules[f.kind].class == Maintenance
 	begins := f.typ == frameRequest && (f.index == 0 || !isUpkeep) || f.typ == frameWaiting && isUpkeep && r.U8() == noteAnnounce
 	if rule := rules[f.kind]; begins && rule.class == Client && !rule.prompt {
-		e.Peers.Processor.Serve(now, traffic.Request)
+		e.Peers.Processor.Asked(now)
 	}
 	stale := from.ID != e.Self.ID && e.Peers.lag.isStale(now) && !rules[f.kind].vital
 	if !begins || stale || s.load[from.ID] >= s.share(poolOf(from)) {

@@ -166,6 +166,7 @@ func (h *host) Neighbours() []peer.Info { return nil }
 func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) { return env.Offer{Size: 1}, true }
 func (h *host) Size(blob.Key) int64                             { return 1 }
 func (h *host) Delete(key blob.Key)                             { delete(h.store, key) }
+func (h *host) Cached() int64                                   { return 0 }
 func (h *host) Space() (used, limit int64)                      { return h.used, 1 << 30 }
 func (h *host) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, _ int64, done func(peer.Time, env.Offer, bool)) {
 	done(now, env.Offer{Size: 1}, true)

@@ -14,6 +14,7 @@
 //	rollcall                          judges whether a write-off may replace a lost quorum
 //	inventory    keyindex             this node's copies; its records and histories
 //	role         directory  wal       its place among the keepers; finding others; its log
+//	presence                          whether a peer is alive, late, away, resting or gone
 //	env                               the host's interfaces
 //	placement    quorum               the pure rules on where copies go, and when a key is recorded or absent
 //	budget       partition  keyset    the quotas of members; ranges of the ring; sets of keys
@@ -44,6 +45,7 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/reconfig"
 	"driftwood/internal/storage/repair"
@@ -131,7 +133,10 @@ func New(c Config) *Node {
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
 		Campus: n.Campus, Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
 	})
-	n.Health = health.New(health.Parts{Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig, Role: n.Role, Reserve: n.intake.Reserve})
+	n.Health = health.New(health.Parts{
+		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig, Role: n.Role,
+		Reserve: n.intake.Reserve, Stranded: func() int { return n.repair.Stats().Answered },
+	})
 	n.Blobs.IsFinal = n.Health.IsFinal
 	n.Outage = outage.New(outage.Parts{
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Role: n.Role, Health: n.Health, Reconfig: n.reconfig,
@@ -347,6 +352,9 @@ func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 
 // Missing lists the machines that a write-off would name, as far as this node can see.
 func (n *Node) Missing() []ring.ID { return n.reconfig.Missing(n.Health.HasDrained) }
+
+// Away lists the labs whose copies this node counts as away.
+func (n *Node) Away() []presence.Peer { return n.partners.Away() }
 
 // Margin is the least margin of the preference lists in this node's view, and of the agreed ones that rest on it,
 // which can be minutes behind: see quorum.Config.Margin.

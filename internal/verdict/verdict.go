@@ -51,13 +51,14 @@ func On(sum health.Sum, names map[peer.Campus]string) client.Health {
 		AgeSeconds: math.Round(sum.Age.Seconds()*10) / 10, Missed: 1 - share(sum.Partitions),
 		Blobs: client.BlobHealth{
 			Total: b.Held() + b.None + b.Unsure, Lost: b.None, Awaited: b.Awaited, OneCopy: b.One, TwoCopies: b.Two, ThreeOrMore: b.More, Unsure: b.Unsure,
+			Stranded: min(sum.Stranded, b.One+b.Two),
 		},
 		Waiting: client.Waiting{Puts: share(sum.RefusingPuts), NotFound: share(sum.InDoubt), Vouch: share(sum.AwaitingVouch)},
 	}
 	var down []ring.ID
 	for _, c := range sum.Campuses {
 		campus := client.CampusHealth{
-			Name: cmp.Or(c.Name, names[c.ID], fmt.Sprintf("campus %04x", c.ID)), Keepers: c.Keepers, Down: c.Down.Count, Closed: c.Closed,
+			Name: cmp.Or(c.Name, names[c.ID], fmt.Sprintf("campus %04x", c.ID)), Keepers: c.Keepers, Down: c.Down.Count, Closed: c.Closed, Dark: c.Dark && c.Keepers == 0,
 			UsedBytes: c.Used, LimitBytes: c.Limit, Versions: map[string]int64{},
 		}
 		for _, v := range c.Versions {
@@ -146,16 +147,23 @@ func (r *report) judgeWaits(unfounded bool) {
 }
 
 func (r *report) judgeCampuses(someDown []ring.ID) {
-	var dark []string
+	var silent, dark []string
 	var down int64
 	for _, c := range r.Campuses {
 		if c.Keepers == 0 && c.Down > 0 {
+			silent = append(silent, c.Name)
+		}
+		if c.Dark {
 			dark = append(dark, c.Name)
 		}
 		down += c.Down
 	}
+	if len(silent) > 0 {
+		r.find(client.Warning, "campus-down", "No keeper answers on "+english.WordSeries(silent, "and"), "check the power and the link there")
+	}
 	if len(dark) > 0 {
-		r.find(client.Warning, "campus-down", "No keeper answers on "+english.WordSeries(dark, "and"), "check the power and the link there")
+		r.find(client.Warning, "dark", "The copies on "+english.WordSeries(dark, "and")+" count as away for up to 12 hours, since those campuses went dark together",
+			"write their labs off only if they are destroyed, and then do so at once (`driftwood authority write-off --help`)")
 	}
 	if down*usuallyUp > r.keepers() {
 		r.find(client.Warning, "down", count(down, "lab machine is", "lab machines are")+" down",
@@ -183,9 +191,13 @@ func (r *report) judgeRoom(troubles health.Groups) {
 }
 
 func (r *report) judgeCopies() {
-	if few := r.Blobs.OneCopy + r.Blobs.TwoCopies; few > 0 {
+	if few := r.Blobs.OneCopy + r.Blobs.TwoCopies - r.Blobs.Stranded; few > 0 {
 		r.find(client.Warning, "few-copies", count(few, "blob has", "blobs have")+" under three copies",
 			"switch nothing off until repair has ended; if the number does not fall, add machines with room")
+	}
+	if r.Blobs.Stranded > 0 {
+		r.find(client.Warning, "stranded", count(r.Blobs.Stranded, "blob is", "blobs are")+" stranded, with under three copies in reach and the others away",
+			"switch nothing off until the labs that are away are back; only some of these blobs are copied meanwhile")
 	}
 	if r.Blobs.Unsure > 0 {
 		r.find(client.Warning, "unsure", count(r.Blobs.Unsure, "blob", "blobs")+" could not be counted, since their holders disagree", again)

@@ -191,6 +191,13 @@ func (s *Store) Capacity() int64 {
 	return min(s.limits.Size, used+max(0, free-s.limits.Floor))
 }
 
+// Lodged is how much of its Capacity it could have only at the lodger's cost.
+func (s *Store) Lodged() int64 {
+	_, used := s.Usage()
+	free, _ := s.fs.Free(dir)
+	return max(0, s.Capacity()-used-max(0, free-s.limits.Floor))
+}
+
 // makeRoom returns disk.ErrFull unless the disk can spare so many bytes, if need be at the lodger's cost.
 func (s *Store) makeRoom(bytes int64) error {
 	full := s.limits.CheckFloor(s.fs, dir, bytes)

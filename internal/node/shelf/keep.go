@@ -137,12 +137,16 @@ func (s *Shelf) Space() (used, limit int64) {
 	return used, limit - limit%disk.Footprint(0) // the rest of a block holds no copy
 }
 
+// Cached implements env.Bodies, likewise.
+func (s *Shelf) Cached() int64 { return s.cached.Load() }
+
 // MeasureSpace asks the disk how much is free, which Space may not wait for. A disk that hangs is no fuller for it.
 func (s *Shelf) MeasureSpace() {
 	if !s.disk.Hangs() {
 		_ = s.disk.Do(func() error {
 			s.Store.Probe()
 			s.space.Store(s.Store.Capacity())
+			s.cached.Store(s.Store.Lodged())
 			return nil
 		})
 	}

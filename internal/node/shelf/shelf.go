@@ -66,6 +66,7 @@ type Shelf struct {
 	enclosing  atomic.Int32
 	resting    atomic.Bool
 	followed   atomic.Pointer[pinned.Folder]
+	cached     atomic.Int64 // see Cached
 	space      atomic.Int64
 	auditing   atomic.Bool
 	auditedAt  time.Time   // belongs to the audit that is running

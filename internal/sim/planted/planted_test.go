@@ -39,6 +39,13 @@ var stormPlants = map[string]stormPlant{
 		[]bug{{"storage/quorum/rule.go", "(s &^ campus).len() < r.margin", "false"}}, whole.PutHasQuorum, ""},
 	"wait for lab machines with one copy left": {
 		[]bug{{"storage/placement/need.go", "if c.State >= Leaving {", "if c.State >= Down {"}}, whole.NothingLost, ""},
+	"count a wiped disk as away": {
+		[]bug{{"storage/partners/heartbeat.go", "\t\tcase reply.OK:\n", `case reply.OK && m.shared.Count == 0 && w.Inventory.Shared(p.ID).Count > 0:
+			p.DiskGone, p.AbsentFrom = false, 0
+			p.Resume(w.moment(now))
+			w.missed(now, p)
+		case reply.OK:
+`}}, whole.AwayIsTrue, "empty disks"},
 	"drained with copies left": {
 		[]bug{{"storage/storage.go", "n.Role.Draining && n.isEmpty() && n.Health.HasLeft() && ", "n.Role.Draining && "}}, whole.FreeDrain, "drain"},
 	"drained with a vote left": {

@@ -437,7 +437,7 @@ func TestFarPartnersAreMissedWhileGossipFillsTheCeiling(t *testing.T) {
 
 // The keeper's store stays too full to have a weight, so no gossip tells of the room.
 func TestABlobAtRiskSoonFindsALittleRoom(t *testing.T) {
-	university(t, 4, 4, func(t *testing.T, s *storm) {
+	university(t, 4, 2, func(t *testing.T, s *storm) {
 		full := s.enrol(1, whole.Spec{AlwaysOn: true, StoreSize: 20 * stockedBlob})[0]
 		s.Run(15 * time.Second)
 		s.stocked(100)

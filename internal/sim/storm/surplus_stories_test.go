@@ -36,7 +36,7 @@ func TestHoldersThatRunOutOfRoomTogetherAreSoonRidOfEverySurplusCopy(t *testing.
 
 func TestCrowdedStoresDeleteSurplusCopiesUnderTheCeiling(t *testing.T) {
 	const fill = 0.89
-	s := storyOf(t, 1, 0, shape{Campuses: 3})
+	s := story(t, shape{Campuses: 3}) // which waits for no lab, so that the cut leaves far more than a twentieth
 	busiest := 0.0
 	s.WatchUpkeep(func(m *whole.Minute) { busiest = max(busiest, m.Rate()) })
 	s.afterACut(t, true, 2000)

@@ -223,6 +223,8 @@ func (s *bodies) Delete(key blob.Key) {
 	m.w.judgeDeletion(s.p, b)
 }
 
+func (s *bodies) Cached() int64 { return 0 }
+
 func (s *bodies) Space() (used, limit int64) { return s.p.m.disk.used, s.p.m.storeLimit() }
 
 func (s *bodies) Writable() bool { return !s.p.m.DiskFails && !s.p.m.StoreFails }

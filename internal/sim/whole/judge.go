@@ -21,6 +21,7 @@ const (
 	SameRun       Promise = "only a restart keeps its votes"
 	SafeDeletion  Promise = "safe deletion"
 	NothingLost   Promise = "nothing lost"
+	AwayIsTrue    Promise = "only a dark or starting lab is away"
 	FreeDrain     Promise = "a drained machine is not missed"
 	AnswerInTime  Promise = "one answer, in time"
 	TakedownsHold Promise = "takedowns hold"

@@ -13,7 +13,11 @@ const (
 
 // path is when one machine could last exchange datagrams with another, when it last could not,
 // and when no chain of datagrams had yet led to it from the other.
-type path struct{ openAt, closedAt, unheardAt time.Duration }
+type path struct {
+	openAt, closedAt, unheardAt time.Duration
+	// The one last counted the other as away at awayAt, and last had a cause to at causeAt.
+	awayAt, causeAt time.Duration
+}
 
 // WatchRepair judges from now on, through every fault, that no blob is left at risk where repair could run.
 // It samples every path in the fleet, so it is not for thousands of machines.
@@ -24,6 +28,7 @@ func (w *World) WatchRepair() {
 	tick = func() {
 		w.samplePaths()
 		if ticks++; ticks%judgeEvery == 0 {
+			w.judgeAway()
 			w.judgeNeglect()
 		}
 		w.After(gap, tick)
@@ -60,7 +65,7 @@ func (w *World) samplePaths() {
 }
 
 // judgeNeglect looks for a holder that has had too few others in reach for the whole of RepairTime,
-// and for all that time a keeper with room.
+// and for all that time a keeper with room. A stranded blob is owed less room, but no more time.
 func (w *World) judgeNeglect() {
 	const promised = 3
 	var fullest int64
@@ -88,8 +93,12 @@ func (w *World) judgeNeglect() {
 			if inReach >= promised || !steady(holder) || !holder.hasSound(b) {
 				continue
 			}
+			hasRoom := (*Machine).HasRoomFor
+			if inReach+w.countedAway(holder, b, since) >= promised {
+				hasRoom = (*Machine).hasRoomForStranded
+			}
 			taker := func(m *Machine) bool {
-				return steady(m) && max(m.unfitAt, m.freedAt) < since && !m.Stores(b) && m.HasRoomFor(b) && w.couldMeet(holder, m, since)
+				return steady(m) && max(m.unfitAt, m.freedAt) < since && !m.Stores(b) && hasRoom(m, b) && w.couldMeet(holder, m, since)
 			}
 			if i := slices.IndexFunc(w.Machines, taker); i >= 0 {
 				w.Break(NothingLost, "%v has had %d copies of %v in reach for %v, while %v had room", holder, inReach, b, w.now-since, w.Machines[i])

@@ -52,6 +52,8 @@ type Bodies interface {
 	Delete(key blob.Key)
 	// Space is how many bytes the store holds, and how many it could, given its limit and the disk.
 	Space() (used, limit int64)
+	// Cached is how much of that limit the store could take only from the cache.
+	Cached() int64
 	// Writable is false while the disk refuses new copies, whatever its space.
 	Writable() bool
 }
@@ -152,6 +154,7 @@ const (
 	ForClient    Purpose = iota // to the clients that wait in Get, and to the cache
 	ForPut                      // to the store, while a publisher waits
 	ForSpareCopy                // to the store, as repair of each class of traffic
+	ForStrandedCopy
 	ForThirdCopy
 	ForLastCopy
 )
@@ -160,7 +163,7 @@ const (
 func (p Purpose) Class() traffic.Class {
 	return [...]traffic.Class{
 		ForClient: traffic.Client, ForPut: traffic.Client,
-		ForSpareCopy: traffic.Background, ForThirdCopy: traffic.ThirdCopy, ForLastCopy: traffic.LastCopy,
+		ForSpareCopy: traffic.Background, ForStrandedCopy: traffic.Stranded, ForThirdCopy: traffic.ThirdCopy, ForLastCopy: traffic.LastCopy,
 	}[p]
 }
 

@@ -52,10 +52,12 @@ func (f *Fetch) prepareAsks() {
 			}
 			return rpc.Ask
 		},
-		Request: func(to peer.Contact) rpc.Message { return Question{Key: f.key, pass: f.passes[to.ID]} },
-		Heard:   func(now peer.Time, _ peer.Info, a Answer, reply rpc.Reply) { f.Consider(now, a, reply) },
-		Ranked:  func(peer.Time) []peer.Info { return f.ranked },
-		Width:   f.width,
+		Request: func(to peer.Contact) rpc.Message {
+			return ask{Question{Key: f.key, pass: f.passes[to.ID]}, f.purpose.IsRepair()}
+		},
+		Heard:  func(now peer.Time, _ peer.Info, a Answer, reply rpc.Reply) { f.Consider(now, a, reply) },
+		Ranked: func(peer.Time) []peer.Info { return f.ranked },
+		Width:  f.width,
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/traffic"
 	"driftwood/internal/wire"
 )
 
@@ -52,8 +53,13 @@ func New(parts Parts) *Fetcher {
 	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}, reach: 2 * goodRate}
 	n.secret = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Rand.Uint64()), n.Rand.Uint64())
 	for _, kind := range []rpc.Kind{rpc.Ask, rpc.Borrow} {
-		rpc.Handle(n.Calls, kind, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {
-			n.Answer(now, from, q, func(now peer.Time, a Answer) { respond(now, a) })
+		rpc.Handle(n.Calls, kind, func(now peer.Time, from peer.Identity, q ask, respond rpc.Respond) {
+			n.Answer(now, from, q.Question, func(now peer.Time, a Answer) {
+				if a.Has && !q.forRepair {
+					n.Peers.Processor.Serve(now, traffic.Body(a.Offer.Size))
+				}
+				respond(now, a)
+			})
 		})
 	}
 	rpc.Handle(n.Calls, rpc.Suspect, n.serveSuspect)
@@ -162,6 +168,24 @@ func (m Question) Write(w *wire.Writer) {
 func (m *Question) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
 	m.pass = Pass(r.Uvarint())
+}
+
+// An ask is a Question by itself.
+type ask struct {
+	Question
+	forRepair bool // no client waits. It is an optional last field
+}
+
+func (m ask) Write(w *wire.Writer) {
+	if m.Question.Write(w); m.forRepair {
+		w.Flags(true)
+	}
+}
+
+func (m *ask) Read(r *wire.Reader) {
+	if m.Question.Read(r); r.More() {
+		r.Flags(&m.forRepair)
+	}
 }
 
 // Answer is the reply to a Question.

@@ -16,6 +16,7 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 )
 
 const (
@@ -163,7 +164,7 @@ func (a *audit) noteMissed(labs []partners.Missed, words []Lab) {
 		switch {
 		case i < 0 && len(a.missed) < maxMissed && a.seats.Contains(lab.ID):
 			a.missed = append(a.missed, lab)
-		case i >= 0 && !lab.Guess && (lab.Closed || a.missed[i].Guess): // a partner that was away itself may not have heard of the closing
+		case i >= 0 && !lab.Guess && (lab.State == presence.Resting || a.missed[i].Guess || lab.State == presence.Away && a.missed[i].State == presence.Late): // a partner that was away itself may not have heard of the closing
 			a.missed[i] = lab
 		}
 		if len(a.awaited) < maxHolders+maxMissed { // so that not all of them can have answered

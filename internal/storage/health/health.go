@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/presence"
 	"driftwood/internal/storage/reconfig"
 	"driftwood/internal/storage/role"
 )
@@ -33,6 +34,8 @@ type Parts struct {
 	Role      *role.Role
 	// Reserve is the room in the store that puts may not take.
 	Reserve func() int64
+	// Stranded is this node's part of the count of stranded blobs.
+	Stranded func() int
 }
 
 // Machine is what only the host knows.
@@ -122,7 +125,7 @@ func (s *Service) describe(now peer.Time, a *audit) Sum {
 	if limit -= s.Reserve(); limit-used < min(lecturePart, limit/2) || limit == 0 || !s.Bodies.Writable() {
 		machine.Troubles = append(machine.Troubles, NoRoom)
 	}
-	sum.Troubles = s.troubles(machine.Troubles)
+	sum.Troubles, sum.Stranded = s.troubles(machine.Troubles), int64(s.Stranded())
 	for _, m := range a.missed {
 		said := a.spoken[m.ID]
 		switch _, keeps := s.Directory.InView(m.ID); {
@@ -132,12 +135,12 @@ func (s *Service) describe(now peer.Time, a *audit) Sum {
 		case m.Laptop:
 			continue
 		case said.isLab && !keeps:
-			m.Closed = said.handedOver
+			m.State = restingIf(said.handedOver)
 		case !a.isSilent(m.ID) || a.words[m.ID].Empty:
 			continue
 		}
-		campus := Campus{ID: m.Campus, Name: machine.Campuses[m.Campus], Closed: 1}
-		if !m.Closed {
+		campus := Campus{ID: m.Campus, Name: machine.Campuses[m.Campus], Closed: 1, Dark: m.State == presence.Away}
+		if m.State != presence.Resting {
 			campus.Closed, campus.Down = 0, Group{Count: 1, Some: []ring.ID{m.ID}}
 		}
 		sum.add(Sum{Campuses: []Campus{campus}, Troubles: said.troubles})

@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 	"driftwood/internal/wire"
 )
 
@@ -250,7 +251,9 @@ func (m statement) Write(w *wire.Writer) {
 	}
 	w.Uvarint(uint64(len(m.missed)))
 	for _, lab := range m.missed {
-		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{Nightly: lab.Closed, Stable: !lab.Guess, Keeper: lab.Laptop}}.Write(w)
+		peer.Info{Contact: lab.Contact, Campus: lab.Campus, Role: peer.Role{
+			Nightly: lab.State == presence.Resting, LeftOn: lab.State == presence.Away, Stable: !lab.Guess, Keeper: lab.Laptop,
+		}}.Write(w)
 	}
 	if len(m.away)+len(m.troubles)+len(m.words)+len(m.survivors) == 0 {
 		return
@@ -284,7 +287,11 @@ func (m *statement) Read(r *wire.Reader) {
 	}
 	for range r.Count(maxMissed) {
 		lab := peer.ReadInfo(r)
-		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly, Guess: !lab.Stable, Laptop: lab.Keeper})
+		state := restingIf(lab.Nightly)
+		if lab.LeftOn {
+			state = presence.Away
+		}
+		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, State: state, Guess: !lab.Stable, Laptop: lab.Keeper})
 	}
 	if !r.More() {
 		return

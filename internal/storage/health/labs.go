@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 )
 
 // A lab machine that has been in a keeper's view is missed whenever it is not, for it may have copies. That ends only with
@@ -146,15 +147,22 @@ func (s *Service) missedOn(now peer.Time, arc ring.Arc) (missed []partners.Misse
 			continue
 		}
 		isOpen := func(k peer.Info) bool { return k.Nightly && k.Campus == lab.Campus }
-		m := partners.Missed{Contact: lab.Contact, Campus: lab.Campus, Closed: lab.Nightly && !slices.ContainsFunc(view.List, isOpen), Guess: true, Laptop: lab.Laptop}
+		m := partners.Missed{Contact: lab.Contact, Campus: lab.Campus, State: restingIf(lab.Nightly && !slices.ContainsFunc(view.List, isOpen)), Guess: true, Laptop: lab.Laptop}
 		if wall := s.Wall(now); lab.Told.Until != 0 && lab.LeftAt != 0 && lab.LeftAt/60 < int64(lab.Told.Until) {
-			m.Closed, m.Guess = placement.Habit{Told: lab.Told}.IsClosed(peer.Role{}, wall.Sub(time.Unix(lab.LeftAt, 0)), wall, nil), false
+			m.State, m.Guess = restingIf(placement.Habit{Told: lab.Told}.IsClosed(peer.Role{}, wall.Sub(time.Unix(lab.LeftAt, 0)), wall, nil)), false
 		}
 		if words = append(words, lab); !lab.Empty {
 			missed = append(missed, m)
 		}
 	}
 	return missed[:min(len(missed), maxMissed)], words
+}
+
+func restingIf(closed bool) presence.State {
+	if closed {
+		return presence.Resting
+	}
+	return presence.Late
 }
 
 // leave is this node's own word on whether it has copies.

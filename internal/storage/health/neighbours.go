@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/presence"
 	"driftwood/internal/upkeep"
 )
 
@@ -95,7 +96,7 @@ func (s *Service) Down(now peer.Time, done func(peer.Time, []ring.ID)) {
 	a.callRoll(now, func(now peer.Time, a *audit) {
 		var down []ring.ID
 		for _, m := range a.missed {
-			if _, spoke := a.spoken[m.ID]; !spoke && !m.Laptop && !m.Closed && !a.words[m.ID].Empty && !s.Index.IsGivenUp(m.ID) {
+			if _, spoke := a.spoken[m.ID]; !spoke && !m.Laptop && m.State != presence.Resting && !a.words[m.ID].Empty && !s.Index.IsGivenUp(m.ID) {
 				down = append(down, m.ID)
 			}
 		}

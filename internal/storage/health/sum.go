@@ -29,7 +29,9 @@ type Sum struct {
 	// Starting are those whose leader has just started, and is not yet in those counts.
 	Starting int64
 
-	Blobs    Blobs
+	Blobs Blobs
+	// Stranded are the blobs that are short only of copies that are away, as their holders last found.
+	Stranded int64
 	Campuses []Campus
 	Troubles Groups
 	// Resigned are former lab machines that run and still have copies, as in a drain.
@@ -54,6 +56,7 @@ type Campus struct {
 	Keepers     int64
 	Closed      int64 // are off at their usual hours
 	Down        Group
+	Dark        bool // some of those are away, with the labs of another campus
 	Used, Limit int64
 	Versions    Groups
 }
@@ -104,13 +107,14 @@ func addNumbers(to, from []*int64) {
 // add changes nothing that it shares with the other sum.
 func (s *Sum) add(other Sum) {
 	addNumbers(s.numbers(), other.numbers())
-	s.Troubles = s.Troubles.plus(other.Troubles)
+	s.Troubles, s.Stranded = s.Troubles.plus(other.Troubles), min(s.Stranded+other.Stranded, most)
 	s.Resigned = slices.Concat(s.Resigned, other.Resigned[:min(len(other.Resigned), MaxResigned-len(s.Resigned))])
 	for _, theirs := range other.Campuses {
 		i := slices.IndexFunc(s.Campuses, func(c Campus) bool { return c.ID == theirs.ID })
 		if i >= 0 {
 			c := &s.Campuses[i]
 			addNumbers(c.numbers(), theirs.numbers())
+			c.Dark = c.Dark || theirs.Dark
 			c.Name, c.Down, c.Versions = cmp.Or(c.Name, theirs.Name), c.Down.plus(theirs.Down), c.Versions.plus(theirs.Versions)
 		} else if len(s.Campuses) < maxCampuses {
 			s.Campuses = append(s.Campuses, theirs)
@@ -208,15 +212,24 @@ func readGroups(r *wire.Reader) (list Groups) {
 	return list
 }
 
+// A Sum has no room for more fields. So Stranded travels as the first of its troubles, and Dark as the name of a campus's Down.
+const strandedName, darkName = "stranded", "dark"
+
 func (s Sum) Write(w *wire.Writer) {
 	writeNumbers(w, (*int64)(&s.Age), (*int64)(&s.life))
 	writeNumbers(w, s.numbers()...)
+	if s.Stranded > 0 {
+		s.Troubles = Groups{{Name: strandedName, Count: s.Stranded}}.plus(s.Troubles)
+	}
 	s.Troubles.write(w)
 	w.Uvarint(uint64(len(s.Campuses)))
 	for _, c := range s.Campuses {
 		w.U16(uint16(c.ID))
 		writeName(w, c.Name)
 		writeNumbers(w, c.numbers()...)
+		if c.Dark {
+			c.Down.Name = darkName
+		}
 		c.Down.write(w)
 		c.Versions.write(w)
 	}
@@ -229,10 +242,15 @@ func (s *Sum) Read(r *wire.Reader) {
 	readNumbers(r, (*int64)(&s.Age), (*int64)(&s.life))
 	readNumbers(r, s.numbers()...)
 	s.Troubles = readGroups(r)
+	if i := slices.IndexFunc(s.Troubles, func(g Group) bool { return g.Name == strandedName }); i >= 0 {
+		s.Stranded = s.Troubles[i].Count
+		s.Troubles = slices.Delete(s.Troubles, i, i+1)
+	}
 	for range r.Count(maxCampuses) {
 		c := Campus{ID: peer.Campus(r.U16()), Name: readName(r)}
 		readNumbers(r, c.numbers()...)
 		c.Down, c.Versions = readGroup(r), readGroups(r)
+		c.Dark, c.Down.Name = c.Down.Name == darkName, ""
 		s.Campuses = append(s.Campuses, c)
 	}
 	for r.More() && len(s.Resigned) < MaxResigned {

@@ -100,7 +100,7 @@ func (l *load) add(sender ring.ID, size int64, change int) {
 	if l.senders[sender] += change; l.senders[sender] == 0 {
 		delete(l.senders, sender)
 	}
-	l.count, l.bytes = l.count+change, l.bytes+int64(change)*max(size, placement.Block)
+	l.count, l.bytes = l.count+change, l.bytes+int64(change)*placement.Footprint(size)
 }
 
 // admits lets a sender that has under an even share go beyond the bound, since those that fill it may send nothing on purpose.
@@ -156,6 +156,7 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond 
 	case !n.loads[traffic.Client].admits(from.ID) && !n.displace(now, from.ID):
 		respond(now, Busy)
 	default:
+		n.Peers.Processor.Serve(now, traffic.Body(r.Size))
 		a := n.take(now, from, r, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
 		respond(now, rpc.Progress(a.progress))
 	}
@@ -219,6 +220,9 @@ func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Reques
 		if waiting--; waiting == 0 {
 			m.Used, m.Limit = n.Bodies.Space()
 			m.Reserve, m.Yielding = n.Reserve(), n.Yielding()
+			if requests[0].Reason == placement.Stranded {
+				m.ForStranded = n.roomForStranded()
+			}
 			respond(now, m)
 			n.Calls.Wasted(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
 		}
@@ -294,6 +298,15 @@ func (n *Intake) Reserve() int64 {
 	return reserve
 }
 
+// roomForStranded leaves the cache alone, since behind a cut that is much of what a campus can still read.
+func (n *Intake) roomForStranded() int64 {
+	used, limit := n.Bodies.Space()
+	for _, l := range n.loads {
+		used += l.bytes
+	}
+	return placement.StrandedRoom(n.Inventory.ExtraRoom()+n.loads[traffic.Stranded].bytes, used, limit, max(n.Reserve(), n.Bodies.Cached()))
+}
+
 // refusal is Stored if there is none.
 func (n *Intake) refusal(r Request) Receipt {
 	used, limit := n.Bodies.Space()
@@ -307,12 +320,16 @@ func (n *Intake) refusal(r Request) Receipt {
 			used += l.bytes
 		}
 	}
+	fits := placement.Takes(r.Reason, r.Size, used, limit, n.Reserve())
+	if r.Reason == placement.Stranded {
+		fits = placement.Footprint(r.Size) <= n.roomForStranded()
+	}
 	switch {
 	case n.Inventory.Banned(r.Key):
 		return Banned
 	case !n.Role.TakesCopies():
 		return NotKeeper
-	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit, n.Reserve())):
+	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && fits):
 		return NoRoom
 	}
 	return Stored
@@ -474,9 +491,10 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	}
 	n.RepairedCopies++
 	n.RepairedBytes += size
-	for _, holder := range r.Holders {
+	n.Inventory.SetExtra(r.Key, r.Reason == placement.Stranded)
+	for i, holder := range r.Holders {
 		if n.Partners.Believe(now, sender, r.Key, holder.Contact, true); !holder.Addr.IsValid() {
-			n.Partners.Await(now, holder.ID)
+			n.Partners.Await(now, holder.ID, r.absenceOf(i))
 		}
 	}
 }

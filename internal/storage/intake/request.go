@@ -1,10 +1,15 @@
 package intake
 
 import (
+	"slices"
+	"time"
+
 	"driftwood/internal/blob"
+	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/wire"
 )
@@ -25,6 +30,8 @@ type Request struct {
 	Body []byte
 	// Holders are the others that have a copy. Those that cannot be reached have no address.
 	Holders fetch.Referrals
+	// Away, unless it is empty, has an entry for each of those.
+	Away []partners.Absence
 }
 
 // Purpose is what the body is fetched for.
@@ -36,8 +43,15 @@ func (m Request) Purpose() env.Purpose {
 		return env.ForLastCopy
 	case placement.Urgent:
 		return env.ForThirdCopy
+	case placement.Stranded:
+		return env.ForStrandedCopy
 	}
 	return env.ForSpareCopy
+}
+
+// wireReasons are in the order of their numbers. A stranded copy is a routine one with a holder that is away, so older programs take it as that.
+var wireReasons = []placement.Reason{
+	placement.None, placement.MakeRoom, placement.Routine, placement.Night, placement.Drain, placement.Spread, placement.Urgent, placement.Critical, placement.Put,
 }
 
 const displacesBit, ifRecordableBit, enclosedBit = 1 << 5, 1 << 6, 1 << 7
@@ -45,7 +59,10 @@ const displacesBit, ifRecordableBit, enclosedBit = 1 << 5, 1 << 6, 1 << 7
 func (m Request) Write(w *wire.Writer) {
 	w.Raw(m.Key[:])
 	w.Uvarint(uint64(m.Size))
-	reason := uint8(m.Reason)
+	reason := uint8(slices.Index(wireReasons, m.Reason))
+	if m.Reason == placement.Stranded {
+		reason = uint8(placement.Routine)
+	}
 	if m.IfRecordable {
 		reason |= ifRecordableBit
 	}
@@ -60,25 +77,56 @@ func (m Request) Write(w *wire.Writer) {
 	w.Uvarint(uint64(m.Pass))
 	w.Bytes(access)
 	m.Holders.Write(w)
-	w.Raw(make([]byte, len(m.Holders))) // a number for each, which only older programs use
+	for i := range m.Holders {
+		var away partners.Absence
+		if m.Reason != placement.Routine {
+			away = m.absenceOf(i)
+		}
+		w.Uvarint(uint64(away.For/time.Second)<<16 | uint64(away.Campus))
+	}
+}
+
+func (m Request) absenceOf(holder int) partners.Absence {
+	if holder < len(m.Away) {
+		return m.Away[holder]
+	}
+	return partners.Absence{}
+}
+
+func (m *Request) readAway(r *wire.Reader) {
+	const longest = uint64(placement.OutAfter / time.Second)
+	m.Away = nil
+	for i := range m.Holders {
+		number := r.Uvarint()
+		if number>>16 == 0 {
+			continue
+		}
+		if m.Away == nil {
+			m.Away = make([]partners.Absence, len(m.Holders))
+		}
+		m.Away[i] = partners.Absence{Campus: peer.Campus(number), For: time.Duration(min(number>>16, longest)) * time.Second}
+	}
+	if m.Away != nil && m.Reason == placement.Routine {
+		m.Reason = placement.Stranded
+	}
 }
 
 func (m *Request) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
 	m.Size = fetch.ReadSize(r)
 	reason := r.U8()
-	m.Reason, m.IfRecordable = placement.Reason(reason&^(displacesBit|ifRecordableBit|enclosedBit)), reason&ifRecordableBit != 0
-	m.Displaces = reason&displacesBit != 0
+	m.Reason, m.IfRecordable, m.Displaces = placement.None, reason&ifRecordableBit != 0, reason&displacesBit != 0
+	if number := int(reason &^ (displacesBit | ifRecordableBit | enclosedBit)); number < len(wireReasons) {
+		m.Reason = wireReasons[number]
+	}
 	m.Pass, m.Ticket = fetch.Pass(r.Uvarint()), r.Bytes()
 	if reason&enclosedBit != 0 {
 		m.Ticket, m.Body = nil, m.Ticket
 	}
-	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put || m.Displaces && !m.Purpose().Class().AtRisk() {
+	if m.Holders.Read(r); m.Reason == placement.None || m.Displaces && !m.Purpose().Class().AtRisk() {
 		r.Fail()
 	}
-	for range m.Holders {
-		r.Uvarint()
-	}
+	m.readAway(r)
 }
 
 // Requests is a batch of repairs, the most urgent first.
@@ -109,8 +157,17 @@ func (m *Requests) Read(r *wire.Reader) {
 type Outcome struct {
 	Stored      keyset.Bits
 	Used, Limit int64
-	Reserve     int64 // of that limit. It is an optional field, like the next
+	Reserve     int64 // of that limit. It is an optional field, like the next two
 	Yielding    int64 // of what is used, would make way for blobs at risk
+	ForStranded int64 // is left for copies of stranded blobs
+}
+
+// Fits reports whether the store says that it has room for a request of the batch.
+func (m Outcome) Fits(r Request) bool {
+	if r.Reason == placement.Stranded {
+		return placement.Footprint(r.Size) <= m.ForStranded
+	}
+	return placement.Takes(r.Reason, r.Size, m.Used, m.Limit, m.Reserve)
 }
 
 // Waste is the part of a batch's bytes that delivered nothing.
@@ -127,8 +184,11 @@ func (m Outcome) Write(w *wire.Writer) {
 	m.Stored.Write(w)
 	w.Uvarint(uint64(m.Used))
 	w.Uvarint(uint64(m.Limit))
-	if w.Uvarint(uint64(m.Reserve)); m.Yielding > 0 {
+	if w.Uvarint(uint64(m.Reserve)); m.Yielding+m.ForStranded > 0 {
 		w.Uvarint(uint64(m.Yielding))
+	}
+	if m.ForStranded > 0 {
+		w.Uvarint(uint64(m.ForStranded))
 	}
 }
 
@@ -136,11 +196,10 @@ func (m *Outcome) Read(r *wire.Reader) {
 	const most = 1 << 60 // so that no sum overflows
 	m.Stored.Read(r)
 	m.Used, m.Limit = int64(min(r.Uvarint(), most)), int64(min(r.Uvarint(), most))
-	if m.Reserve = 0; r.More() {
-		m.Reserve = int64(min(r.Uvarint(), most))
-	}
-	if m.Yielding = 0; r.More() {
-		m.Yielding = int64(min(r.Uvarint(), most))
+	for _, field := range []*int64{&m.Reserve, &m.Yielding, &m.ForStranded} {
+		if *field = 0; r.More() {
+			*field = int64(min(r.Uvarint(), most))
+		}
 	}
 }
 

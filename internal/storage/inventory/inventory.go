@@ -54,6 +54,7 @@ type Inventory struct {
 	putting  map[blob.Key]bool
 	banned   map[blob.Key]bool
 	changed  keyset.Table[others]
+	extras   extras
 	loading  bool              // until Open
 	missing  map[blob.Key]bool // see Unfound
 	emptied  bool              // see Away
@@ -115,6 +116,7 @@ func (v *Inventory) Open() {
 	}
 	for _, key := range absent {
 		v.copies.Remove(key)
+		v.extras.set(key, 0)
 	}
 	v.noteIfEmptied()
 }
@@ -307,6 +309,7 @@ func (v *Inventory) drop(key blob.Key) {
 	v.changed.Put(key, v.Others(key))
 	v.set(key, nil)
 	v.copies.Remove(key)
+	v.extras.set(key, 0)
 	delete(v.leaving, key)
 }
 
@@ -392,10 +395,12 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 		}
 		if next == givenUp {
 			told.heeded = loggedAsGivenUp
+			v.extras.set(key, 0)
 		}
 		if next == added { // a page of a later state may have come first
 			had := slices.DeleteFunc(v.Others(key), func(id ring.ID) bool { return slices.Contains(told.others, id) })
 			told.others = append(had[:min(len(had), MaxOthers-len(told.others))], told.others...)
+			v.restoreExtra(key, r)
 		}
 		v.copies.Put(key, told)
 		more = next == wal.Holders
@@ -406,6 +411,9 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 func (v *Inventory) Snapshot(emit func(wire.Writer)) {
 	for _, key := range slices.SortedFunc(v.Unfound(), func(a, b blob.Key) int { return bytes.Compare(a[:], b[:]) }) {
 		emit(Entry(key, nil))
+	}
+	for key, room := range v.extras.keys.On(ring.Whole) {
+		emit(extraEntry(key, int64(room)))
 	}
 }
 

@@ -50,6 +50,8 @@ const (
 	longestGap = 10 * time.Minute
 	// A node with oversleep between two beats has slept. It is then deaf until it has asked for the authority's orders.
 	oversleep = budget.Call
+	// A lab's last answer is saved once the log's is staleAnswer old. After a restart its hours away run from the saved one, and so end that much early at most.
+	staleAnswer = 15 * time.Minute
 )
 
 // heartbeat goes both ways.
@@ -104,7 +106,7 @@ func (t *Table) Follow() {
 	for _, p := range t.list {
 		k, inView := t.Directory.InView(p.ID)
 		switch {
-		case inView && (p.silent && !p.inView || k.Addr != p.Addr || k.Keeper != p.Keeper || k.Stable != p.Stable || k.Nightly != p.Nightly),
+		case inView && (p.Silent && !p.inView || k.Addr != p.Addr || k.Keeper != p.Keeper || k.Stable != p.Stable || k.Nightly != p.Nightly),
 			!inView && p.inView && t.Overlay.Keepers().Arc.Contains(p.ID): // else newcomers have only pushed it out
 			p.beatAt = 0
 		}
@@ -128,11 +130,11 @@ func (t *Table) Restarted(id ring.ID) {
 // and the view is slow to tell who has not come back, since the restarts take its room. That is worth it if blobs are already a copy short.
 func (t *Table) doubtFellows(restarted *partner) {
 	isFellow := func(p *partner) bool { return p.Stable && p.Campus == restarted.Campus }
-	if t.lost == 0 || !restarted.Stable || slices.ContainsFunc(t.list, func(p *partner) bool { return isFellow(p) && t.Starting(p.ID) }) {
+	if t.LatelyLost() == 0 || !restarted.Stable || slices.ContainsFunc(t.list, func(p *partner) bool { return isFellow(p) && t.Starting(p.ID) }) {
 		return
 	}
 	for _, p := range t.list {
-		if isFellow(p) && !p.silent && !p.calling {
+		if isFellow(p) && !p.Silent && !p.calling {
 			p.beatAt, p.doubted = 0, true
 		}
 	}
@@ -162,7 +164,7 @@ func (w watcher) heartbeatFor(id ring.ID) heartbeat {
 
 // rank puts first the partners whose copies count, though they may be gone.
 func (p *partner) rank() int {
-	if p.restarted && !p.silent {
+	if p.restarted && !p.Silent {
 		return 0
 	}
 	return 1
@@ -174,24 +176,24 @@ func (w watcher) beat(now peer.Time) {
 	var due []*partner
 	var round time.Duration
 	for _, p := range w.list {
-		if !p.silent {
+		if !p.Silent {
 			round += gapPerPartner
 		}
 	}
 	// Under lag the view is slow to tell of a death, or never does. Machines fail together, so one miss has the others asked sooner.
-	wary := w.Peers.Lagging(now) && (w.lost > 0 || slices.ContainsFunc(w.list, func(p *partner) bool { return p.owedFrom != 0 }))
+	wary := w.Peers.Lagging(now) && (w.LatelyLost() > 0 || slices.ContainsFunc(w.list, func(p *partner) bool { return p.owedFrom != 0 }))
 	prompt := w.viewIsPrompt(now)
 	wasFilled := w.filled
 	w.filled = w.filled || placement.Filling(w.Bodies.Space())
 	for _, p := range w.list {
-		if w.filled && !wasFilled && p.tried && !p.silent { // it must hear the store's size before that is reached
+		if w.filled && !wasFilled && p.Judged && !p.Silent { // it must hear the store's size before that is reached
 			p.beatAt = min(p.beatAt, now)
 		}
 		p.needed = p.needed && w.unasked(p)
 		if now >= p.beatAt && prompt && w.isQuiet(now, p) {
 			p.beatAt = now + budget.Call
 		}
-		if !p.calling && !w.putsOff(now, p) && (now >= p.beatAt || wary && !p.silent && now-p.askedAt >= max(budget.Settle, round)) {
+		if !p.calling && !w.putsOff(now, p) && (now >= p.beatAt || wary && !p.Silent && now-p.askedAt >= max(budget.Settle, round)) {
 			due = append(due, p)
 		}
 	}
@@ -210,7 +212,7 @@ func (w watcher) beat(now peer.Time) {
 // the partner is up by then, gossip has paid for the handshake, and one of the two has spared the other its call.
 // One that the view still lacks is asked early enough for a run that ends before repair begins to have missed it: see startingWait.
 func (w watcher) putsOff(now peer.Time, p *partner) bool {
-	return !p.tried && now < p.firstAt && (p.inView || now-w.openedAt < (w.SettleAt-w.openedAt)*6/10)
+	return !p.Judged && now < p.firstAt && (p.inView || now-w.openedAt < (w.SettleAt-w.openedAt)*6/10)
 }
 
 // urgency is the priority of a heartbeat that is due. An account can stay in debt for as long as machines keep failing,
@@ -218,9 +220,9 @@ func (w watcher) putsOff(now peer.Time, p *partner) bool {
 func (p *partner) urgency(now peer.Time) upkeep.Priority {
 	dueAt := cmp.Or(p.beatAt, p.heldFrom, now)
 	switch {
-	case p.needed, p.doubted, !p.silent && now-dueAt > longestHeld:
+	case p.needed, p.doubted, !p.Silent && now-dueAt > longestHeld:
 		return upkeep.Vital
-	case p.silent && !p.inView && p.beatAt != 0 && now-p.absentFrom > budget.Settle:
+	case p.Silent && !p.inView && p.beatAt != 0 && now-p.AbsentFrom > budget.Settle:
 		return upkeep.Routine
 	}
 	return upkeep.Holders
@@ -233,10 +235,10 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		at = k.Contact
 	}
 	beyond := !w.Overlay.Keepers().Arc.Contains(p.ID)
-	if !p.sought && (!at.Addr.IsValid() || p.silent && p.beatAt != 0 && beyond) {
+	if !p.sought && (!at.Addr.IsValid() || p.Silent && p.beatAt != 0 && beyond) {
 		return w.seek(now, p, priority)
 	}
-	if !at.Addr.IsValid() && !p.tried && now < w.SettleAt { // after a mass start, the ring and the view may have yet to find it
+	if !at.Addr.IsValid() && !p.Judged && now < w.SettleAt { // after a mass start, the ring and the view may have yet to find it
 		p.sought = false
 		return false
 	} else if !at.Addr.IsValid() {
@@ -249,6 +251,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		if !reply.OK || m.shared != w.Inventory.Shared(p.ID) {
 			p.accord = accord{}
 		}
+		w.judgeDisk(p, m, reply)
 		switch p.calling = false; {
 		case reply.OK:
 			w.heard(now, p, reply.From, m)
@@ -271,11 +274,20 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	return p.calling
 }
 
+// judgeDisk notes whether a partner says that most of the copies are gone, or refuses to speak of them, as one does that cannot read its disk.
+// It may fall silent before a comparison has shown which.
+func (w watcher) judgeDisk(p *partner, m heartbeat, reply rpc.Reply) {
+	if answered := reply.From.ID == p.ID && !reply.Later; answered {
+		mine := w.Inventory.Shared(p.ID)
+		p.DiskGone = !reply.OK || mine.Count > 0 && mostlyMissing(mine, m.shared)
+	}
+}
+
 // letsOff reports whether a partner that has missed a heartbeat may only be behind, or this node may be. Copies would add to that.
 // It is not let off twice with no word between, if this node was hearing: another partner was heard before the second began.
 func (w watcher) letsOff(now peer.Time, p *partner, hearing bool) bool {
 	gone := p.owedFrom != 0 && hearing && w.Peers.Misses(p.ID) > 1
-	return p.inView && !p.silent && (w.Peers.Congested(now) || w.isLate(now, p)) && !gone
+	return p.inView && !p.Silent && (w.Peers.Congested(now) || w.isLate(now, p)) && !gone
 }
 
 // isLate reports whether processors lag, or this node has slept through some of a heartbeat. Full links are another matter:
@@ -304,15 +316,16 @@ func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool 
 func (w watcher) presume(now peer.Time, p *partner) {
 	p.heldFrom = cmp.Or(p.heldFrom, now)
 	k, inView := w.Directory.InView(p.ID)
-	missing := !inView && p.tried && p.Keeper && w.Overlay.Keepers().Arc.Contains(p.ID)
+	missing := !inView && p.Judged && p.Keeper && w.Overlay.Keepers().Arc.Contains(p.ID)
 	switch held := now - p.heldFrom; {
-	case inView && !p.tried:
+	case inView && !p.Judged:
 		p.Info = k
 		w.judge(now, p)
-	case inView && p.silent: // it is back, by the view or by its own call
-		p.Role, p.silent, p.absentFrom, p.heldFrom = k.Role, false, 0, 0
+	case inView && p.Silent: // it is back, by the view or by its own call
+		p.Role, p.heldFrom = k.Role, 0
+		p.SeemsBack()
 		w.judge(now, p)
-	case !p.silent && (missing && held > budget.Call || !p.tried && held > leastGap):
+	case !p.Silent && (missing && held > budget.Call || !p.Judged && held > leastGap):
 		w.missed(now, p)
 	}
 }
@@ -339,34 +352,34 @@ func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 
 // agree follows a heartbeat at which the digests were the same, which leaves nothing to check.
 func (p *partner) agree(now peer.Time, digest keyset.Digest) {
-	p.restarted, p.checks = false, keyset.Table[keyset.None]{}
+	p.restarted, p.DiskGone, p.checks = false, false, keyset.Table[keyset.None]{}
 	p.accord.renew(now, digest)
 }
 
 func (w watcher) missed(now peer.Time, p *partner) {
-	p.absentFrom = cmp.Or(p.absentFrom, now)
-	gap := min(max(3*(now-p.absentFrom), budget.Call), longestGap)
+	p.Missed(w.moment(now))
+	gap := min(max(3*(now-p.AbsentFrom), budget.Call), longestGap)
 	if p.inView {
 		gap = min(gap, w.gap)
 	} else if view := w.Overlay.Keepers(); view.Arc.Contains(p.ID) && !view.Copied { // the view has missed it too, and will tell of its return
 		gap = max(gap, budget.Refresh)
 	}
-	if p.early = now < w.SettleAt && p.absentFrom >= w.openedAt; p.early {
+	if p.early = now < w.SettleAt && p.AbsentFrom >= w.openedAt; p.early {
 		gap = min(gap, w.SettleAt-now)
 	}
 	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
 		p.beatAt = now + gap
 	}
-	p.restarted = p.restarted || p.heardAt.IsZero() // only what it has said itself shows its next start
-	p.silent, p.sought, p.disagreed, p.doubted, p.heldFrom, p.owedFrom = true, false, false, false, 0, 0
+	p.restarted = p.restarted || p.HeardAt.IsZero() // only what it has said itself shows its next start
+	p.sought, p.disagreed, p.doubted, p.heldFrom, p.owedFrom = false, false, false, 0, 0
 	for key := range p.news.On(ring.Whole) {
 		p.enter(key)
 	}
 	p.books = books{checks: p.checks, yield: barren}
-	if p.Stable && p.state != placement.Out {
-		w.Log.Append(p.entry(now))
+	if p.Stable && p.Worth != placement.Out {
+		w.save(now, p)
 	}
-	if w.judge(now, p); now-w.openedAt < startUp {
+	if w.survey(now); now-w.openedAt < startUp {
 		w.ChangedAt = now // it is sure again
 	}
 }
@@ -395,7 +408,7 @@ func (t *Table) watchView(now peer.Time) {
 // and have used up their ceilings by the time they should ask again. Until they have, that silence is no reason for a copy,
 // unless the view has lost the partner too: a node that keeps restarting must still replace the dead.
 func (t *Table) sure(p *partner) bool {
-	if t.view.slow && p.silent && !p.inView {
+	if t.view.slow && p.Silent && !p.inView || p.InDoubt() {
 		return false
 	}
 	return !t.unasked(p)
@@ -404,25 +417,22 @@ func (t *Table) sure(p *partner) bool {
 // unasked reports whether it takes one more heartbeat to be sure of a partner.
 func (t *Table) unasked(p *partner) bool {
 	missing := !p.inView && t.Overlay.Keepers().Arc.Contains(p.ID)
-	return !p.tried || p.silent && p.early && !missing && t.now-t.openedAt < startUp
+	return !p.Judged || p.Silent && p.early && !missing && t.now-t.openedAt < startUp
 }
 
 func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, m heartbeat) {
 	role, off := m.role, m.off
-	if p.Stable != role.Stable || p.Nightly != role.Nightly || p.off != off || p.Campus != from.Campus {
-		w.ChangedAt, p.heardAt = now, time.Time{}
+	if p.Stable != role.Stable || p.Nightly != role.Nightly || p.Off != off || p.Campus != from.Campus {
+		w.ChangedAt, p.HeardAt = now, time.Time{}
 	}
-	unsaved := p.heardAt.IsZero() || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff || p.told != m.told
-	p.Contact, p.Campus, p.Role, p.off, p.told, p.limit = from.Contact, from.Campus, role, off, m.told, m.limit
-	p.heardAt, p.silent, p.writtenOff, p.heldFrom = w.Wall(now), false, false, 0
+	unsaved := p.HeardAt.IsZero() || p.Addr != from.Addr || p.AbsentFrom != 0 || p.WrittenOff || p.Told != m.told
+	unsaved = unsaved || role.Stable && w.Wall(now).Sub(p.savedAnswer) > staleAnswer
+	p.Contact, p.Campus, p.Role, p.Off, p.Told, p.limit = from.Contact, from.Campus, role, off, m.told, m.limit
+	p.Heard(w.moment(now))
+	p.heldFrom = 0
 	p.askedAt, p.owedFrom, p.young, p.doubted, w.heardAnyAt = now, 0, false, false, now
-	if resting := role.Stable && !role.Keeper; resting {
-		p.absentFrom = cmp.Or(p.absentFrom, now)
-	} else {
-		p.absentFrom = 0
-	}
 	if unsaved {
-		w.Log.Append(p.entry(now))
+		w.save(now, p)
 	}
 	w.judge(now, p)
 }
@@ -442,9 +452,9 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 	}
 	switch {
 	case p == nil:
-	case p.silent: // A request does not show that the partner can hear this node, so it brings none back to life.
+	case p.Silent: // A request does not show that the partner can hear this node, so it brings none back to life.
 		p.Addr, p.beatAt = from.Addr, 0
-	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0 || !p.tried):
+	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0 || !p.Judged):
 		w.heard(now, p, from, m)
 		p.beatAt, p.disagreed = now+w.gap+budget.Call, false
 		p.agree(now+2*budget.Call, m.shared) // so that the same side calls again

@@ -3,6 +3,7 @@
 //
 // A heartbeat (heartbeat.go) carries a digest of the blobs that two nodes share. While the digests agree, that is all.
 // When they do not, as after rot, a rollback or an emptied disk, each side finds the blobs that differ (reconcile.go).
+// What each answer or silence means is for package presence to say (states.go).
 package partners
 
 import (
@@ -19,6 +20,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
@@ -50,24 +52,18 @@ type Table struct {
 	wokeAt     peer.Time
 	heardAnyAt peer.Time     // from a partner
 	gap        time.Duration // between two heartbeats to one partner
-	lost       int           // see LatelyLost
-	dyingOn    []peer.Campus // see watchLosses
-	searched   int           // bytes of comparisons and checks that have yet to find anything
+	presence   presence.Table
+	searched   int       // bytes of comparisons and checks that have yet to find anything
+	checkAt    peer.Time // see extrasGap
 	view       filling
 	filled     bool // the store has been placement.Filling in this run
 }
 
 type partner struct {
-	peer.Info
-	off        placement.Hours
-	told       placement.Closure
-	limit      int64 // of its store, if that is placement.Filling
-	state      placement.State
-	tried      bool      // in this run; until then its state is a guess
-	silent     bool      // the last heartbeat got no reply
-	absentFrom peer.Time // since when it has been silent, or a lab machine that does not keep; or zero
-	heardAt    time.Time // by the calendar
-	writtenOff bool      // since then
+	presence.Peer
+	limit       int64     // of its store, if that is placement.Filling
+	savedAnswer time.Time // the last that the log has
+	wasInDoubt  bool
 
 	pulse
 	books
@@ -82,6 +78,7 @@ const (
 // New begins to serve.
 func New(parts Parts) *Table {
 	t := &Table{Parts: parts, gap: leastGap, revoked: map[ring.ID]bool{}}
+	t.presence = presence.Table{Peers: t.peers, OutAfter: t.OutAfter}
 	t.Log.Attach(t)
 	rpc.Handle(t.Calls, rpc.Heartbeat, watcher{t}.serve)
 	rpc.Handle(t.Calls, rpc.Compare, reconciler{t}.serveCompare)
@@ -103,12 +100,12 @@ func (t *Table) Open(now peer.Time) {
 		t.Restarted(id)
 		p.firstAt = now + wait*4/10 + time.Duration(t.Rand.Int64N(int64(wait*4/10))) // at first the link challenges every hello
 		if p.Stable && !p.Addr.IsValid() {                                           // it was down already when this node was told of it: see Await
-			p.absentFrom = min(p.absentFrom, -leastGap)
+			p.AbsentFrom = min(p.AbsentFrom, -leastGap)
 		}
-		if p.absentFrom != 0 {
-			p.absentFrom += now
-			if now-p.absentFrom >= longAbsence { // a restart has better uses for the ceiling, and the view shows most that are back
-				p.silent, p.beatAt = true, now+budget.Refresh
+		if p.Resume(t.moment(now)); p.AbsentFrom != 0 {
+			p.AbsentFrom += now
+			if now-p.AbsentFrom >= longAbsence { // a restart has better uses for the ceiling, and the view shows most that are back
+				p.Silent, p.beatAt = true, now+budget.Refresh
 				t.judge(now, p)
 			}
 		}
@@ -120,7 +117,7 @@ func (t *Table) Open(now peer.Time) {
 // It is short if the last run ended soon after a partner was missed, since this run may end as soon.
 func (t *Table) startingWait() time.Duration {
 	if slices.ContainsFunc(t.list, func(p *partner) bool {
-		return p.absentFrom != 0 && -p.absentFrom < longAbsence && t.Inventory.Shared(p.ID).Count > 0
+		return p.AbsentFrom != 0 && -p.AbsentFrom < longAbsence && t.Inventory.Shared(p.ID).Count > 0
 	}) {
 		return budget.Settle / 3
 	}
@@ -145,7 +142,7 @@ func (t *Table) meet(id ring.ID) *partner {
 		if len(t.list) == maxPartners || id == t.Self.ID || t.revoked[id] {
 			return nil
 		}
-		p := &partner{state: placement.Down}
+		p := &partner{Peer: presence.Peer{Worth: placement.Down}}
 		p.Info, p.inView = t.Directory.InView(id)
 		p.ID = id
 		t.list = slices.Insert(t.list, i, p)
@@ -160,7 +157,7 @@ func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Con
 	if !t.introduce(now, by, key, holder) {
 		return
 	}
-	if t.Note(key, holder.ID, true); ask || t.find(holder.ID).silent {
+	if t.Note(key, holder.ID, true); ask || t.find(holder.ID).Silent {
 		t.Tell(key, holder.ID)
 	}
 }
@@ -187,13 +184,31 @@ func (t *Table) introduce(now peer.Time, by ring.ID, key blob.Key, holder peer.C
 	return p != nil
 }
 
+// An Absence is a holder's word that a lab is presence.Away. The zero Absence says that it is not.
+type Absence struct {
+	Campus peer.Campus
+	For    time.Duration // since its last answer
+}
+
 // Await takes another holder's word that a stranger is a lab machine that is down, and so is waited for.
-func (t *Table) Await(now peer.Time, id ring.ID) {
-	if p := t.find(id); p != nil && !p.tried && !p.inView && !p.calling {
+func (t *Table) Await(now peer.Time, id ring.ID, away Absence) {
+	if p := t.find(id); p != nil && !p.Judged && !p.inView && !p.calling {
 		p.Stable = true
 		watcher{t}.missed(now, p)
 		p.beatAt = now + leastGap
+		if away.For > 0 {
+			p.SaidAway(away.Campus, t.Wall(now).Add(-away.For))
+			t.judge(now, p)
+		}
 	}
+}
+
+// AbsenceOf is what Await is to be told of a partner.
+func (t *Table) AbsenceOf(now peer.Time, id ring.ID) Absence {
+	if p := t.find(id); p != nil && p.State == presence.Away {
+		return Absence{p.Campus, max(time.Second, t.Wall(now).Sub(p.LastAnswer()))}
+	}
+	return Absence{}
 }
 
 // Note says whether another node holds a blob that this one does.
@@ -209,25 +224,25 @@ func (t *Table) Note(key blob.Key, id ring.ID, holds bool) {
 
 // Add notes a keeper that has just said that it has stored a blob, which shows as much as a heartbeat would.
 func (t *Table) Add(now peer.Time, key blob.Key, keeper peer.Info) {
-	if p := t.meet(keeper.ID); p != nil && !p.tried {
-		p.Info, p.state, p.tried = keeper, placement.Live, true
-	} else if p != nil && p.state != placement.Live {
-		watcher{t}.heard(now, p, peer.Identity{Contact: keeper.Contact, Campus: keeper.Campus}, heartbeat{role: keeper.Role, off: p.off, told: p.told, limit: p.limit})
+	if p := t.meet(keeper.ID); p != nil && !p.Judged {
+		p.Info, p.State, p.Worth, p.Judged = keeper, presence.Alive, placement.Live, true
+	} else if p != nil && p.Worth != placement.Live {
+		watcher{t}.heard(now, p, peer.Identity{Contact: keeper.Contact, Campus: keeper.Campus}, heartbeat{role: keeper.Role, off: p.Off, told: p.Told, limit: p.limit})
 	}
 	t.Note(key, keeper.ID, true)
 }
 
 func (t *Table) stateOf(id ring.ID) placement.State {
 	if p := t.find(id); p != nil {
-		return p.state
+		return p.Worth
 	}
 	return placement.Out
 }
 
 // Absent reports whether a node is a partner that does not answer, and for how long it has not.
 func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
-	if p := t.find(id); p != nil && p.silent {
-		return true, t.now - p.absentFrom
+	if p := t.find(id); p != nil && p.Silent {
+		return true, t.now - p.AbsentFrom
 	}
 	return false, 0
 }
@@ -236,7 +251,7 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 // It lists the sizes of the stores that have told theirs.
 func (t *Table) NotClosed() (count int, limits []int64) {
 	for _, p := range t.list {
-		if p.state != placement.Out && (p.absentFrom == 0 || !p.habit().ExpectsOff(t.Wall(t.now))) {
+		if p.Worth != placement.Out && (p.AbsentFrom == 0 || !p.Habit().ExpectsOff(t.Wall(t.now))) {
 			if count++; p.limit > 0 {
 				limits = append(limits, p.limit)
 			}
@@ -246,7 +261,7 @@ func (t *Table) NotClosed() (count int, limits []int64) {
 }
 
 // LatelyLost counts the partners that have fallen silent in the last five minutes, as of the last beat.
-func (t *Table) LatelyLost() int { return t.lost }
+func (t *Table) LatelyLost() int { return t.presence.LatelyLost }
 
 // Others appends a blob's other copies that are not Out. It is not sure until each of their holders has been tried.
 // If the blob may be short of live copies, those that have yet to be are asked whatever the room.
@@ -261,11 +276,11 @@ func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Cop
 			continue
 		case !t.sure(p):
 			unsure = append(unsure, p)
-		case p.state >= placement.Leaving:
+		case p.Worth >= placement.Leaving:
 			live++
 		}
-		if p.state != placement.Out {
-			copies = append(copies, placement.Copy{Info: p.Info, State: p.state})
+		if p.Worth != placement.Out {
+			copies = append(copies, placement.Copy{Info: p.Info, State: p.Worth})
 		}
 	}
 	if live < placement.SafeCopies && t.settled() {
@@ -287,17 +302,14 @@ func (t *Table) Beat(now peer.Time) {
 	t.logAbsences(now)
 	t.now = now
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
-		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
+		idle := p.Judged && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
 		// It is remembered for an hour beyond being out, so that its return costs no reconciling. A lab is remembered until it is given up.
-		forgotten := p.state == placement.Out && now-p.absentFrom > time.Hour && (!p.Stable || now-p.absentFrom > t.OutAfter+time.Hour)
+		forgotten := p.Worth == placement.Out && now-p.AbsentFrom > time.Hour && (!p.Stable || now-p.AbsentFrom > t.OutAfter+time.Hour)
 		return !p.calling && (idle && !t.owesWord(p) || forgotten && !t.isMissed(p))
 	})
 	watcher{t}.beat(now)
-	t.watchLosses(now)
+	t.survey(now)
 	for _, p := range t.list {
-		if p.absentFrom != 0 {
-			t.judge(now, p)
-		}
 		reconciler{t}.advance(now, p)
 	}
 }
@@ -306,38 +318,9 @@ func (t *Table) Beat(now peer.Time) {
 // Otherwise a node that keeps restarting would take every partner that ever died for news, in every run.
 func (t *Table) logAbsences(now peer.Time) {
 	for _, p := range t.list {
-		reaches := func(d time.Duration) bool { return t.now-p.absentFrom < d && now-p.absentFrom >= d }
-		if p.silent && (reaches(longAbsence/2) || reaches(longAbsence)) {
-			t.Log.Append(p.entry(now))
-		}
-	}
-}
-
-func (t *Table) judge(now peer.Time, p *partner) {
-	state := placement.Live
-	switch {
-	case p.absentFrom != 0 && p.writtenOff, t.isGivenUp(now, p):
-		state = placement.Out
-	case p.absentFrom != 0:
-		state = placement.StateOfSilent(p.Role, p.habit(), now-p.absentFrom, t.OutAfter, t.Wall(now), t.labs)
-	case !p.Keeper:
-		state = placement.Leaving
-	}
-	if state != p.state || !p.tried {
-		p.state, p.tried, t.ChangedAt = state, true, now
-	}
-}
-
-func (p *partner) habit() placement.Habit {
-	return placement.Habit{Campus: p.Campus, Off: p.off, Told: p.told}
-}
-
-// labs yields this node and the lab machines that it still counts on, each with whether it is absent.
-func (t *Table) labs(yield func(placement.Habit, bool) bool) {
-	more := yield(placement.Habit{Campus: t.Self.Campus, Off: t.Role.Off}, false)
-	for _, p := range t.list {
-		if more && p.Stable && p.tried && p.state != placement.Out {
-			more = yield(p.habit(), p.absentFrom != 0)
+		reaches := func(d time.Duration) bool { return t.now-p.AbsentFrom < d && now-p.AbsentFrom >= d }
+		if p.Silent && (reaches(longAbsence/2) || reaches(longAbsence)) {
+			t.save(now, p)
 		}
 	}
 }
@@ -352,34 +335,39 @@ func (t *Table) Revoke(now peer.Time, id ring.ID) {
 
 // WriteOff has a partner not waited for, unless it has answered since the order was issued.
 func (t *Table) WriteOff(id ring.ID, issued time.Time) {
-	if p := t.find(id); p != nil && placement.IsGivenUp(p.heardAt, issued) {
-		p.writtenOff = true
-		if p.tried && !p.silent { // if it still runs, as after a restore, this node must hear so before it is next switched off
+	if p := t.find(id); p != nil && placement.IsGivenUp(p.HeardAt, issued) {
+		p.WrittenOff = true
+		if p.Judged && !p.Silent { // if it still runs, as after a restore, this node must hear so before it is next switched off
 			p.beatAt = 0
 		}
 	} else if p != nil { // it has answered while the order was on its way, and the next run must know that too
-		t.Log.Append(p.entry(t.now))
+		t.save(t.now, p)
 	}
 }
 
 // Entry is what the log holds of a partner that is there.
 func Entry(info peer.Info, heardAt time.Time) wire.Writer {
-	return (&partner{Info: info, heardAt: heardAt}).entry(0)
+	return (&partner{Peer: presence.Peer{Info: info, HeardAt: heardAt}}).entry(0)
 }
 
 // entry has how long this node has waited for the partner. Only its own running time counts, so that the first
 // machine to be switched on after a weekend does not give all the others up.
 func (p *partner) entry(now peer.Time) wire.Writer {
 	var waited time.Duration
-	if p.absentFrom != 0 {
-		waited = max(time.Second, now-p.absentFrom)
+	if p.AbsentFrom != 0 {
+		waited = max(time.Second, now-p.AbsentFrom)
 	}
 	w := wire.Writer{wal.Partner}
 	p.Info.Write(&w)
-	w.U32(uint32(p.off))
+	w.U32(uint32(p.Off))
 	w.Uvarint(uint64(waited / time.Second))
-	w.Uvarint(uint64(max(0, p.heardAt.Add(time.Second-1).Unix()))) // rounded up, or an answer just after a write-off would seem to come before it
-	writeClosure(&w, p.told)
+	w.Uvarint(uint64(max(0, p.HeardAt.Add(time.Second-1).Unix()))) // rounded up, or an answer just after a write-off would seem to come before it
+	if writeClosure(&w, p.Told); p.HasSilence() {                  // an optional last field, which follows a closure that may be empty
+		if p.Told.Until == 0 {
+			w.U64(0)
+		}
+		p.WriteSilence(&w)
+	}
 	return w
 }
 
@@ -389,7 +377,9 @@ func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 		info, off := peer.ReadInfo(r), placement.Hours(r.U32())
 		waited, heardAt := time.Duration(r.Uvarint())*time.Second, time.Unix(int64(r.Uvarint()), 0)
 		if p := t.meet(info.ID); p != nil {
-			p.Info, p.off, p.absentFrom, p.heardAt, p.told = info, off, -waited, heardAt, readClosure(r)
+			p.Info, p.Off, p.AbsentFrom, p.HeardAt, p.Told = info, off, -waited, heardAt, readClosure(r)
+			p.savedAnswer = heardAt
+			p.ReadSilence(r)
 		}
 	}
 }

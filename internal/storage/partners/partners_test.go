@@ -9,20 +9,21 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
 )
 
 func TestRestartsDoNotCarryALastAnswerPastAWriteOff(t *testing.T) {
 	answered := time.UnixMilli(1_800_000_000_500)
-	p := &partner{heardAt: answered}
+	p := &partner{Peer: presence.Peer{HeardAt: answered}}
 	table := &Table{list: []*partner{p}}
 	for restarts := 1; restarts <= 10; restarts++ {
 		table.Restore(wal.Partner, wire.NewReader(p.entry(0)[1:]))
-		if !placement.IsGivenUp(p.heardAt, answered.Add(time.Second)) {
+		if !placement.IsGivenUp(p.HeardAt, answered.Add(time.Second)) {
 			t.Fatalf("after %d restarts, a later write-off does not stand", restarts)
 		}
-		if placement.IsGivenUp(p.heardAt, answered.Add(-time.Millisecond)) {
+		if placement.IsGivenUp(p.HeardAt, answered.Add(-time.Millisecond)) {
 			t.Fatalf("after %d restarts, an earlier write-off stands", restarts)
 		}
 	}
@@ -43,7 +44,7 @@ func TestAPartnerThatTheViewLacksIsMissedBeforeARunOfEightSecondsEnds(t *testing
 func TestANewHolderOfABlobAtRiskRepairsEarlyInItsNextRun(t *testing.T) {
 	const dead = 7
 	log := wal.New(nil)
-	p := &partner{absentFrom: time.Second}
+	p := &partner{Peer: presence.Peer{AbsentFrom: time.Second}}
 	p.ID, p.Stable = dead, true
 	table := &Table{Parts: Parts{Inventory: inventory.New(nil, log)}, list: []*partner{p}}
 	log.Restore(inventory.Entry(blob.Key{1}, []ring.ID{dead}))

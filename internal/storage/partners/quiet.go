@@ -44,7 +44,7 @@ func (t *Table) isQuiet(now peer.Time, p *partner) bool {
 	unchanged := p.inView && p.beatAt != 0 && t.wokeAt <= p.askedAt
 	agreed := now < p.accord.until && !t.owesWord(p)
 	// Without room for a comparison, to find that the digests differ would be of no use.
-	routine := !p.silent && !p.restarted && !p.young && now-p.askedAt < longestQuiet
+	routine := !p.Silent && !p.restarted && !p.young && now-p.askedAt < longestQuiet
 	return unchanged && (agreed || routine && !t.Ceiling.Fits(now, upkeep.Routine, 0))
 }
 

@@ -53,6 +53,8 @@ const (
 	handful = 6
 	// newsGap gathers the news of a repair into full datagrams.
 	newsGap = time.Second
+	// extrasGap spaces the routine checks of a store that has extra copies. Those could take all its room for an hour, and leave none to delete them.
+	extrasGap = 2 * budget.Call
 	// digestsSize is the reply to a comparison, and callSize about the other IP bytes of any call.
 	digestsSize, callSize = 300, 250
 	// creditPerFind is the bytes of searching that count as repair for each copy that is found missing.
@@ -93,7 +95,7 @@ func (b *books) priority(now peer.Time) upkeep.Priority {
 
 // Tell has a node told, with the next batch, whether this one holds a blob, and asked whether it does.
 func (t *Table) Tell(key blob.Key, id ring.ID) {
-	if p := t.meet(id); p != nil && p.silent {
+	if p := t.meet(id); p != nil && p.Silent {
 		p.enter(key)
 	} else if p != nil {
 		p.news.Put(key, keyset.None{})
@@ -102,7 +104,7 @@ func (t *Table) Tell(key blob.Key, id ring.ID) {
 
 // advance makes the next call to a partner, if one is due. They go one at a time.
 func (r reconciler) advance(now peer.Time, p *partner) {
-	if p.waiting || p.calling || !p.tried || p.silent {
+	if p.waiting || p.calling || !p.Judged || p.Silent {
 		return
 	}
 	if last := len(p.arcs) - 1; p.wholesale && last >= 0 && (p.checks.Len() == 0 || p.thorough) {
@@ -137,10 +139,14 @@ func (r reconciler) check(now peer.Time, p *partner) {
 	case len(keys) > 0:
 	case p.yield == untold: // it may find many copies missing
 		keys, priority = first(&p.checks, fewKeys), upkeep.Holders
+	case now < r.checkAt && r.Inventory.ExtraRoom() > 0:
+		return
 	default:
 		keys, priority = first(&p.checks, 4*fewKeys), upkeep.Routine
 	}
-	r.share(now, p, &p.checks, keys, rpc.Check, priority)
+	if r.share(now, p, &p.checks, keys, rpc.Check, priority); p.waiting && priority == upkeep.Routine {
+		r.checkAt = now + extrasGap
+	}
 }
 
 // atRisk picks a page of the checks on which a third copy may hang.
@@ -149,7 +155,8 @@ func (r reconciler) atRisk(now peer.Time, p *partner) (keys keyset.Keys) {
 		return nil
 	}
 	for key := range p.checks.On(ring.Whole) {
-		if r.sureCopies(key) >= placement.SafeCopies {
+		// A cut leaves thousands of extra copies to tell of, and no reason to doubt a partner that has run all the time.
+		if r.sureCopies(key) >= placement.SafeCopies || r.Inventory.IsExtra(key) && !p.restarted {
 			continue
 		}
 		if keys = append(keys, key); len(keys) == 4*fewKeys {
@@ -168,7 +175,7 @@ func (t *Table) sureCopies(key blob.Key) (sure int) {
 		return 0
 	}
 	for _, id := range t.Inventory.Others(key) {
-		if p := t.find(id); p != nil && p.state >= placement.Leaving && !p.restarted {
+		if p := t.find(id); p != nil && p.Worth >= placement.Leaving && !p.restarted {
 			if _, unchecked := p.checks.Get(key); !unchecked {
 				sure++
 			}
@@ -187,7 +194,7 @@ func (b *books) enter(key blob.Key) {
 func (r reconciler) ended(now peer.Time, p *partner, reply rpc.Reply) {
 	if p.waiting = false; reply.OK {
 		r.advance(now, p)
-	} else if !reply.Later && !p.silent {
+	} else if !reply.Later && !p.Silent {
 		p.suspect()
 	}
 }

@@ -15,6 +15,8 @@ const (
 	Out State = iota
 	// Down copies are on a lab machine that is silent. Down is not out (as in Ceph): it is waited for.
 	Down
+	// Away copies are on a lab that is silent for a reason that spares its disk: see package presence. They are Down in all but the haste of repair.
+	Away
 	// Leaving copies are in reach, but on a machine that drains or is a keeper no longer.
 	Leaving
 	// Asleep copies are on a machine in its usual nightly absence, with those that share its habit. Its loss looks just like that,
@@ -30,6 +32,11 @@ type Copy struct {
 	State State
 }
 
+// IsAway reports whether its State is Away.
+func (c Copy) IsAway() bool { return c.State == Away }
+
+func (c Copy) isAwaited() bool { return c.State == Down || c.State == Away }
+
 // Reason is why a copy is made. The greater comes first.
 type Reason uint8
 
@@ -40,6 +47,8 @@ const (
 	MakeRoom
 	// Routine adds slack: the fourth copy, or one on a machine that stays on.
 	Routine
+	// Stranded adds a copy in reach to a blob that has enough, with those that are Away.
+	Stranded
 	// Night mends a blob that two crashes could destroy, if the campuses that seem asleep have been lost.
 	Night
 	// Drain moves a copy off a machine that is to be switched off.
@@ -86,11 +95,37 @@ func (c Choice) After(holder peer.Info, fill float64) Choice {
 // Need is what a blob lacks.
 type Need struct {
 	Reason
+	Last           bool // a Stranded blob has only one live copy
 	campus, stayOn bool // only such a copy helps
 }
 
+// WantsCampus reports whether the blob has live copies enough, but on too few campuses.
+func (n Need) WantsCampus() bool { return n.campus }
+
 // NeedOf judges a blob's copies. Three live ones on three campuses can wait for a fourth that is down.
+// What it lacks only because some copies are Away makes it Stranded.
 func NeedOf(copies []Copy, choice Choice) Need {
+	need := needInReach(copies, choice)
+	if need.Reason < Night || !slices.ContainsFunc(copies, Copy.IsAway) {
+		return need
+	}
+	back := slices.Clone(copies)
+	for i, c := range back {
+		if c.IsAway() {
+			back[i].State = Live
+		}
+	}
+	switch anyway := needInReach(back, choice); {
+	case anyway.Reason >= Urgent, anyway.Reason == need.Reason:
+		return need
+	case anyway.Reason == Night:
+		return anyway
+	}
+	need.Reason, need.Last = Stranded, need.Reason == Critical
+	return need
+}
+
+func needInReach(copies []Copy, choice Choice) Need {
 	var live, asleep, counted, stayOn int
 	campuses := make(campusCount, 0, Campuses)
 	for _, c := range copies {
@@ -100,7 +135,7 @@ func NeedOf(copies []Copy, choice Choice) Need {
 		if c.State >= Asleep {
 			campuses.add(c.Campus)
 		}
-		if c.State >= Asleep || c.State == Down {
+		if c.State >= Asleep || c.isAwaited() {
 			counted++
 			stayOn += count(StaysOn(c.Role))
 		}
@@ -178,7 +213,7 @@ func Targets(key blob.Key, need Need, copies []Copy, keepers []peer.Info, limit 
 	for _, c := range copies {
 		if c.State >= Asleep {
 			holders = append(holders, c.Info)
-		} else if c.State == Down {
+		} else if c.isAwaited() {
 			down = append(down, c.Campus)
 		}
 	}

@@ -51,6 +51,12 @@ func Fill(used, limit int64) float64 {
 	return float64(used) / float64(limit)
 }
 
+// StrandedRoom is what a store has left for copies of stranded blobs, of which it holds so much. They take a twentieth of it at most,
+// or a long cut would fill every disk, and never so much that it must move other copies.
+func StrandedRoom(held, used, limit, reserve int64) int64 {
+	return max(0, min(limit/20-held, limit-reserve-used, int64(Overfull*float64(limit))-1-used))
+}
+
 // Takes reports whether a store should accept a copy for a reason, as far as its fill goes.
 func Takes(why Reason, size, used, limit, reserve int64) bool {
 	ample := Fill(used+size, limit) < Crowded
@@ -60,6 +66,8 @@ func Takes(why Reason, size, used, limit, reserve int64) bool {
 		return ample
 	case Routine:
 		return fits && Fill(used, limit) < Full
+	case Stranded:
+		return size <= StrandedRoom(0, used, limit, reserve)
 	case Night:
 		return Fill(used+size, limit) <= Brimful
 	case Urgent, Critical:

@@ -169,6 +169,8 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	}
 	// Where all are known to be full, other copies make way for a blob that is certainly short. One that is only being moved is not.
 	isShort := a.need.Reason >= placement.Urgent && !refused && !placement.SafeUnlessLostAsleep(a.copies)
+	// Nor does one whose primary is at work, or two stores would each delete a copy for it.
+	isShort = isShort && (a.priority != backingUp || now-b.savedAt[backingUp] >= budget.Settle)
 	if len(targets) == 0 && isShort && !slices.ContainsFunc(view, func(k peer.Info) bool { return b.stores[k.ID].isUnheard(now) }) {
 		displaces = true
 		cannotYield := func(k peer.Info) bool {
@@ -206,7 +208,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		if absent, _ := b.Partners.Absent(c.ID); absent {
 			c.Contact = peer.Contact{ID: c.ID}
 		}
-		r.Holders = append(r.Holders, fetch.Referral{Contact: c.Contact})
+		r.Holders, r.Away = append(r.Holders, fetch.Referral{Contact: c.Contact}), append(r.Away, b.Partners.AbsenceOf(now, c.ID))
 	}
 	if b.stores.promise(to, r); b.stores[to.ID].load == loadOf(r.Size) {
 		b.stores[to.ID].awaitedFrom = now
@@ -224,7 +226,7 @@ func (r *Repairer) mayAsk(now peer.Time, k peer.Info, m intake.Request) bool {
 		return false
 	case m.Reason >= placement.Urgent, r.stores[k.ID].hasRoom(k, m):
 		return true
-	case m.Reason > placement.Routine:
+	case m.Reason > placement.Stranded:
 		return r.Calls.MayMaintain(now, k.Contact, upkeep.Absence, trialBytes)
 	}
 	return r.Calls.MayMaintain(now, k.Contact, upkeep.Routine, trialBytes)

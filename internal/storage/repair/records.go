@@ -26,7 +26,7 @@ const (
 func (r *Repairer) guidanceOf(key blob.Key, copies []placement.Copy) guidance {
 	record, _ := r.Index.Get(key)
 	named := record.Holders()
-	var live, liveNamed, known int
+	var live, liveNamed, awayNamed, known int
 	var stayOn, stayOnNamed bool
 	for _, c := range copies {
 		isLive := c.State >= placement.Asleep
@@ -37,6 +37,9 @@ func (r *Repairer) guidanceOf(key blob.Key, copies []placement.Copy) guidance {
 			continue
 		}
 		known++
+		if c.IsAway() { // or a split would have nearly every record replaced, on both sides
+			awayNamed, stayOnNamed = awayNamed+1, stayOnNamed || placement.StaysOn(c.Role)
+		}
 		if isLive {
 			liveNamed, stayOnNamed = liveNamed+1, stayOnNamed || placement.StaysOn(c.Role)
 		}
@@ -44,7 +47,7 @@ func (r *Repairer) guidanceOf(key blob.Key, copies []placement.Copy) guidance {
 	switch {
 	case known == 0, liveNamed < min(live, 1):
 		return blind
-	case liveNamed < min(live, 2), stayOn && !stayOnNamed, known < len(named), record.IsTentative() && len(copies) >= placement.SafeCopies:
+	case liveNamed+awayNamed < min(live, 2), stayOn && !stayOnNamed, known < len(named), record.IsTentative() && len(copies) >= placement.SafeCopies:
 		return frail
 	}
 	return sound

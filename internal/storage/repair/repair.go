@@ -46,7 +46,9 @@ type Parts struct {
 type Stats struct {
 	// AtRisk and Short are this node's blobs that need a copy now, and in time, as of the last sweep.
 	AtRisk, Short int
-	Deleted       int64
+	// Stranded are those that lack a copy only while others are away. Each is counted by just one holder in Answered.
+	Stranded, Answered int
+	Deleted            int64
 }
 
 // Repairer is one node's.
@@ -58,7 +60,7 @@ type Repairer struct {
 	queues   [priorities]keyset.Table[keyset.None]
 	next     [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
 	emptyAt  [priorities]peer.Time // when each last was
-	savedAt  peer.Time             // when a blob that waited in backingUp last got its copy from another holder
+	savedAt  [priorities]peer.Time // when a blob that was being backed up last got its copy from another holder
 	working  map[blob.Key]*claim
 	late     map[blob.Key]int // its copies that are not waited for any longer. They keep their claims
 	lanes    [traffic.Classes]lane
@@ -69,17 +71,18 @@ type Repairer struct {
 	yielding yielding
 	freeing  int64 // the room of the deletions that are under way
 
-	startAt   peer.Time
-	changedAt peer.Time // the last change among the partners that it has taken up
-	sweep     *sweep    // nil between sweeps
-	sweepAt   peer.Time
-	sweptWith int64 // the room that was in use when the last began
-	retryGap  time.Duration
-	trimAt    peer.Time // when the next pass may begin
-	trimmed   int       // the bytes of upkeep that the last has taken
-	mistrusts bool      // the next sweep is to
-	resets    int       // of the index, that it has seen
-	scrubber  scrubber
+	startAt     peer.Time
+	changedAt   peer.Time // the last change among the partners that it has taken up
+	sweep       *sweep    // nil between sweeps
+	sweepAt     peer.Time
+	sweptWith   int64 // the room that was in use when the last began
+	retryGap    time.Duration
+	trimAt      peer.Time // when the next pass may begin
+	trimmed     int       // the bytes of upkeep that the last has taken
+	spentExtras int       // the extra copies that the last sweep found to be surplus
+	mistrusts   bool      // the next sweep is to
+	resets      int       // of the index, that it has seen
+	scrubber    scrubber
 }
 
 // priority is a blob's place in line. The greater comes first.
@@ -98,6 +101,10 @@ const (
 	spreading
 	// nightly is urgent if the holders that seem asleep have been lost.
 	nightly
+	// Stranded blobs have a lane of their own, and hold up no other. strandedBackingUp is for those that another holder acts for.
+	strandedBackingUp
+	stranded
+	strandedLast
 	// backingUp is standingIn for a blob with too few live copies. Its primary may be swamped, or reach more holders.
 	backingUp
 	urgent
@@ -117,9 +124,13 @@ func (p priority) class() traffic.Class {
 		return traffic.LastCopy
 	case urgent, backingUp:
 		return traffic.ThirdCopy
+	case strandedLast, stranded, strandedBackingUp:
+		return traffic.Stranded
 	}
 	return traffic.Background
 }
+
+func (p priority) backsUp() bool { return p == backingUp || p == strandedBackingUp }
 
 // A lane is what one class of copies has under way. Each has its own window and pace, so none waits for a lesser one to end.
 type lane struct {
@@ -135,12 +146,13 @@ type claim struct {
 }
 
 type sweep struct {
-	next          blob.Key
-	mistrusts     bool // see RecordAnew
-	atRisk, short int
-	unrecorded    int
-	exposure      placement.Exposure
-	candidates    candidates
+	next        blob.Key
+	mistrusts   bool // see RecordAnew
+	stats       Stats
+	spentExtras int
+	unrecorded  int
+	exposure    placement.Exposure
+	candidates  candidates
 }
 
 const (
@@ -175,9 +187,11 @@ func (r *Repairer) Follow(now peer.Time) {
 // review looks at one blob whose holders have changed. Unless it is short of live copies, only a sweep stands in for another holder.
 func (r *Repairer) review(now peer.Time, key blob.Key) {
 	a := r.assess(key)
-	if _, waits := r.queues[backingUp].Get(key); waits && a.priority < backingUp {
-		r.queues[backingUp].Remove(key)
-		r.savedAt = now
+	for _, p := range [...]priority{backingUp, strandedBackingUp} {
+		if _, waits := r.queues[p].Get(key); waits && a.priority < p {
+			r.queues[p].Remove(key)
+			r.savedAt[p] = now
+		}
 	}
 	if (a.priority > relocating || a.priority == trimming) && r.mayClaim(key, a.priority) {
 		r.queues[a.priority].Put(key, keyset.None{})
@@ -268,20 +282,20 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 		if r.Intake.Abandoned[key] && !r.seemsRefused(key) {
 			delete(r.Intake.Abandoned, key)
 		}
-		if a.priority >= routine && a.priority != backingUp { // its copy may be long in coming
+		if a.priority >= routine && !a.priority.backsUp() { // its copy may be long in coming
 			r.reviewRecord(key, a.copies)
 		}
-		if a.need.Reason >= placement.Night {
-			s.atRisk++
-		} else if a.need.Reason != placement.None {
-			s.short++
+		s.stats.count(a)
+		if r.reviewExtra(key, a) {
+			s.spentExtras++
 		}
 	}
 	if len(keys) == sweepStep {
 		s.next = keyset.After(keys[sweepStep-1])
 	}
 	if len(keys) < sweepStep || s.next == (blob.Key{}) {
-		r.sweep, r.stats.AtRisk, r.stats.Short = nil, s.atRisk, s.short
+		s.stats.Deleted = r.stats.Deleted
+		r.sweep, r.stats, r.spentExtras = nil, s.stats, s.spentExtras
 		r.yielding.candidates = s.candidates
 		r.Intake.Exposed, r.Intake.Unrecorded, r.Intake.TakenDown = s.exposure.Share(), s.unrecorded, 0
 		for key := range r.Inventory.Bans() {
@@ -299,6 +313,20 @@ type assessment struct {
 	copies   []placement.Copy // this node's first
 	need     placement.Need
 	priority priority
+	sure     bool // or else it has no need and no priority, for now
+}
+
+func (s *Stats) count(a assessment) {
+	switch reason := a.need.Reason; {
+	case reason >= placement.Night:
+		s.AtRisk++
+	case reason == placement.Stranded && !a.need.WantsCampus():
+		if s.Stranded++; a.priority != strandedBackingUp {
+			s.Answered++
+		}
+	case reason != placement.None:
+		s.Short++
+	}
 }
 
 func (r *Repairer) assess(key blob.Key) (a assessment) {
@@ -311,13 +339,15 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	if !sure || r.Inventory.Putting(key) || !r.Inventory.Has(key) {
 		return a
 	}
-	a.need = placement.NeedOf(a.copies, r.choice)
+	a.need, a.sure = placement.NeedOf(a.copies, r.choice), true
 	if a.need.Reason >= placement.Urgent && r.Intake.Abandoned[key] && r.seemsRefused(key) { // it takes neither the turn nor the room of acknowledged blobs
 		a.need.Reason = placement.Routine
 	}
 	primary := r.isPrimary(key, a) && r.late[key] == 0 // or it stands in for itself, after all other work
 	unwanted := r.wouldShed(key, a.copies) != placement.None
 	switch reason := a.need.Reason; {
+	case reason == placement.Stranded:
+		a.priority = r.strandedPriority(a.need, primary)
 	case primary && reason != placement.None:
 		a.priority = priorityOf[reason]
 	case reason >= placement.Urgent:
@@ -325,7 +355,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	case unwanted && !r.hasSlack():
 		a.priority = shedding
 	case reason == placement.None && (unwanted && !primary || r.guidanceOf(key, a.copies) == sound):
-		if unwanted {
+		if unwanted && (r.spentExtras == 0 || r.Inventory.IsExtra(key)) {
 			a.priority = trimming
 		}
 	case primary:
@@ -339,7 +369,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 // isPrimary reports whether this node acts for a blob. One that is short of live copies is not left to a holder that is starting.
 func (r *Repairer) isPrimary(key blob.Key, a assessment) bool {
 	able := a.copies
-	if a.need.Reason >= placement.Urgent {
+	if a.need.Reason >= placement.Urgent || a.need.Reason == placement.Stranded {
 		able = slices.DeleteFunc(slices.Clone(able), func(c placement.Copy) bool { return r.Partners.Starting(c.ID) })
 	}
 	return placement.Primary(key, able) == 0
@@ -349,29 +379,16 @@ func (r *Repairer) isPrimary(key blob.Key, a assessment) bool {
 func (r *Repairer) work(now peer.Time) {
 	looks := 2 * window / leastLoad
 	var keys []blob.Key
-	for p := critical; p > nothing && now >= r.startAt && r.keepsPace(now, p.class()); p-- {
-		// The primary has a head start, but cannot renew it for ever by coming and going.
-		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.backUpAt() {
-			continue
+	for p := critical; p > nothing && now >= r.startAt; p-- {
+		isHeld := !r.keepsPace(now, p.class())
+		if !isHeld && r.isDue(now, p) {
+			keys = append(keys, r.claimFrom(now, p, &looks)...)
+			isHeld = r.queues[p].Len() > 0
 		}
-		if p == trimming && !r.beginPass(now) {
-			continue
-		}
-		queue := &r.queues[p]
-		for ; queue.Len() > 0 && r.hasTurn(now, p.class()) && looks > 0; looks-- {
-			key := nextIn(queue, r.next[p])
-			r.next[p] = key
-			queue.Remove(key)
-			r.heed(now, key)
-			if a := r.assess(key); a.priority >= p && r.mayClaim(key, a.priority) {
-				r.claim(key, a.priority)
-				keys = append(keys, key)
-			} else if a.priority != nothing && a.priority < p {
-				r.queues[a.priority].Put(key, keyset.None{})
-			}
-		}
-		if queue.Len() > 0 {
+		if isHeld && p.class() != traffic.Stranded {
 			break
+		} else if isHeld {
+			p = strandedBackingUp
 		}
 	}
 	if looks == 0 {
@@ -380,18 +397,50 @@ func (r *Repairer) work(now peer.Time) {
 	(&batch{Repairer: r, keys: keys}).decide(now)
 }
 
+// isDue reports whether it is time for the blobs of a priority.
+func (r *Repairer) isDue(now peer.Time, p priority) bool {
+	switch {
+	case p == standingIn: // The primary has a head start, but cannot renew it for ever by coming and going.
+		return now >= min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh)
+	case p == trimming:
+		return r.beginPass(now)
+	case r.queues[p].Len() == 0, p.backsUp() && now < r.backUpAt(p):
+		return false
+	case (p == stranded || p == strandedBackingUp) && now < r.emptyAt[p]+lastsHeadStart && r.Partners.SeesDarkness():
+		return false
+	}
+	return p.class() != traffic.Stranded || r.mayPlaceStranded(now)
+}
+
+// claimFrom begins the steps of the blobs that are next in one queue, as far as the processor and so many looks allow.
+func (r *Repairer) claimFrom(now peer.Time, p priority, looks *int) (keys []blob.Key) {
+	for queue := &r.queues[p]; queue.Len() > 0 && r.hasTurn(now, p.class()) && *looks > 0; *looks-- {
+		key := nextIn(queue, r.next[p])
+		r.next[p] = key
+		queue.Remove(key)
+		r.heed(now, key)
+		if a := r.assess(key); a.priority >= p && r.mayClaim(key, a.priority) {
+			r.claim(key, a.priority)
+			keys = append(keys, key)
+		} else if a.priority != nothing && a.priority < p {
+			r.queues[a.priority].Put(key, keyset.None{})
+		}
+	}
+	return keys
+}
+
 // nextIn is the first key from some place on, round and round. The table must have one.
 func nextIn[V keyset.Value](t *keyset.Table[V], from blob.Key) blob.Key {
 	return append(t.Keys(from, ring.Whole.Last, 1), t.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
 }
 
-// backUpAt is when this node stops leaving blobs at risk to their primaries. Those may not have heard of a death, or may count
+// backUpAt is when this node stops leaving blobs that are short of live copies to their primaries. Those may not have heard of a death, or may count
 // other holders. So once their copies stop coming, they get only as long as the rest would take on a slow link.
-func (r *Repairer) backUpAt() peer.Time {
+func (r *Repairer) backUpAt(p priority) peer.Time {
 	const longest = 2 * budget.Settle
-	since := r.emptyAt[backingUp]
-	at := max(since, r.savedAt) + budget.Call
-	for key := range r.queues[backingUp].On(ring.Whole) {
+	since := r.emptyAt[p]
+	at := max(since, r.savedAt[p]) + budget.Call
+	for key := range r.queues[p].On(ring.Whole) {
 		at += time.Duration(loadOf(r.Bodies.Size(key))) * time.Second / lateRate
 		if at >= since+longest {
 			return since + longest
@@ -402,17 +451,20 @@ func (r *Repairer) backUpAt() peer.Time {
 
 // hasTurn reports whether the processor has time for one more step in a lane.
 func (r *Repairer) hasTurn(now peer.Time, class traffic.Class) bool {
+	if class == traffic.Stranded && !r.Peers.Processor.Spares(now) {
+		return false
+	}
 	return r.lanes[class].taken < leastLoad*int64(r.Peers.Share(now, class, window/leastLoad))
 }
 
-// keepsPace reports whether the link has room for one more copy in a lane, and in those that go first.
-// Where processors lag, a pace measures them and not the link. The keepers then decide how fast blobs at risk go.
+// keepsPace reports whether the link has room for one more copy in a lane, and in those of blobs at risk that go first.
+// Where processors lag, a pace measures them and not the link. The keepers then decide how fast third copies go.
 func (r *Repairer) keepsPace(now peer.Time, class traffic.Class) bool {
-	if class.AtRisk() && r.Peers.Lagging(now) {
+	if class != traffic.Background && r.Peers.Lagging(now) {
 		return true
 	}
-	for ; class < traffic.Classes; class++ {
-		if !r.lanes[class].pace.hasRoom(now) {
+	for other := class; other < traffic.Classes; other++ {
+		if (other == class || other.AtRisk()) && !r.lanes[other].pace.hasRoom(now) {
 			return false
 		}
 	}
@@ -433,7 +485,11 @@ func (r *Repairer) claim(key blob.Key, p priority) {
 	}
 	r.working[key] = c
 	r.lanes[c.class].taken += c.load
-	r.Peers.Processor.Copy()
+	if p == relocating { // which moves no body
+		r.Peers.Processor.Copy(c.class, 0)
+	} else {
+		r.Peers.Processor.Copy(c.class, r.Bodies.Size(key))
+	}
 }
 
 // heed takes the word of the key's record for holders that this node has not heard of. They may have made copies

@@ -23,7 +23,9 @@ type store struct {
 	heardAt              peer.Time // when it last stored something
 	used, limit, reserve int64     // as it said
 	yielding             int64     // likewise
-	weight               uint8     // that it gossiped then
+	forStranded          int64     // likewise, when it was last asked for such a copy
+	askedForStranded     bool
+	weight               uint8 // that it gossiped then
 	// load is the part of the window that is on its way to it, and promised the bytes of that which it should take.
 	load, promised int64
 	awaitedFrom    peer.Time     // its last reply, or when it was given a load after none
@@ -41,6 +43,9 @@ const longestTryGap, tryGapPerStore = budget.Refresh / 2, time.Second
 func (s *store) hasRoom(k peer.Info, r intake.Request) bool {
 	if s == nil || !s.known {
 		return k.Weight > 0 && r.Reason != placement.MakeRoom
+	}
+	if r.Reason == placement.Stranded && s.askedForStranded && s.promised+placement.Footprint(r.Size) > s.forStranded {
+		return false
 	}
 	if r.Displaces {
 		return s.yielding > 0 && s.used+s.promised+r.Size <= s.limit+s.yielding
@@ -131,7 +136,7 @@ func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m 
 	s, stored, fits := all[k.ID], false, false
 	for i, r := range requests {
 		s.load, s.promised = s.load-loadOf(r.Size), max(0, s.promised-max(r.Size, placement.Block))
-		stored, fits = stored || m.Stored.Has(i), fits || placement.Takes(r.Reason, r.Size, m.Used, m.Limit, m.Reserve)
+		stored, fits = stored || m.Stored.Has(i), fits || m.Fits(r)
 		opened = opened || !s.hasRoom(k, r) && (m.Stored.Has(i) || m.Limit-m.Used > max(0, s.limit-s.used) && s.limit > 0)
 	}
 	if !stored && slices.ContainsFunc(requests, func(r intake.Request) bool { return r.Displaces }) {
@@ -139,6 +144,9 @@ func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m 
 	}
 	opened = opened || !stored && requests[0].Purpose().Class().AtRisk() && m.Yielding > s.yielding
 	s.known, s.used, s.limit, s.reserve, s.yielding, s.weight = true, m.Used, m.Limit, m.Reserve, m.Yielding, k.Weight
+	if requests[0].Reason == placement.Stranded {
+		s.forStranded, s.askedForStranded = m.ForStranded, true
+	}
 	if fits && !stored { // it fails, or is no keeper: as good as full
 		s.limit, s.yielding = -1, 0
 	}

@@ -1,4 +1,4 @@
-package partners
+package presence
 
 import (
 	"slices"
@@ -20,42 +20,42 @@ const (
 	fewLosses = placement.SafeCopies
 )
 
-func (p *partner) isLatelyLost(now peer.Time) bool { return p.silent && now-p.absentFrom < lately }
+func (p *Peer) isLatelyLost(now peer.Time) bool { return p.Silent && now-p.AbsentFrom < lately }
 
-// mayHaveDied picks out the lab machines that are lately lost, and not at their usual hour, on some campuses.
-func (t *Table) mayHaveDied(now peer.Time, p *partner, on []peer.Campus) bool {
-	if !p.Stable || !p.isLatelyLost(now) || !slices.Contains(on, p.Campus) {
+// mayHaveDied picks out the lab machines that are lately lost, not at their usual hour and with no excuse, on some campuses.
+func (t *Table) mayHaveDied(now Moment, p *Peer, on []peer.Campus) bool {
+	if !p.Stable || !p.isLatelyLost(now.Running) || !slices.Contains(on, p.Campus) || t.isExcused(now.Wall, p) {
 		return false
 	}
-	return !p.habit().ExpectsOff(t.Wall(now).Add(p.absentFrom - now))
+	return !p.Habit().ExpectsOff(now.Wall.Add(p.AbsentFrom - now.Running))
 }
 
-// isGivenUp reports whether a partner is not waited for just now.
-func (t *Table) isGivenUp(now peer.Time, p *partner) bool { return t.mayHaveDied(now, p, t.dyingOn) }
+// isGivenUp reports whether a peer is not waited for just now.
+func (t *Table) isGivenUp(now Moment, p *Peer) bool { return t.mayHaveDied(now, p, t.dyingOn) }
 
 // watchLosses finds out whether labs are dying. It leaves out campuses that are silent as a whole, for those nearly always return.
 // And the losses must be on several, where there are several, since those of one may have a single cause.
-func (t *Table) watchLosses(now peer.Time) {
-	t.lost, t.dyingOn = 0, nil
-	for _, p := range t.list {
-		if p.isLatelyLost(now) {
-			t.lost++
+func (t *Table) watchLosses(now Moment) {
+	t.LatelyLost, t.dyingOn = 0, nil
+	for p := range t.Peers {
+		if p.isLatelyLost(now.Running) {
+			t.LatelyLost++
 		}
 	}
-	if t.lost < fewLosses {
+	if t.LatelyLost < fewLosses {
 		return
 	}
-	var known, live, lost []peer.Campus // of each such partner
-	for _, p := range t.list {
-		if p.isKnownLab() {
+	var known, live, lost []peer.Campus // of each such peer
+	for p := range t.Peers {
+		if p.IsKnownLab() {
 			known = append(known, p.Campus)
 		}
-		if p.state == placement.Live {
+		if p.Worth == placement.Live {
 			live = append(live, p.Campus)
 		}
 	}
-	for _, p := range t.list {
-		if t.mayHaveDied(now, p, live) && now-p.absentFrom >= budget.Settle {
+	for p := range t.Peers {
+		if t.mayHaveDied(now, p, live) && now.Running-p.AbsentFrom >= budget.Settle {
 			lost = append(lost, p.Campus)
 		}
 	}
