@@ -30,11 +30,11 @@ So an SSD starts as it always did, and so does a store whose volume is not mount
 
 The cache is listed for half a second, and the rest once the node runs. Until then it takes no new copy and is not resized, since it does not know its own size.
 
-| Measured, one run each | First get | Seeks until then |
+| Measured | First get | Seeks until then |
 |---|---|---|
 | 51aabf68 | 128 s | 11,315 |
 | The store from the journal, with the cache listed in the background from the first moment | 13.4 s | 1,254 |
-| The same, with the cache's listing put off until the node runs | see [the runs](../runs/spinning-disks.md) | |
+| The same, with the cache's listing put off until the node runs | 11.7 to 14.5 s in [three runs](../runs/spinning-disks.md) | 963 to 1,353 |
 
 **Wrong guesses.** We expected a listing in the background to cost the start nothing. It put a seek before each of the start's own, and between the journal's reads.
 It also logged "the disk hangs": one batch of 4,096 names took over three seconds on a shared arm. A batch is now 128.

@@ -7,8 +7,8 @@ A lab of the consortium has 270,000 copies, 1.6 million key records and a cache 
 | A lab with its cache, MB resident | Steady | Peak, with a rewrite of the journal |
 |---|---|---|
 | 51aabf68 | 282 | 341 |
-| The rewrite's pages go to the disk as they are made | 283 | the same |
-| And the store and the cache are indexed by sorted pages, not by maps and a list | 254 | the same |
+| The rewrite's pages go to the disk as they are made | About the same | No higher |
+| And the store and the cache are indexed by sorted pages, not by maps and a list | 254 | No higher |
 
 The heap's profile showed 117 MB of records, 23 of the inventory, 23 of the store's map and 26 of the cache's map and list. Go's map of 32-byte keys takes 85 bytes an entry, where `keyset.Table` takes 40.
 A server fell from 1,560 to 1,120 MB.
@@ -18,7 +18,7 @@ To go on with the old file would be kinder, but the log has by then counted a re
 
 **Not done.** Holders' ids could be interned, which would save 30 MB more, but a rogue can invent four ids for each record, and the digests need the ids themselves.
 
-**Left.** Bodies in transit have 64 MB of their own. When slow readers keep all of that in use, a lab with a cache reaches 320 MB.
+**Left.** Bodies in transit have 64 MB of their own. When slow readers keep all of that in use, a lab with a cache reaches 320 MB. In the last floods it reached 291.
 
 ## The room for records
 
@@ -45,6 +45,6 @@ Among four servers it said that 3.6 million blobs had no copy on a running machi
 | One more round for every 1,024 records, which is enough to compare them all | 10% of keys missed, at 200,000 blobs |
 | A wide arc is narrowed down in four lanes | 22% missed, for want of time |
 | A holder tells of its progress during a long scan | Only the servers show it: [the runs](../runs/spinning-disks.md) |
-| An arc of over 262,000 records is divided before its first weighing | The same |
+| An arc of over 262,000 records is divided before its first weighing | Nothing shown. It is reckoned to make a server's audit four times as quick, given the cores |
 
 `ok-to-stop` gave true answers at both weights already. It gave up if over 131,072 of a machine's blobs were in doubt, as all are under heavy puts. That was meant to be a full lab's store, and is now 524,288.
