@@ -34,5 +34,5 @@ On two seeds of eight, `rush` with 70 nodes now has leaders that count up to 869
 
 **The fix that was proposed.** Let a head take only as many runs as its account has room for, and leave the rest to the next head. None was tried now. [Three ways of having smaller or fewer heads](../runs/boots-and-upkeep-before-the-release.md#the-bounds-of-the-small-trials-are-tight) only moved the worst figure, and [making heads wait](../decisions/lists-under-a-hard-account.md) refused puts.
 
-**Test.** `TestUpkeepStaysUnderItsLimitAsManyLabsStart` demands 5,000 B/s of both trials on eight seeds, and is marked for both. `roll-out` kept the limit until [copies could be away](../decisions/away-is-not-lost.md), and now takes 5,004 B/s on seed 6, nearly half of it for configurations. The cause is not traced.
+**Test.** `TestUpkeepStaysUnderItsLimitAsManyLabsStart` demands 5,000 B/s of both trials on eight seeds, and is marked for `rush`.
 The bounds in `shortfalls_test.go` stay as they were. They give the same result on every run of one commit, but a change of protocol can still fail them by luck.

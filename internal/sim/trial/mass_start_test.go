@@ -13,7 +13,9 @@ func TestUpkeepStaysUnderItsLimitAsManyLabsStart(t *testing.T) {
 	for _, name := range []string{"rush", "roll-out"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			known.Issue(t, map[string]string{"rush": `a node takes \d+ B/s`, "roll-out": `seed 6: a node takes 500\d B/s`}[name])
+			if name == "rush" {
+				known.Issue(t, `a node takes \d+ B/s`)
+			}
 			trial := All[slices.IndexFunc(All, func(trial Trial) bool { return trial.Name == name })]
 			for seed := uint64(1); seed <= 8; seed++ {
 				for _, v := range missedOn(t, trial, seed) {

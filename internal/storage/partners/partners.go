@@ -53,6 +53,7 @@ type Table struct {
 	heardAnyAt peer.Time     // from a partner
 	gap        time.Duration // between two heartbeats to one partner
 	presence   presence.Table
+	lost       int       // see LatelyLost
 	searched   int       // bytes of comparisons and checks that have yet to find anything
 	checkAt    peer.Time // see extrasGap
 	view       filling
@@ -261,7 +262,7 @@ func (t *Table) NotClosed() (count int, limits []int64) {
 }
 
 // LatelyLost counts the partners that have fallen silent in the last five minutes, as of the last beat.
-func (t *Table) LatelyLost() int { return t.presence.LatelyLost }
+func (t *Table) LatelyLost() int { return t.lost }
 
 // Others appends a blob's other copies that are not Out. It is not sure until each of their holders has been tried.
 // If the blob may be short of live copies, those that have yet to be are asked whatever the room.
@@ -309,6 +310,7 @@ func (t *Table) Beat(now peer.Time) {
 	})
 	watcher{t}.beat(now)
 	t.survey(now)
+	t.lost = t.presence.LatelyLost
 	for _, p := range t.list {
 		reconciler{t}.advance(now, p)
 	}

@@ -99,6 +99,9 @@ func (t *Table) Tell(key blob.Key, id ring.ID) {
 		p.enter(key)
 	} else if p != nil {
 		p.news.Put(key, keyset.None{})
+		if !t.Inventory.Has(key) { // or a check of the copies that this node has deleted would seem to have found losses, and hurry the rest
+			p.checks.Remove(key)
+		}
 	}
 }
 

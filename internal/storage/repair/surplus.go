@@ -25,8 +25,8 @@ const (
 	// A pass may take trimPerPass, and is followed by a pause that keeps it to trimRate bytes a second. Partners' passes cost as much again.
 	trimPerPass, trimRate = 20_000, 1000
 	// A store that has room goes so many times slower, for the keys' new records cost as much again, and a large surplus takes hours.
-	// The extra copies of stranded blobs need no new records, and must be gone within a day.
-	leisure = 3
+	// The extra copies of stranded blobs need no new records, but those who vouch must first meet the holders from the other side of the cut.
+	leisure, extrasLeisure = 3, 2
 )
 
 // isSpent reports whether this node's copy, if it is surplus, is unlikely to be wanted again. One beside laptops makes
@@ -73,7 +73,9 @@ func (b *batch) trim(now peer.Time, key blob.Key, others []placement.Copy) {
 	calls := len(b.vouches)
 	b.giveUp(now, key, others, placement.Copies)
 	bytes := (len(b.vouches)-calls)*trimCallBytes + len(others)*trimKeyBytes
-	if b.Calls.Wasted(now, bytes); !b.isPressed() && !b.Inventory.IsExtra(key) {
+	if b.Calls.Wasted(now, bytes); !b.isPressed() && b.Inventory.IsExtra(key) {
+		bytes *= extrasLeisure
+	} else if !b.isPressed() {
 		bytes *= leisure
 	}
 	b.trimmed += bytes
