@@ -9,8 +9,8 @@ import (
 // outage counts the calls to keepers that have gone unanswered in a row. Keepers that are starting, or are seconds behind,
 // tell nobody of their lag. To their callers they look dead, and every way round a dead keeper leads to another of them.
 type outage struct {
-	answeredAt, missedAt peer.Time
-	misses               int
+	from, missedAt peer.Time // calls that began before the first do not count
+	misses         int
 }
 
 const (
@@ -20,14 +20,18 @@ const (
 	outageMemory = 10 * time.Second
 )
 
-func (o *outage) noteAnswer(now peer.Time) { o.answeredAt, o.misses = now, 0 }
+func (o *outage) noteAnswer(now peer.Time) { o.from, o.misses = now, 0 }
 
-// noteMiss leaves out a call during which another keeper has answered.
+// noteMiss leaves out a call during which another keeper has answered. No miss prolongs an outage: the node may only
+// have an old list of keepers, so now and then a get must try every way again.
 func (o *outage) noteMiss(now, began peer.Time) {
-	if now-o.missedAt > outageMemory {
+	if end := o.missedAt + outageMemory; now >= end && o.misses > 0 {
+		if o.misses == outageMisses {
+			o.from = end
+		}
 		o.misses = 0
 	}
-	if began > o.answeredAt {
+	if began > o.from && o.misses < outageMisses {
 		o.missedAt, o.misses = now, o.misses+1
 	}
 }

@@ -30,8 +30,12 @@ func TestKeepersThatAreAllSilentAreAnOutageUntilOneAnswers(t *testing.T) {
 		t.Error("an answer has not ended the trouble")
 	}
 	ask(2, live-1)
-	if caller.Peers.Troubled(m.now + outageMemory) {
-		t.Error("the trouble is never forgotten")
+	end := m.now + outageMemory
+	for m.now < end-2*time.Second {
+		ask(2, live-1)
+	}
+	if caller.Peers.Troubled(end) {
+		t.Error("further silence has prolonged the trouble, so no other way is ever tried")
 	}
 }
 

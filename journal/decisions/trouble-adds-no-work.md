@@ -34,13 +34,14 @@ On shared cores a second loop joins it: a lab gets no more than a laptop's share
 | An inquiry asks the key's homes and known followers, and the other labs only once one of those has answered. For a body only a lab goes on to them, in an order of its own, and pays from the budget. | `Stock` 2.6 to 1.1 (simulated restart, 500 nodes, with the next two) |
 | Hails for a live home, a home's probes and a near call's later repeats are paid from the budget. `Hail` and `Stock` are sent twice, not four times. If all of a key's keepers cannot be afforded, the first eight are asked. | `Hail` as in the table |
 | A request is not repeated within three times the lag, and a call's waits and a get's turn to more holders are that much longer. A late reply's lag counts. | Not measured apart |
-| Four calls in a row that no keeper answers are an *outage*. Second opinions, surveys, further quorum reads and paid repeats then stop, until one answers. | Lookups and second opinions fell from 7.1 to under 1 (measured, but with half as many labs) |
+| Four calls in a row that no keeper answers are an *outage*. Second opinions, surveys and paid repeats then stop, until one answers or for ten seconds. | Lookups and second opinions fell from 7.1 to under 1 (measured, but with half as many labs) |
 | Only keepers tell their lag. | Nothing that showed by itself in a flood |
 
 Together: with all 56 labs of a simulated network down, a get takes 38 datagrams of asking where it took 93 (`TestAGetCostsLittleWhileEveryLabIsDown`).
 Among 2,400 real nodes on an overloaded host, an early form of this kept the datagrams under 84,000 a second through the restart, where 51aabf68 had 275,000 on another host.
 
 **What failed.** With hails always under the budget, a reader whose campus had one home left did not find it (`TestTheLastLiveHomeIsFoundInTime`). They are now free unless the node is in trouble.
+At first an outage also stopped quorum reads, and each further miss prolonged it. A laptop whose known keepers were all dead then never looked for others (`TestAKeeperThatHasCapturedALaptopCannotProveAKeyAbsent`).
 We had also guessed that the budget alone would end the collapse. It cut the datagrams by a third, and the fleet stayed down.
 
 **Not built.** Refusing a get after one silent holder in an outage: where nine labs in ten have closed, that is when a get must look hardest.

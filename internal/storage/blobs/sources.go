@@ -225,7 +225,7 @@ func (g *get) readOrGiveUp(now peer.Time) {
 	case g.holdersAreSilent() && !g.fetch.Disowned() && (!g.fetch.Missing() || g.visit.Missed()):
 		g.fetch.Finish(now, errNoHolder)
 	case g.searching != undecided && g.lookups > 0: // they may yet bring keepers
-	case g.reads < maxReads && !g.Peers.Troubled(now) && (g.reads == 0 && g.fetch.Disowned() || g.Peers.Afford(now, readCalls)): // only a read can show a loss
+	case g.reads < maxReads && !g.Peers.Congested(now) && (g.reads == 0 && g.fetch.Disowned() || g.Peers.Afford(now, readCalls)): // only a read can show a loss
 		g.reached, g.searching, g.proof = QuorumRead, pausing, nil
 		g.Alarms.SetUnless(now+time.Duration(min(g.reads, 1))*budget.Answer, g.fetch.Over, g.read)
 	case g.searching == undecided:
