@@ -67,12 +67,12 @@ Six cores of a busy machine, and shortened workloads. One run each, where three 
 | The same at 1% loss | 126; 724 ms | 126; 760 ms |
 | `lecture-hall`'s bell: p50; p99 | 67; 624 ms | 60; 555 ms |
 | Its afternoon with cold caches, which overloads the hall's uplink: late gets | 56 | 37 |
-| Five campuses of 40 Mbit/s, and blobs of 1.2 MB: in time | | 98.75% |
+| Five campuses of 40 Mbit/s, and blobs of 1.2 MB: in time | 92.6% (on overloaded cores) | 98.75% |
 | Sent for 4 MB through a policer | | 5.4 MB |
 
 An earlier run of that hall had 609 late or refused, on every campus alike, while the harness's router lagged by 34 ms. Its bell had a p99 of 893 ms. We take that for the machine's doing, and have not shown it.
 
-At 1% loss the p99 of first reads was 796 ms against 744, which one run cannot tell from noise. **The split has no valid run with this design:** it overloaded the six cores. Nor has `lecture-hall` at its full length.
+At 1% loss the p99 of first reads was 796 ms against 744, which one run cannot tell from noise. **The split has no valid run with this design:** it overloaded the six cores. With stranded copies yielding, on cores that were 93 to 95% busy, 91.6% of all gets were in time before it and 93.7% during it. Without that, on cores that were 99% busy, 56% and 22%. Nor has `lecture-hall` at its full length.
 
 ## What we guessed wrong
 
