@@ -124,7 +124,13 @@ func (n *Node) shunned(now peer.Time) (trouble, bool) {
 	stats := n.core.Link.Stats()
 	// Those that are revoked together still hear each other. Any other refusal may be a stranger's, at a dead keeper's address.
 	isOutcast := stats.Refusal == link.Revoked && len(n.core.Storage.Missing()) > len(n.core.Overlay.Keepers().List)
-	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", stats.Refusal)}, stats.Refusals > 0 && (n.isLost(now) || now-n.heard > shunnedAfter || isOutcast)
+	isCutOff := func() bool { return n.isLost(now) || now-n.heard > shunnedAfter || isOutcast || n.isAloneOnRing() }
+	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", stats.Refusal)}, stats.Refusals > 0 && isCutOff()
+}
+
+// isAloneOnRing can hold though gossip still comes, since a hello carries some before its sender learns who has answered.
+func (n *Node) isAloneOnRing() bool {
+	return !n.core.Overlay.Guest() && len(n.core.Overlay.Status().Successors) == 0
 }
 
 // troubles runs inside loop.enter.
