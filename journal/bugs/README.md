@@ -6,8 +6,9 @@
 - [One bad sector, or a read-only folder, kept a node from starting](a-bad-sector-stopped-a-node.md)
 - [A large file that had been taken down was acknowledged again](a-banned-file-was-acknowledged.md)
 - [A blank line in a list took a whole course down](a-blank-line-took-a-course-down.md)
-- [The page publishes what a linked ignore file lists (open)](a-browser-hides-a-linked-ignore-file.md)
+- [The page published what a linked ignore file lists](a-browser-hides-a-linked-ignore-file.md)
 - [Some gets of a burst on a slow link were refused](a-burst-on-a-slow-link-is-refused.md)
+- [A busy disk was taken for a dead one, and the fleet collapsed](a-busy-disk-was-taken-for-a-dead-one.md)
 - [A whole campus began its roster with its one keeper](a-campus-began-with-its-one-keeper.md)
 - [A campus that is restored to when it was alone takes puts that the others deny](a-campus-restored-to-when-it-was-alone.md)
 - [One campus's firewall made guests of the others' labs (open where one campus is not upgraded)](a-campus-whose-probes-cannot-get-out.md)
@@ -49,6 +50,7 @@
 - [A followed copy outlasted its takedown](a-followed-copy-outlasted-its-takedown.md)
 - [A followed course could not be listed on a slow link](a-followed-course-could-not-be-listed.md)
 - [A follower kept the first keepers of a mass start](a-follower-kept-the-first-keepers.md)
+- [A course was called whole after its name had passed to another owner](a-follower-stayed-with-the-former-owner.md)
 - [A form that was cut short was published](a-form-cut-short-was-published.md)
 - [A former keeper that knew the key was not asked](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
@@ -66,6 +68,7 @@
 - [A lab with a rate limit named none of its courses to a cut-off campus](a-lab-with-a-rate-limit-named-no-course.md)
 - [A lab without its disk said that it was empty](a-lab-without-its-disk-said-it-was-empty.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
+- [A reader whose credential had lapsed was not always told (partly mended, still open)](a-lapsed-reader-was-not-told.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
 - [A laptop with only IPv6 asked its campus for bodies by IPv4](a-laptop-with-only-ipv6-borrowed-by-ipv4.md)
 - [A laptop without UDP served a taken-down blob](a-laptop-without-udp-served-a-taken-down-blob.md)
@@ -86,8 +89,9 @@
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses](a-lookup-passes-over-a-paused-owner.md)
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
-- [An `rclone mount` fails reads after a new edition (open)](a-mount-fails-reads-after-an-edition.md)
+- [An `rclone mount` fails reads after a new edition](a-mount-fails-reads-after-an-edition.md)
 - [One campus's narrow uplink retired the lone labs of the others](a-narrow-uplink-retired-sound-labs.md)
+- [Copies behind a campus's narrow uplink counted as live](a-narrow-uplink-was-never-judged.md)
 - [A leader disbelieved the keepers whose votes it needed](a-needed-vote-was-disbelieved.md)
 - [A new guest asked only one helper, which was short of room](a-new-guest-asked-one-short-helper.md)
 - [A lab that never held a blob could not be drained](a-new-lab-never-drained.md)
@@ -109,6 +113,7 @@
 - [A pinned link fetched another edition](a-pinned-link-fetched-another-edition.md)
 - [An upload's plan lay outside the bound on memory](a-plan-lay-outside-the-bound.md)
 - [Root's `fetch` resumed a file that another login had planted](a-planted-partial-file.md)
+- [A link that drops its excess was sent many times what it carried](a-policed-link-was-flooded.md)
 - [A keeper that had found its clone said that it could reboot](a-power-cut-just-after-clones.md)
 - [A probe from within a campus's border made a member](a-probe-from-within-the-border.md)
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
@@ -127,7 +132,8 @@
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
 - [A repeated get never said "lost"](a-repeated-get-never-said-lost.md)
 - [A disk that was mounted over another was mishandled](a-replaced-disk-was-called-unmounted.md)
-- [A snapshot that the kernel reported passed for a pause (open beside a battery)](a-reported-snapshot-passed-for-a-pause.md)
+- [A fleet that was replaced lab by lab refused puts](a-replaced-fleet-refused-puts.md)
+- [A snapshot that the kernel reported passed for a pause](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A restart forgot that a volume was missing](a-restart-forgets-a-missing-volume.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
@@ -145,7 +151,8 @@
 - [A search dropped or repeated the course that it named](a-search-mishandled-the-course-that-it-named.md)
 - [A second founder denied the real network's blobs (its permanent gap is open)](a-second-founder.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
-- [Three silent labs of nine stopped all publishing (partly open)](a-silent-quorum-stopped-publishing.md)
+- [A short list kept its margin low](a-short-list-kept-its-margin-low.md)
+- [Three silent labs of nine stopped all publishing](a-silent-quorum-stopped-publishing.md)
 - [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
 - [A file on a slow bad sector was read again at every audit](a-slow-bad-sector-was-read-for-ever.md)
 - [A lab machine on a slow link held up its campus's gets](a-slow-lab-holds-up-its-campus.md)
@@ -153,9 +160,9 @@
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [A slow reader was taken for a slow relay](a-slow-reader-was-taken-for-a-slow-relay.md)
 - [An upgrade of one machine after another leaves a gap](a-slow-upgrade-leaves-a-gap.md)
-- [A smaller fifth keeper stopped all puts (fixed; third copies beside four larger disks are open)](a-smaller-fifth-keeper-stopped-all-puts.md)
+- [A smaller fifth keeper stopped all puts](a-smaller-fifth-keeper-stopped-all-puts.md)
 - [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
-- [A staggered power-off cost a list its full margin (open for quick waves)](a-staggered-power-off.md)
+- [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
 - [Through a stale node, `fetch` and rclone deleted a newer edition's files](a-stale-node-deleted-newer-files.md)
 - [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
 - [A node that ended just after a late mount left copies beneath it](a-stop-left-copies-beneath-a-mount.md)
@@ -183,9 +190,12 @@
 - [A plain vouch skipped a former keeper that had become a guest](a-vouch-skipped-a-guest.md)
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
 - [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)
+- [A withdrawal hid the editions that a takedown must erase](a-withdrawal-hid-what-must-be-erased.md)
 - [A withdrawal uncovers earlier reboots (no safe fix exists)](a-withdrawal-uncovered-earlier-reboots.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
 - [A write-off passed over keepers with failing disks](a-write-off-passed-over-failing-disks.md)
+- [A campus that was out of reach got a yes to a wipe](a-yes-for-a-campus-out-of-reach.md)
+- [A yes from `ok-to-stop --for-good` went stale](a-yes-to-a-wipe-went-stale.md)
 - [A zip broke off on a slow link](a-zip-broke-off-on-a-slow-link.md)
 - [A zip can break off for want of room](a-zip-can-break-off-for-want-of-room.md)
 - [A zip could not be read as a stream](a-zip-could-not-be-read-as-a-stream.md)
@@ -203,13 +213,15 @@
 - [An ignore file above the published folder was passed over](an-ignore-file-above-was-passed-over.md)
 - [An ignore line matched less than in Git, so solutions were published](an-ignore-line-matched-less-than-in-git.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
-- [An offline follower continues a newer edition's file with its own (partly open)](an-offline-follower-continues-a-newer-edition.md)
+- [An offline follower continues a newer edition's file with its own](an-offline-follower-continues-a-newer-edition.md)
 - [An old edition's file stayed in the place of one that was taken down](an-old-file-stood-in-for-one-taken-down.md)
 - [An old list of members passed for the original](an-old-list-of-members-passed-for-the-original.md)
 - [An old write-off let a stale keeper fork the history](an-old-write-off-met-a-stale-list.md)
 - [An old write-off undid a withdrawal](an-old-write-off-undid-a-withdrawal.md)
 - [An older fetch undid a newer one](an-older-fetch-undid-a-newer-one.md)
 - [A follower on a slow link refused to resume a download](an-online-follower-refused-a-resume.md)
+- [An open page denied a file of the next edition](an-open-page-denied-a-new-file.md)
+- [A player that stayed open replayed a replaced lecture](an-open-player-replayed-the-old-lecture.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
 - [An S3 listing changed a name](an-s3-listing-changed-a-name.md)
@@ -221,7 +233,7 @@
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
 - [Another login could own `localhost`, or shut the node's user out](another-login-took-localhost.md)
 - [Puts, and emptied leaders, hid lost blobs](audits-that-hid-losses.md)
-- [`aws s3 sync` ends well with two editions (open)](aws-sync-ends-well-with-two-editions.md)
+- [`aws s3 sync` ends well with two editions](aws-sync-ends-well-with-two-editions.md)
 - [B1: two rings for more than 40 rounds](b1-two-rings.md)
 - [B2, in part: two leaders replaced each other's lists for ever](b2-a-lasting-cut.md)
 - [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)
@@ -276,6 +288,7 @@
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
 - [`get -o` narrowed a shared file's mode](get-narrowed-a-files-mode.md)
 - [Gets are late on a busy core, in a split and as every lab restarts (open)](gets-on-a-busy-core.md)
+- [GStreamer could not play a replaced lecture by name](gstreamer-could-not-play-a-replaced-lecture.md)
 - [H1: orders that never reached all nodes](h1-orders-never-agree.md)
 - [H10: no descriptors, and folders that were deleted](h10-descriptors-and-deleted-folders.md)
 - [H2: a newcomer, and a revocation, behind thousands of takedowns](h2-orders-behind-takedowns.md)
@@ -330,6 +343,7 @@
 - [Larger disks overran the reserve for third copies](larger-disks-overrun-the-reserve.md)
 - [Last copies starved beside TCP, and on a link that had just become slow](last-copies-starved-beside-tcp.md)
 - [Late 503s on a host that is many times overloaded (open)](late-503s-on-a-tiny-host.md)
+- [One get in seven was late behind uplinks that were 60% full](late-gets-behind-busy-uplinks.md)
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
 - [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
@@ -388,11 +402,11 @@
 - [`publish` missed a change made while it waited for the network](publish-missed-a-change-while-it-waited.md)
 - [`publish` sent the copies that `fetch` had kept](publish-sent-the-copies-that-fetch-kept.md)
 - [A put was acknowledged with a holder that had long been dead](put-counts-dead-holders.md)
-- [Quick power cuts need a vouch (open)](quick-power-cuts-need-a-vouch.md)
+- [Quick power cuts needed a vouch](quick-power-cuts-need-a-vouch.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
 - [rclone went back an edition in a gap](rclone-goes-back-in-a-gap.md)
 - [rclone joined two editions of a file](rclone-joins-two-editions.md)
-- [`rclone cat` printed nothing behind nginx (partly open)](rclone-printed-nothing-behind-a-proxy.md)
+- [`rclone cat` printed nothing behind nginx](rclone-printed-nothing-behind-a-proxy.md)
 - [rclone still synced from an edition in doubt](rclone-synced-from-an-edition-in-doubt.md)
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
 - [Reads by name and LFS batches were refused after 12 seconds](reads-by-name-and-lfs-answered-late.md)
@@ -403,11 +417,13 @@
 - [A running node never used the `--join` list of a renewal](renewed-join-list.md)
 - [Reordering was taken for loss](reordering-was-taken-for-loss.md)
 - [Repair falls behind on hosts that refusals fill (open)](repair-on-a-host-that-refusals-fill.md)
+- [Revocations locked newcomers out](revocations-locked-newcomers-out.md)
 - [Revoking a mistyped id succeeded](revoking-a-mistyped-id-succeeded.md)
 - [Revoking keepers in quick succession left a permanent gap](revoking-keepers-in-quick-succession.md)
 - [Orders that were written again forgot their lists](rewritten-orders-forgot-their-lists.md)
 - [S1: a reader that saved up a cost](s1-banked-cost.md)
 - [S2: `publish` followed a link that was swapped in](s2-publish-follows-a-link.md)
+- [S3 clients tripped over four conventions](s3-clients-tripped-over-conventions.md)
 - [S3: a publisher that stopped the repair of anybody's blob](s3-false-holders.md)
 - [S4: false hints blocked a file's sum](s4-false-hints.md)
 - [S4: a publisher could block any course's name](s4-second-claim.md)
@@ -426,17 +442,19 @@
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [Slow laptops never answer the roll call](slow-laptops-never-answer-the-roll.md)
 - [A dozen slow zips shut the public site](slow-zips-shut-the-public-site.md)
+- [Small faults of the page, and a file that lost its name (partly open)](small-faults-of-the-page.md)
 - [Small gets waited for a slow lab (partly open)](small-gets-waited-for-a-slow-lab.md)
 - [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
+- [The stories kept every world until all had ended (fixed)](stories-kept-every-world.md)
 - [Fresh storms that are not traced (open)](storms-that-are-not-traced.md)
 - [The students of a dead campus got 503 for ten minutes](students-of-a-dead-campus.md)
 - [Do surplus copies ever go?](surplus-copies.md)
-- [Clients that sync can mix editions (partly open)](sync-clients-can-mix-editions.md)
+- [Clients that sync can mix editions](sync-clients-can-mix-editions.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
 - [T4: two stories that held only on their own seeds, and two checks that had lost their edge](t4-stories-bound-to-their-seeds.md)
-- [T4: tests that held only on their own seed (partly open)](t4-tests-on-other-seeds.md)
+- [T4: tests that held only on their own seed (mended: they are judged by their rate)](t4-tests-on-other-seeds.md)
 - [A takedown went ahead in doubt](takedown-in-doubt.md)
 - [The takedown of an empty file stopped every course that had one](takedown-of-an-empty-file.md)
 - [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
@@ -464,7 +482,7 @@
 - [Version 0.3.0 destroyed the journals of later versions](the-release-destroyed-newer-journals.md)
 - [The ring behind busy uplinks](the-ring-behind-busy-uplinks.md)
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
-- [The service missed a revert in place (open beside a battery)](the-service-missed-a-revert-in-place.md)
+- [The service missed a revert in place](the-service-missed-a-revert-in-place.md)
 - [The service stopped with its disk, and never came back](the-service-stopped-with-its-disk.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
@@ -480,6 +498,7 @@
 - [Two homes asked each other without end](two-homes-asked-each-other.md)
 - [Two machines with one credential undid each other's edition](two-machines-undid-each-others-edition.md)
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
+- [Two orders left something out, and exited 0](two-orders-left-something-out-and-exited-0.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [Two mounts within seconds left copies beneath](two-quick-mounts-left-copies-beneath.md)
 - [Two labs that were revoked together advised a write-off](two-revoked-labs-advised-a-write-off.md)

@@ -3,15 +3,19 @@
 `tools/index-journal` writes this list.
 
 - [A bounded wait for room](a-bounded-wait-for-room.md)
+- [A disk is a resource](a-disk-is-a-resource.md)
 - [A get's path through memory and threads](a-gets-path-through-memory.md)
 - [What a get of 2 MiB costs](a-gets-processor-time.md)
 - [A hard account for upkeep](a-hard-account.md)
 - [A large fetch bypasses the page cache](a-large-fetch-bypasses-the-page-cache.md)
+- [A cold start lists the store afterwards](a-quick-cold-start.md)
+- [A yes to a wipe lasts because at most two of the machines take copies](a-yes-that-lasts.md)
 - [Gets on a crowded access point](access-points.md)
 - [Aiming, flooding and false reports](aiming.md)
 - [What multiplied the work after a failure or a flood](amplifiers.md)
 - [An allowed course runs at a name under localhost](an-origin-for-each-course.md)
 - [Puts after half the fleet vanishes](annex.md)
+- [Away is not lost](away-is-not-lost.md)
 - [Changing configurations under the ceiling: built, measured, removed](blocks.md)
 - [Bursts of gossip](bursts.md)
 - [Does 400 TB fit, and survive?](capacity.md)
@@ -31,6 +35,7 @@
 - [Names that tell the truth](editions.md)
 - [Fetch keeps receipts, outside the copy](fetch-keeps-receipts.md)
 - [A leader fetches the history that it lacks](fetching-a-history.md)
+- [Who shakes hands, and what makes it cheaper](few-handshakes.md)
 - [A signed order is final, and one order names a list](final-orders-and-lists.md)
 - [Only the start of a change waits for the budget](finishing.md)
 - [A new node's first get and put](first-calls.md)
@@ -43,6 +48,7 @@
 - [The front door: who may call the API](front-door.md)
 - [Keeping four copies when the holders are full](full-stores.md)
 - [A get turns to an ordered list of sources](get-sources.md)
+- [Gets are refused last](gets-are-refused-last.md)
 - [Gets beside repair on a shared uplink](gets-beside-repair.md)
 - [The ring by gossip alone](gossip-alone.md)
 - [Who is on the ring: dial-back, and no incarnation numbers](guests.md)
@@ -62,8 +68,10 @@
 - [Promises and tests get their old limits back](limits-put-back.md)
 - [Keeping a history small](lines.md)
 - [Authenticating every datagram inside 5 KB/s](link.md)
+- [A listing names only paths whose bytes never change](listings.md)
 - [Lists under a hard account](lists-under-a-hard-account.md)
 - [The slowest 1% of lookups](lookup-tail.md)
+- [Fourth copies make way for third ones, on request](making-way.md)
 - [Unchanged files are checked in batches, and fetched ones are synced in groups](many-small-files.md)
 - [A margin for spread configurations](margin.md)
 - [What gossip spends in trouble, and on what](meetings.md)
@@ -72,12 +80,14 @@
 - [When a node may say "not found"](not-found.md)
 - [ok-to-stop: the machines that are to stop judge for themselves](ok-to-stop.md)
 - [Quiet upkeep, under one account](one-account-for-upkeep.md)
+- [One bounded cache, on golang-lru](one-bounded-cache.md)
 - [The protocols are assembled once](one-core.md)
 - [Old data formats in one place](one-migration.md)
 - [One window for all of a node's transfers](one-window.md)
 - [Expelling a member and taking a blob down, with no server](orders.md)
 - [A simulator that can show overload](overload-simulator.md)
 - [Overload that outlasts its cause](overload.md)
+- [The page has the node read the lecturer's folder](page-reads-the-disk.md)
 - [Where bodies live](placement.md)
 - [Proving each block by the key alone, and passing it on](proving-each-block.md)
 - [The public port is a server of its own](public-port.md)
@@ -85,11 +95,14 @@
 - [Publish reads everything twice](publish-reads-twice.md)
 - [An independent check of the quorum rule](quorum-check.md)
 - [What one reader can do to others](readers.md)
+- [Memory, records and verdicts at a lab's real weight](real-weight.md)
+- [Reconfiguration as a state machine](reconfig-as-a-state-machine.md)
 - [Keeping a member from becoming another's address](relays.md)
 - [Homes remember the keepers, and a lost question is repeated at once](remembered-keepers.md)
 - [Making reports cheap, and having large fleets wait](reports.md)
 - [One way to ask, and one ceiling for upkeep](request-layer.md)
 - [A restarted node has no vote](restarts.md)
+- [Revocations by the thousand](revocations-by-the-thousand.md)
 - [One rogue keeper](rogues.md)
 - [Every member has its campus's whole roster](roster.md)
 - [Rounds of two seconds](round-length.md)
@@ -101,6 +114,7 @@
 - [Doubts that no lost disk explains](service.md)
 - [Loss without a queue: shallow buffers, and homes that begin together](shallow-buffers-and-bells.md)
 - [Reading it as a newcomer](shape.md)
+- [Keeping a campus's shared uplink full](shared-uplinks.md)
 - [Which calls an overloaded node turns away](shedding.md)
 - [Simulating 600,000 real nodes](simulator.md)
 - [Small puts, small files and wake-ups, a second time](small-files-on-a-used-disk.md)
@@ -113,6 +127,7 @@
 - [The switches that are off by default](switches.md)
 - [The job and the target](target.md)
 - [A course's terms are in its record](terms-in-the-record.md)
+- [Tests that depend on their seed are judged by a rate](tests-on-many-seeds.md)
 - [To replace a lost quorum, everybody takes the gap first](the-gap-comes-first.md)
 - [The storms' judge under the rule for reboots](the-judge-of-reboots.md)
 - [A manual for a stranger, which a test follows](the-manual.md)
@@ -121,11 +136,16 @@
 - [The tail of a get, once campuses had homes](the-tail-of-a-get.md)
 - [Titles and edition numbers without clocks](titles-and-numbers-without-clocks.md)
 - [Moving a body in the wire's own time](transport.md)
+- [Trials with full stores and large campuses](trials-with-full-stores.md)
+- [What a failing get asked for, and what bounds it now](trouble-adds-no-work.md)
 - [Digests that a member cannot match](twins.md)
 - [A rolling upgrade](upgrade.md)
 - [The busiest node's maintenance](upkeep.md)
+- [A range is fetched forwards, and proven by its manifest](verified-ranges.md)
+- [Votes before the ceiling on upkeep](votes-before-the-ceiling.md)
 - [One wake-up for each event](wake-ups.md)
 - [People get views, and programs get bytes](what-a-browser-is-shown.md)
 - [When lists change, under the one account](when-lists-change.md)
 - [systemd holds the API's port, and commands trust no other login's](who-holds-the-apis-port.md)
+- [What a name no longer leads to: withdrawn editions and displaced courses](withdrawn-and-displaced.md)
 - [Witnesses for notes](witnesses.md)

@@ -11,6 +11,7 @@
 - [An independent check of homes, relays, caches and courses](an-independent-check-of-homes-and-courses.md)
 - [An independent check of the rule for reboots](an-independent-check-of-reboots.md)
 - [An independent check of the last changes](an-independent-check-of-the-last-changes.md)
+- [An independent test of the fixes to losses and wrong answers](an-independent-test-of-the-fixes.md)
 - [An operator's day: each promise, run](an-operators-day.md)
 - [Benchmarks](benchmarks.md)
 - [The boot of 60,000 real nodes](boot-of-60000.md)
@@ -38,6 +39,7 @@
 - [Three independent tests of 67a7643f, three of its fixes, and their leads](independent-tests-of-67a7643f.md)
 - [Three independent tests of eae2c03a, and their leads](independent-tests-of-eae2c03a.md)
 - [Three independent tests of 83ccac27, and their leads](independent-tests-of-v0.3.0.md)
+- [The consortium's cases after listings moved to `@editions/`](listings-at-editions.md)
 - [The public port and S3, measured](public-and-s3.md)
 - [Publish and fetch, before and after the second reading and the receipts](publish-and-fetch-before-and-after.md)
 - [The rule for reboots on real processes](reboots-on-real-processes.md)
@@ -45,9 +47,11 @@
 - [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)
 - [On real machines](scale.md)
 - [60,000 real nodes through every failure](sixty-thousand.md)
+- [Six full keepers on spinning disks](spinning-disks.md)
 - [Storms, sweeps and promises, as the account became hard](storms-and-promises-under-the-hard-account.md)
 - [Storms under the rule for reboots](storms-under-the-rule-for-reboots.md)
 - [Storms and sweeps, with a bounded wait for room](storms-with-a-bounded-wait.md)
+- [Simulated tests on other seeds, at 51aabf68](tests-on-other-seeds-at-51aabf68.md)
 - [What became of each simulated test under the rule for reboots](tests-under-the-rule-for-reboots.md)
 - [The check of v0.3.0](the-check-of-v0.3.0.md)
 - [The check of v0.3.1, and what its fixes cost](the-check-of-v0.3.1.md)
@@ -56,4 +60,7 @@
 - [The page on 10 files and on 100,000](the-page.md)
 - [The table of calls, for v0.3.0](the-table-of-calls.md)
 - [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
+- [What was not yet checked at 6cbb833a](what-is-not-yet-checked.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
+- [Where the time goes among 60,000 nodes](where-the-time-goes.md)
+- [Wipes, full stores and narrow uplinks, on real processes](wipes-full-stores-and-uplinks.md)

@@ -70,3 +70,29 @@ The restarted labs are down for 2 s. So the main job is at **five times its limi
 3,600 nodes were too many. The fill's syncs queued for the one disk, each held a thread, and 237 nodes died of `failed to create new OS thread`, on a host whose `pid_max` is 32,768.
 A node starts a thread for each call that waits for its disk, with no bound.
 The column `other` of `check --timing` is what the rest leave, and comes out negative on one host: the kernel only samples its idle time, while it counts a process's exactly.
+
+## After extra work was bounded
+
+Measured in turn, three times each, on a quiet host of 32 cores: `large-campuses --dense` with 2,400 nodes, data in memory, and phases of 110, 20, 20, 30 and 15 s.
+The short boot leaves the waves unfinished, which makes the restart harder than above. cf6e5a29 has [the bound on extra work](../decisions/trouble-adds-no-work.md), [the new door](../decisions/gets-are-refused-last.md), the disk's queue and the one window, but not yet away copies. What each adds here was not measured apart.
+No answer was wrong or outside the contract in any run.
+
+| | 51aabf68 | cf6e5a29 |
+|---|---|---|
+| The restart's 30 s: gets in reach within 2 s | 13.1%, 21.6%, 19.7% | **93.9%, 82.8%, 89.3%** |
+| … of all gets | 9.0%, 19.8%, 14.7% | 83.8%, 79.2%, 76.7% |
+| … most datagrams a second, in thousands | 236, 252, 274 | 123, 133, 134 |
+| … the host is busy | 92, 90, 90% | 53, 62, 56% |
+| … half of the labs are ready, s | 8.0, 4.4, 5.7 | 2.8, 3.7, 3.7 |
+| … the worst node's upkeep, KB/s | 15.0, 17.3, 15.2 | 14.5, 15.6, 14.8 |
+| The next 15 s: gets in time | 93.5%, 95.9%, 94.4% | 100% in each |
+| … puts taken | 84%, 86%, 83% | 100% in each |
+| The calm: p50, ms | 3.9, 3.3, 3.0 | 3.6, 3.6, 3.6 |
+| … p99, ms | 13.1, 8.5, 8.5 | 9.3, 9.3, 11.0 |
+| … most datagrams a second, in thousands | 42, 34, 35 | 32, 33, 37 |
+
+**The aim is still missed:** a restart takes four times the calm's datagrams, where two are allowed, and its upkeep is three times the limit.
+**The calm may be slower.** Its medians of three are one bin (9%) higher, inside 51aabf68's own range. A finer measure must settle that against the limit of 5%.
+
+One earlier try, on a host that lost 30% of its time to other tenants, was an overload from the boot on and compares with nothing.
+It did show why slow hosts start too few nodes: the lab issues credentials one at a time, and syncs each (read, not traced).
