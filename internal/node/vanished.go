@@ -127,7 +127,12 @@ func (n *Node) judgeFiles(asked peer.Time, done func(peer.Time, outage.Obstacle)
 			n.loop.enter(func(now peer.Time) {
 				n.accountForVanished(now)
 				obstacle := n.obstacleInFiles(hasStrays)
-				if over = obstacle == outage.NoObstacle || n.accounting.asking == 0 || now-asked >= wipePatience; over {
+				// A file that an audit has just found is in neither the strays nor the inventory until that audit ends.
+				auditing := readable && n.shelf.IsAuditing()
+				if auditing && obstacle == outage.NoObstacle {
+					obstacle = outage.Unsettled
+				}
+				if over = obstacle == outage.NoObstacle || n.accounting.asking == 0 && !auditing || now-asked >= wipePatience; over {
 					done(now, obstacle)
 				}
 			})

@@ -190,6 +190,7 @@
 - [A plain vouch skipped a former keeper that had become a guest](a-vouch-skipped-a-guest.md)
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
 - [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)
+- [A wipe was approved while an audit had just found a last copy (mended)](a-wipe-was-approved-amid-an-audit.md)
 - [A withdrawal hid the editions that a takedown must erase](a-withdrawal-hid-what-must-be-erased.md)
 - [A withdrawal uncovers earlier reboots (no safe fix exists)](a-withdrawal-uncovered-earlier-reboots.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)

@@ -5,7 +5,8 @@ Many changes were merged within two hours, and most were timed on shared cores. 
 ## Runs
 
 - **The older cases, on the merged code.** About 130 passed on one build or another, each beside only its own change. The ports are the diffs in this folder: `listings-at-editions`, `wipes-full-stores-and-uplinks` and `an-independent-test-of-the-fixes`.
-- **`busy-processors-starve-repair` failed** at fbc3607f: 2,730 of 15,619 blobs were still at two copies after 70 s. Other tests shared its core, and 51aabf68 was not run beside it.
+- **`busy-processors-starve-repair` failed once** at fbc3607f, while other tests shared its core: 2,730 of 15,619 blobs were still at two copies after 70 s. Side by side on a busy host it then held for both 6cbb833a and 51aabf68, which had 178 and 22 blobs short after 60 s. So it has little margin.
+- **`TestANodeWithoutUDPReachesMembersByTCP` failed once** under heavy load, and passed 14 times since. The cause is unknown.
 - **P26** of the promises has no run on quiet cores: `margin-*`, `power-cuts` and `cuts`. P13 broke once in `full`, with a fifth copy before any fault, and that is not traced.
 - **`split-at-peak`** overloaded its cores in every run. `flood` and `twice` were not run after the door changed.
 - **The calm,** against the limit of 5%. Small gets from a solid disk were 3 to 18% slower in two noisy series, and first reads at 1% loss had a p99 7% higher in one run.

@@ -184,6 +184,9 @@ func (s *Shelf) Audit() {
 	})
 }
 
+// IsAuditing reports whether the store may have found or lost copies of which the layers have yet to be told.
+func (s *Shelf) IsAuditing() bool { return s.auditing.Load() }
+
 // SaveSizes has the store prepare for a quick start. It does not block.
 func (s *Shelf) SaveSizes() {
 	if !s.saving.CompareAndSwap(false, true) {

@@ -1,0 +1,9 @@
+# A wipe was approved while an audit had just found a last copy (mended)
+
+**How it showed.** `TestNoDiskMayBeWipedWithALastCopyThatWasJustPutThere` failed once on a loaded machine: `ok-to-stop --for-good` said yes, and no other machine had the blob.
+
+**The cause.** An audit indexes a file that was put into the store by hand, and tells the inventory only when it ends. In between the file is no stray, and no copy either, so the judge saw nothing. By reading, 51aabf68 has the same gap.
+
+**The fix.** The judge waits for an audit that is under way, for up to three seconds, and otherwise cannot tell.
+
+**The test.** With a pause of 1.5 s put into that gap, the test failed twice in two runs without the fix, and passed twice with it. Without such a pause it meets the gap only by chance.
