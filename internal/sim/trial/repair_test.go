@@ -82,7 +82,7 @@ func (o *ordeal) play(seed uint64, dead int) error {
 		m.Destroy()
 	}
 	for range dead - 2 {
-		s.Pick(func(m *whole.Machine) bool { return m.AlwaysOn && m.Running() && !s.wouldDarken(m) }).Destroy()
+		s.Pick(func(m *whole.Machine) bool { return m.AlwaysOn && m.Running() }).Destroy()
 	}
 	o.watchOrder(s)
 	s.Run(whole.RepairTime / 2)
@@ -98,20 +98,6 @@ func (o *ordeal) play(seed uint64, dead int) error {
 		return s.Broken
 	}
 	return err
-}
-
-// wouldDarken reports whether a lab's death would leave two campuses silent. Their blobs would be stranded, and not at risk.
-func (s *strained) wouldDarken(victim *whole.Machine) bool {
-	lit, silent := map[int]bool{}, 0
-	for _, m := range s.Select(func(m *whole.Machine) bool { return m.AlwaysOn }) {
-		lit[m.Campus] = lit[m.Campus] || m != victim && m.Running()
-	}
-	for _, isLit := range lit {
-		if !isLit {
-			silent++
-		}
-	}
-	return silent >= 2
 }
 
 // coresPerNode was 70% busy in the calm when each small body needed a transfer. It is fixed,
