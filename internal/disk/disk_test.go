@@ -116,3 +116,29 @@ func TestAFolderOfFormat5IsMarkedSoThatItsProgramRefusesIt(t *testing.T) {
 		t.Errorf("Claim = %v, leaving %q", err, text)
 	}
 }
+
+// A program of format 6 would drop the records that it does not know, and move copies without their tags.
+func TestAnUpgradeFromFormat6SurvivesAPowerCutAtEveryStep(t *testing.T) {
+	for steps, done := 0, false; !done; steps++ {
+		mem := vfs.NewMem(1 << 20)
+		vfs.WriteFile(mem, formatFile, []byte(strings.Repeat("driftwood data format 6\n", 2)))
+		left := steps
+		mem.Inject(func(vfs.Op, string) error {
+			if left--; left < 0 {
+				return syscall.ENODEV
+			}
+			return nil
+		})
+		_, err := Claim(mem)
+		done = left >= 0
+
+		mem = mem.Crash(nil)
+		text, _ := vfs.ReadFile(mem, formatFile, blockSize)
+		if got := formatOf(string(text)); got != 7 && (done || got != 6) {
+			t.Fatalf("after %d steps Claim = %v, and a power cut leaves %q", steps, err, text)
+		}
+		if _, err := Claim(mem); err != nil {
+			t.Fatalf("after %d steps the next start fails: %v", steps, err)
+		}
+	}
+}

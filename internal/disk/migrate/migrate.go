@@ -5,6 +5,7 @@
 //	2       be7d431          as 3, but its quorums had no margin
 //	3       7103b56          as 4, but one keeper of three was a quorum, and a write-off left no gap
 //	4       cf50dd8          its journal is translated as it is read
+//	5, 6    v0.3.0, v0.3.1   they are read as they are. Their copies have no tags, which means kept for ever and charged to nobody
 //
 // A kind of record gets a new number whenever its encoding changes. So a journal may hold old records and new ones,
 // and the upgrade has nothing to write: it works on a full disk, and no crash can leave it half done.

@@ -90,6 +90,8 @@ func TestFoldersOfOldProgramsOpenWithNothingLost(t *testing.T) {
 		"format-4-written-off": client.ErrGapAfterWriteOff,
 		"format-5":             client.ErrNotFound,
 		"format-5-written-off": client.ErrGapAfterWriteOff,
+		"format-6":             client.ErrNotFound,
+		"format-6-written-off": client.ErrGapAfterWriteOff,
 	} {
 		t.Run(archive, func(t *testing.T) {
 			t.Parallel()
