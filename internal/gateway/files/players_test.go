@@ -44,6 +44,25 @@ func TestAPlayerThatSeeksAtItsFirstAddressKeepsToOneEdition(t *testing.T) {
 	plays("a;1.mp4", "", "take six")
 }
 
+// Once GStreamer has read to the end, its seek to byte 0 is the very request that opens the file. So that begins the newest
+// edition, says so by its tag, and is continued with no byte of the old one.
+func TestASeekThatLooksLikeAnOpeningBeginsTheNewestEditionWhole(t *testing.T) {
+	g := filestest.Start(t)
+	jar, _ := cookiejar.New(nil)
+	g.Client.HTTP = &http.Client{Jar: jar}
+	g.Publish("c", g.Store.AddSmallFile("a.mp3", "take one"))
+	first := g.Do("GET", "/files/c/a.mp3", "", "Icy-MetaData", "1")
+	g.Publish("c", g.Store.AddSmallFile("a.mp3", "take two"))
+	if got := g.Do("GET", first.Request.URL.RequestURI(), "", "Icy-MetaData", "1").Text; got != "take one" {
+		t.Errorf("a seek amid an answer, which goes to the second address, has %q", got)
+	}
+	again := g.Do("GET", "/files/c/a.mp3", "", "Icy-MetaData", "1")
+	rest := g.Do("GET", "/files/c/a.mp3", "", "Icy-MetaData", "1", "Range", "bytes=5-")
+	if again.Text != "take two" || rest.Text != "two" || again.Header.Get("ETag") == first.Header.Get("ETag") || again.Header.Get("Driftwood-Confirmed") != "true" {
+		t.Errorf("it has %q and then %q, with %v", again.Text, rest.Text, again.Header)
+	}
+}
+
 // GStreamer keeps its cookies for as long as the player is open, and not only while it plays.
 func TestAPlayerThatOpensALectureAgainGetsTheNewest(t *testing.T) {
 	g := filestest.Start(t)
