@@ -24,6 +24,9 @@ func memoryFor(size int64) int64 {
 	return size - last + pageFor(last)
 }
 
+// Memory is what the body takes, or would take, in memory.
+func (b *Body) Memory() int64 { return memoryFor(b.size) }
+
 // pageFor is the size of the least page that holds so many bytes.
 func pageFor(bytes int64) int64 {
 	switch {

@@ -25,7 +25,8 @@ const (
 	// maxSources is more than a window and its hints can offer for one body.
 	maxSources = 32
 	// maxCaching keeps a slow disk from tying up the memory that gets need: beyond it, bodies go uncached.
-	maxCaching = 8
+	// Each counts as smallestCaching to largestCaching bytes, so a page's many small files all have their turn.
+	maxCaching, smallestCaching, largestCaching = 8 * largestCaching, 32 << 10, 2 << 20
 
 	// However the transport judges its sources, no fetch for a put takes longer than these allow. A get has its own deadline.
 	// A repair may have a small share of the link, and ends only if the transport finds that it has stalled.
@@ -120,12 +121,11 @@ func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
 
 // cache lets go of a body rather than queue behind a disk that hangs.
 func (s *Shelf) cache(key blob.Key, body *spool.Body) {
-	select {
-	case s.caching <- struct{}{}:
-		defer func() { <-s.caching }()
-	default:
+	weight := min(max(body.Memory(), smallestCaching), largestCaching)
+	if !s.caching.TryAcquire(weight) {
 		return
 	}
+	defer s.caching.Release(weight)
 	if s.keeps(key) || s.disk.Hangs() || s.disk.Wait(s.cacheTurn) != nil {
 		return
 	}

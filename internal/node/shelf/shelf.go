@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/cache"
 	"driftwood/internal/disk/pinned"
@@ -59,9 +61,9 @@ type Shelf struct {
 	ctx        context.Context
 	stop       context.CancelFunc
 	work       sync.WaitGroup
-	caching    chan struct{} // a token for each body that waits to be written to the cache
-	cacheTurn  chan struct{} // has a token unless one of them is being written
-	lingering  chan struct{} // a token for each body that stays in hand unused
+	caching    *semaphore.Weighted // for the bodies that wait to be written to the cache
+	cacheTurn  chan struct{}       // has a token unless one of them is being written
+	lingering  chan struct{}       // a token for each body that stays in hand unused
 	fetches    atomic.Int32
 	enclosing  atomic.Int32
 	resting    atomic.Bool
@@ -94,7 +96,7 @@ func New(config Config) *Shelf {
 		Config:    config,
 		disk:      config.Spool.Disk(),
 		cacheTurn: make(chan struct{}, 1),
-		caching:   make(chan struct{}, maxCaching),
+		caching:   semaphore.NewWeighted(maxCaching),
 		lingering: make(chan struct{}, maxLingering),
 		inHand:    map[blob.Key]*shared{},
 		arriving:  map[blob.Key]*arrival{},
