@@ -27,7 +27,7 @@ const (
 	// maxAnswer bounds a JSON answer. The largest is the list of orders.
 	maxAnswer = 32 << 20
 	// idleConnections lets parallel transfers reuse their connections; Go's default keeps two.
-	idleConnections = 64
+	idleConnections = 320
 )
 
 // Client is safe for concurrent use. Set its fields before the first call.

@@ -47,6 +47,7 @@ type Library struct {
 	roots     *memo.Table[blob.Key, manifest.Entry]
 	folders   *memo.Table[blob.Key, listing]
 	proofs    *proofs
+	warmer    warmer
 	patience  time.Duration // with a proof that makes no headway
 	readAhead *semaphore.Weighted
 	hintReads *semaphore.Weighted
@@ -68,6 +69,7 @@ func NewLibrary(store Store) *Library {
 		roots:     memo.New[blob.Key, manifest.Entry](rememberedRoots, remembered),
 		folders:   memo.New[blob.Key, listing](manifest.MaxFolderSize, remembered),
 		proofs:    newProofs(),
+		warmer:    warmer{done: memo.New[blob.Key, struct{}](rememberedRoots, remembered)},
 		files:     memo.New[manifest.Entry, manifest.List](rememberedParts, remembered),
 		readAhead: semaphore.NewWeighted(readAheadBytes),
 		hintReads: semaphore.NewWeighted(maxHintReads),
@@ -176,6 +178,7 @@ func (l *Library) Walk(ctx context.Context, root manifest.Entry, visit func(path
 func (l *Library) WalkAround(ctx context.Context, root manifest.Entry, gone func(path string), visit func(path string, entry manifest.Entry) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	scout := &scout{l, ctx, semaphore.NewWeighted(listsAtOnce)}
 	var walk func(at string, entry manifest.Entry, depth, room int) error
 	walk = func(at string, entry manifest.Entry, depth, room int) error {
 		if !entry.IsFolder() {
@@ -192,7 +195,7 @@ func (l *Library) WalkAround(ctx context.Context, root manifest.Entry, gone func
 		if err == nil {
 			err = visit(at, entry)
 		}
-		ahead := lookAhead{library: l, ctx: ctx, unasked: folder.entries}
+		ahead := lookAhead{scout: scout, unasked: folder.entries, isDeep: depth == 1 || !isOrdinaryFolder(entry)}
 		for _, child := range folder.entries {
 			if err == nil {
 				err = ahead.await(child)

@@ -136,3 +136,23 @@ func TestAWalkDoesNotWaitForEachFolderInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestAWalkListsEveryLevelAhead(t *testing.T) {
+	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+		var nest func(path string, depth int) manifest.Entry
+		nest = func(path string, depth int) manifest.Entry {
+			entries := []manifest.Entry{store.AddSmallFile(".notes", path)}
+			for i := range min(depth, 1) * 4 {
+				entries = append(entries, nest(fmt.Sprint(path, i), depth-1))
+			}
+			return store.AddFolder(path, entries...)
+		}
+		root := nest("w", 3)
+		store.Delay(func(blob.Key) time.Duration { return time.Second })
+		visits, began := int64(0), time.Now()
+		err := library.Walk(t.Context(), root, func(string, manifest.Entry) error { visits++; return nil })
+		if rounds := time.Since(began) / time.Second; err != nil || visits != root.Count+1 || rounds > 5 {
+			t.Errorf("%d visits in %d round trips: %v", visits, rounds, err)
+		}
+	})
+}

@@ -15,6 +15,8 @@ const (
 	windowBytes = 16 << 20
 	// windowCalls bounds small transfers, which cost round trips and syncs instead of bytes.
 	windowCalls = 64
+	// DownloadCalls is that for a download, whose small files cost nothing but round trips. It fills 100 Mbit/s from 100 ms away with files of 10 KB.
+	DownloadCalls = 256
 )
 
 // Widening is how many windows' worth a download may have under way. At gigabits a second one window leaves
@@ -32,14 +34,22 @@ type Window struct {
 	ctx     context.Context
 	stop    context.CancelCauseFunc
 	room    *semaphore.Weighted
+	calls   int64
 	running sync.WaitGroup
 }
 
 // NewWindow returns an empty window, and a context that ends at the first failure or at Close.
-func NewWindow(ctx context.Context) (*Window, context.Context) {
+func NewWindow(ctx context.Context) (*Window, context.Context) { return newWindow(ctx, windowCalls) }
+
+// NewDownloadWindow is NewWindow with room for DownloadCalls.
+func NewDownloadWindow(ctx context.Context) (*Window, context.Context) {
+	return newWindow(ctx, DownloadCalls)
+}
+
+func newWindow(ctx context.Context, calls int64) (*Window, context.Context) {
 	ctx, stop := context.WithCancelCause(ctx)
 	shared, _ := ctx.Value(SharedWindow{}).(SharedWindow)
-	return &Window{ctx: ctx, stop: stop, room: cmp.Or(shared.room, semaphore.NewWeighted(windowBytes))}, ctx
+	return &Window{ctx: ctx, stop: stop, calls: calls, room: cmp.Or(shared.room, semaphore.NewWeighted(windowBytes))}, ctx
 }
 
 // A SharedWindow has many windows hold no more than one.
@@ -55,7 +65,7 @@ func (s SharedWindow) Share(ctx context.Context) context.Context {
 
 // Go waits for room for size bytes, and then starts transfer. It fails if an earlier one has failed.
 func (w *Window) Go(size int64, transfer func() error) error {
-	weight := min(max(size, windowBytes/windowCalls), windowBytes)
+	weight := min(max(size, windowBytes/w.calls), windowBytes)
 	if w.room.Acquire(w.ctx, weight) != nil {
 		return context.Cause(w.ctx)
 	}

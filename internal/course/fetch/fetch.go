@@ -174,7 +174,7 @@ type job struct {
 func newJob(ctx context.Context, library *course.Library, root *os.Root, progress Progress) *job {
 	j := &job{library: library, root: root, progress: progress, began: time.Now(), ledger: &ledger{}, names: newNameIndex(root.FS())}
 	j.unsummed = semaphore.NewWeighted(maxUnsummed)
-	j.window, j.ctx = course.NewWindow(ctx)
+	j.window, j.ctx = course.NewDownloadWindow(ctx)
 	return j
 }
 

@@ -10,8 +10,8 @@ import (
 // together, open and without their names, while the next ones arrive.
 
 const (
-	// Two groups and the window stay under the lowest usual limit on open files.
-	groupSize = 384
+	// Two groups, and the window's files and sockets, stay under the lowest usual limit on open files.
+	groupSize = 224
 	// groupTime keeps the names coming on a slow link.
 	groupTime = time.Second
 	// Fewer files than leastGroup are synced one by one, since a whole disk's sync waits for other programs' writes too.

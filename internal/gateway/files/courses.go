@@ -75,10 +75,13 @@ type Found struct {
 	TagSuffix string
 
 	asked  names.Name
-	path   string          // within the edition
+	root   manifest.Entry  // of the edition, or what the key stands for
+	path   string          // within that
 	held   bool            // its address names the edition too
 	begun  *reading        // of what its address was expected to lead to, or nil
 	newest *manifest.Entry // the one entry of @editions, and nil for all else
+
+	isOfPage bool // its edition may have been looked up before the request was made
 }
 
 // FollowsName reports whether its address may lead elsewhere in another edition.
@@ -109,7 +112,7 @@ func (f Found) Date() time.Time {
 
 // MarkConfirmed says in an answer's header whether the edition is known to be the newest.
 func (f Found) MarkConfirmed(w http.ResponseWriter) {
-	if f.Edition != nil {
+	if f.Edition != nil && !(f.isOfPage && f.Edition.Confirmed) {
 		w.Header().Set(client.ConfirmedHeader, strconv.FormatBool(f.Edition.Confirmed))
 	}
 }
@@ -118,26 +121,29 @@ func (f Found) MarkConfirmed(w http.ResponseWriter) {
 // If the name was found and the path was not, the result has the Edition beside the error.
 func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
 	if key, err := blob.ParseKey(ref); err == nil {
-		entry, err := c.entryAt(ctx, key, path)
-		return Found{Entry: entry}, err
+		return c.findUnder(ctx, key, path)
 	}
 	name, err := names.Parse(ref)
 	if err != nil {
 		return Found{}, err
 	}
-	edition, err := c.newest(ctx, name)
+	edition, err := patiently(ctx, c.registry.Recent, name)
 	if err != nil {
 		return Found{}, err
 	}
-	entry, err := c.entryAt(ctx, edition.Key, path)
+	found, err := c.findUnder(ctx, edition.Key, path)
 	if errors.Is(err, client.ErrNotFound) && !edition.Confirmed {
 		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, edition.Number, path)
 	}
-	return Found{Entry: entry, Edition: &edition, asked: name, path: path}, err
+	found.Edition, found.asked = &edition, name
+	return found, err
 }
 
-func (c *Courses) newest(ctx context.Context, name names.Name) (names.Resolved, error) {
-	return client.Retry(ctx, due.Patience(ctx, patience), func() (names.Resolved, error) { return c.registry.Recent(ctx, name) })
+// A lookup is one of the registry's ways to resolve a name.
+type lookup func(context.Context, names.Name) (names.Resolved, error)
+
+func patiently(ctx context.Context, look lookup, name names.Name) (names.Resolved, error) {
+	return client.Retry(ctx, due.Patience(ctx, patience), func() (names.Resolved, error) { return look(ctx, name) })
 }
 
 // ErrNoPin is for the gateways whose clients could not carry ?edition= from a listing to its files.
@@ -157,16 +163,16 @@ func (c *Courses) findAsked(r *http.Request, find func(ctx context.Context, ref,
 	case len(pins) > 1 || !names.IsID(pins[0]) || isKey(ref):
 		return Found{}, fmt.Errorf("%w: ?edition= goes with a course's name, and wants one ID: the edition's number, a hyphen, and the first 12 digits of its key", client.ErrInvalid)
 	}
-	return c.findInEdition(r.Context(), ref, pins[0], path)
+	return c.findInEdition(r.Context(), c.registry.Recent, ref, pins[0], path)
 }
 
 // findInEdition returns what is at path in one edition of a course. An earlier one is never confirmed.
-func (c *Courses) findInEdition(ctx context.Context, ref, id, path string) (Found, error) {
+func (c *Courses) findInEdition(ctx context.Context, look lookup, ref, id, path string) (Found, error) {
 	name, err := names.Parse(ref)
 	if err != nil {
 		return Found{}, err
 	}
-	edition, err := c.newest(ctx, name)
+	edition, err := patiently(ctx, look, name)
 	if err != nil {
 		return Found{}, err
 	}
@@ -177,16 +183,17 @@ func (c *Courses) findInEdition(ctx context.Context, ref, id, path string) (Foun
 		}
 		edition = names.Resolved{Edition: earlier, Terms: edition.Terms}
 	}
-	entry, err := c.entryAt(ctx, edition.Key, path)
-	return Found{Entry: entry, Edition: &edition, asked: name, path: path, held: true}, err
+	found, err := c.findUnder(ctx, edition.Key, path)
+	found.Edition, found.asked, found.held = &edition, name, true
+	return found, err
 }
 
-func (c *Courses) entryAt(ctx context.Context, key blob.Key, path string) (manifest.Entry, error) {
-	root, err := c.Library.Open(ctx, key)
-	if err != nil {
-		return manifest.Entry{}, err
+func (c *Courses) findUnder(ctx context.Context, key blob.Key, path string) (found Found, err error) {
+	found.path = path
+	if found.root, err = c.Library.Open(ctx, key); err == nil {
+		found.Entry, err = c.Library.Descend(ctx, found.root, path)
 	}
-	return c.Library.Descend(ctx, root, path)
+	return found, err
 }
 
 // List returns the entries of a folder, with room to write an answer about them.

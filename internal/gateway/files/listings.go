@@ -42,7 +42,7 @@ func (c *Courses) FindAddress(ctx context.Context, ref, at string) (Found, error
 	case isKey(ref):
 		return c.Find(ctx, ref, at)
 	case isInEdition:
-		return c.findInEdition(ctx, ref, id, rest)
+		return c.findInEdition(ctx, c.registry.Recent, ref, id, rest)
 	case strings.TrimSuffix(at, "/") != names.EditionsFolder:
 		return c.Find(ctx, ref, at)
 	}

@@ -51,6 +51,7 @@ func (p passes) passFor(r *http.Request, ref string, withScripts bool) string {
 
 func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ref, shown, _ := strings.Cut(r.PathValue("ref"), "~")
+	shown, opened, _ := strings.Cut(shown, "~") // see pages.go
 	r.SetPathValue("ref", ref)
 	// A page's frames go by the pass that they inherit, since browsers send no cookie for them.
 	allowed := noScripts
@@ -61,6 +62,10 @@ func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	pass := p.passFor(r, ref, allowed != noScripts)
 	hasPass := hmac.Equal([]byte(shown), []byte(pass))
+	if hasPass {
+		r.SetPathValue(passValue, pass)
+		r.SetPathValue(openedValue, opened)
+	}
 	switch {
 	case hasPass && allowed == ownOrigin:
 		p.sendTo(w, r, p.hostFor(r, ref))

@@ -52,7 +52,7 @@ func (c *Courses) serveByAddress(w http.ResponseWriter, r *http.Request, file Fo
 	if file.Edition != nil && file.IsCut() && r.Header.Get("Range") != "" {
 		c.addresses.Put(r.URL.Path, file.Entry, 1+len(r.URL.Path)>>10)
 	}
-	if !c.serveView(w, r, file) && !c.holdToEdition(w, r, file) {
+	if !c.openPage(w, r, file) && !c.serveView(w, r, file) && !c.holdToEdition(w, r, file) {
 		c.ServeUnjoined(w, r, file)
 	}
 }
@@ -111,12 +111,12 @@ func (c *Courses) hasChanged(ctx context.Context, file Found) (bool, error) {
 	reads.SetLimit(editionsAtOnce)
 	for i, edition := range editions {
 		reads.Go(func() error {
-			other, err := c.entryAt(ctx, edition.Key, file.path)
+			other, err := c.findUnder(ctx, edition.Key, file.path)
 			if errors.Is(err, course.ErrNoSuchPath) {
 				same[i] = true
 				return nil
 			} else if err == nil {
-				same[i], err = c.Library.IsSameFile(ctx, other, file.Entry)
+				same[i], err = c.Library.IsSameFile(ctx, other.Entry, file.Entry)
 			}
 			return err
 		})

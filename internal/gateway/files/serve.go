@@ -26,7 +26,7 @@ func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
 	if begun != nil {
 		defer begun.Close()
 	}
-	found, err := c.findAsked(r, c.FindAddress)
+	found, err := c.findForPage(r)
 	found.begun = begun
 	if r.URL.Query().Has("zip") {
 		found = found.Newest()
