@@ -30,6 +30,10 @@ type Follow struct {
 	// Successor is the full name of another owner's course, to which the short name has passed.
 	Successor string `json:"successor,omitempty"`
 
+	// Paths are the files and folders that are followed, if not all are. Absent are those of them that the whole edition lacks.
+	Paths  []string `json:"paths,omitempty"`
+	Absent []string `json:"absent,omitempty"`
+
 	Whole  *FollowedEdition `json:"whole,omitempty"`  // the last that was all here, and is kept
 	Coming *FollowedEdition `json:"coming,omitempty"` // the one that is to take its place
 
@@ -60,10 +64,11 @@ func (f Follow) Err() error {
 	return &Error{Message: f.Problem, Status: f.ProblemStatus}
 }
 
-func followPath(ref string) string { return "/v1/follows/" + url.PathEscape(ref) }
+func followPath(ref string) string { return (&url.URL{Path: "/v1/follows/" + ref}).EscapedPath() }
 
 // Follow has the node keep a course, named or by key, whole on its machine. It does not wait for that: ask
 // [Client.Following]. If the course is followed already, the node looks for a new edition and checks every byte.
+// With REF/PATH it keeps that file or folder, besides any that it has been given before.
 func (c *Client) Follow(ctx context.Context, ref string) (Follow, error) {
 	return call[Follow](ctx, c, http.MethodPut, followPath(ref), nil)
 }
@@ -78,7 +83,7 @@ func (c *Client) Follows(ctx context.Context) ([]Follow, error) {
 	return call[[]Follow](ctx, c, http.MethodGet, "/v1/follows", nil)
 }
 
-// Unfollow stops following a course, and frees its room. It returns the course as it was.
+// Unfollow stops following a course, or one of its Paths, and frees its room. It returns the course as it was.
 func (c *Client) Unfollow(ctx context.Context, ref string) (Follow, error) {
 	return call[Follow](ctx, c, http.MethodDelete, followPath(ref), nil)
 }

@@ -17,9 +17,9 @@ import (
 // followPoll keeps a progress bar moving. The node answers from memory.
 const followPoll = 100 * time.Millisecond
 
-// followedRef is the argument that names a whole course.
+// followedRef is the argument that names a course, or a part of one.
 type followedRef struct {
-	Ref string `arg:"" type:"pasted" placeholder:"KEY-OR-NAME" help:"A course's name, or a key."`
+	Ref string `arg:"" type:"pasted" placeholder:"KEY-OR-NAME[/PATH]" help:"A course's name or a key, and perhaps a file or folder in it."`
 }
 
 func (f followedRef) ref() (string, error) {
@@ -28,8 +28,8 @@ func (f followedRef) ref() (string, error) {
 		return "", err
 	case ref.Edition != "":
 		return "", usageError{fmt.Errorf("that link is pinned to one edition: give %s for the newest, or that edition's key from `driftwood course editions %[1]s`", ref.Top)}
-	case ref.Path != "" && !ref.IsLink:
-		return "", usageError{fmt.Errorf("%.90q: give a course's name or a key, with no path: `driftwood ls --json` has the key of each folder", f.Ref)}
+	case ref.Path != "" && !ref.IsLink: // a link is to whatever the browser was showing, and stands for its course
+		return ref.Top + "/" + ref.Path, nil
 	default:
 		return ref.Top, nil
 	}
@@ -43,11 +43,13 @@ type followCommand struct {
 func (followCommand) Help() string {
 	return `It returns once the course is whole on this machine. The node then fetches each new edition by itself,
 and goes on if this command is interrupted. Run it again before a journey: it fetches the newest
-edition, and checks every byte.
+edition, and checks every byte. With a path it keeps only that file or folder, and any others
+that you have followed.
 
 Examples:
 
 	driftwood follow algebra-2027
+	driftwood follow physics/week-3
 	driftwood following
 	driftwood unfollow algebra-2027`
 }
@@ -66,7 +68,8 @@ func (c followCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if !course.Confirmed {
-		remarkOnDoubt(course.Whole.Number, ref)
+		top, _, _ := strings.Cut(ref, "/")
+		remarkOnDoubt(course.Whole.Number, top)
 	}
 	return printFollow(course, c.JSON)
 }
@@ -142,8 +145,22 @@ func (c unfollowCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(course)
 	}
+	if _, path, isPart := strings.Cut(ref, "/"); isPart {
+		_, err = fmt.Printf("Stopped following %s/%s.\n", course.Ref, path)
+		return err
+	}
 	_, err = fmt.Printf("Stopped following %s, which frees %s.\n", course.Ref, humanize.Bytes(uint64(course.Disk)))
 	return err
+}
+
+func describePaths(course client.Follow) (facts []string) {
+	if len(course.Paths) > 0 {
+		facts = append(facts, "only "+strings.Join(course.Paths, " and "))
+	}
+	if len(course.Absent) > 0 {
+		facts = append(facts, "but this edition has no "+strings.Join(course.Absent, " or "))
+	}
+	return facts
 }
 
 func printFollow(course client.Follow, asJSON bool) error {
@@ -165,6 +182,7 @@ func printFollow(course client.Follow, asJSON bool) error {
 		facts = append(facts, "unconfirmed")
 	}
 	facts = append(facts, humanize.Bytes(uint64(course.Disk))+" on disk")
+	facts = append(facts, describePaths(course)...)
 	if course.TakenDown > 0 {
 		facts = append(facts, fmt.Sprint(course.TakenDown, " taken down and left out"))
 	}

@@ -76,7 +76,8 @@ func TestAFollowedCourseKeepsUpAndPlaysAloneAfterARestartToo(t *testing.T) {
 	tree := coursetest.Tree{"lecture.mp4": coursetest.Random(1, 6<<20), "week/notes": []byte("a draft"), "empty": {}}
 	f.publish(tree)
 	student := f.Grow(1, "--cache-size", "1", "--store-size", "1")[0]
-	f.expect(exitUsage, "with no path", "follow", "algebra/week", "--api", student.API)
+	f.expect(exitNotFound, "weak", "follow", "algebra/weak", "--api", student.API)
+	f.expect(0, "kB on disk, only week", "follow", "algebra/week", "--api", student.API)
 	f.expect(0, "whole, edition 1, 6.3 MB on disk", "follow", "algebra/", "--api", student.API)
 	tree["week/notes"] = []byte("corrected")
 	second := f.publish(tree)

@@ -39,6 +39,7 @@ type Follower struct {
 	config  Config
 	ctx     context.Context
 	window  course.SharedWindow // all courses together take no more of the link than one fetch
+	gate    *gate
 	turn    *semaphore.Weighted // to add or remove a course
 	running sync.WaitGroup
 
@@ -48,12 +49,12 @@ type Follower struct {
 
 // New returns a Follower that can be given to a names.Registry before it is started.
 func New() *Follower {
-	return &Follower{window: course.NewSharedWindow(), turn: semaphore.NewWeighted(1), courses: map[string]*followed{}}
+	return &Follower{window: course.NewSharedWindow(), gate: newGate(), turn: semaphore.NewWeighted(1), courses: map[string]*followed{}}
 }
 
 // Start takes up the shelves of an earlier run, and keeps all courses whole until ctx ends.
 func (f *Follower) Start(ctx context.Context, config Config, shelves []Shelf) {
-	f.ctx, f.config = f.window.Share(ctx), config
+	f.ctx, f.config = context.WithValue(f.window.Share(ctx), followersKey{}, true), config
 	for _, shelf := range shelves {
 		f.add(shelf, load(shelf))
 	}
@@ -63,7 +64,7 @@ func (f *Follower) Start(ctx context.Context, config Config, shelves []Shelf) {
 func (f *Follower) Wait() { f.running.Wait() }
 
 func (f *Follower) add(shelf Shelf, state saved) *followed {
-	c := &followed{Config: f.config, shelf: shelf, saved: state, confirmed: state.Wanted.confirmed, state: client.FollowFetching, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	c := &followed{Config: f.config, gate: f.gate, shelf: shelf, saved: state, confirmed: state.Wanted.confirmed, state: client.FollowFetching, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	if state.Whole.exists() && state.Whole.is(state.Wanted) {
 		c.state = client.FollowWhole
 	}
@@ -76,9 +77,16 @@ func (f *Follower) add(shelf Shelf, state saved) *followed {
 	return c
 }
 
-// Follow begins to keep a course whole. If it does so already, it checks every byte again.
+// Follow begins to keep a course whole, or with REF/PATH one more of its files or folders. If it does so already, it checks every byte again.
 func (f *Follower) Follow(ctx context.Context, ref string) (client.Follow, error) {
+	ref, path, err := splitRef(ref)
+	if err != nil {
+		return client.Follow{}, err
+	}
 	name, wanted, err := f.config.find(ctx, ref)
+	if err == nil {
+		err = f.config.check(ctx, wanted, path)
+	}
 	if err != nil {
 		return client.Follow{}, err
 	}
@@ -87,12 +95,17 @@ func (f *Follower) Follow(ctx context.Context, ref string) (client.Follow, error
 	}
 	defer f.turn.Release(1)
 	if c := f.named(name); c != nil {
+		c, err = f.choose(c, c.snapshot().Wanted.Paths.with(path))
+		if err != nil {
+			return client.Follow{}, err
+		}
 		c.askAgain(wanted)
 		return c.describe(), nil
 	}
 	if len(f.all()) >= maxCourses {
 		return client.Follow{}, fmt.Errorf("%w: a node follows %d courses at most: stop following one", client.ErrTooLarge, maxCourses)
 	}
+	wanted.Paths = only(path)
 	state := newSaved(wanted)
 	state.Hold.Had = !wanted.isKey() && !strings.Contains(ref, "@")
 	shelf, err := f.config.NewShelf(name)
@@ -106,8 +119,31 @@ func (f *Follower) Follow(ctx context.Context, ref string) (client.Follow, error
 	return f.add(shelf, state).describe(), nil
 }
 
-// Unfollow stops following a course, and returns it as it was. Its room is freed soon after.
+// choose has other paths of a course followed, and returns what takes its place. It needs the turn.
+func (f *Follower) choose(c *followed, chosen paths) (*followed, error) {
+	if slices.Equal(chosen, c.snapshot().Wanted.Paths) {
+		return c, nil
+	}
+	if len(chosen) > maxPaths {
+		return nil, fmt.Errorf("%w: a node follows %d files and folders of a course at most: follow a folder that holds them", client.ErrTooLarge, maxPaths)
+	}
+	c.stop()
+	<-c.stopped
+	state := c.snapshot()
+	state.Wanted.Paths = chosen
+	if err := state.saveTo(c.shelf); err != nil {
+		f.add(c.shelf, c.snapshot())
+		return nil, err
+	}
+	return f.add(c.shelf, state), nil
+}
+
+// Unfollow stops following a course, or with REF/PATH that part of it, and returns the course as it was. The room is freed soon after.
 func (f *Follower) Unfollow(ctx context.Context, ref string) (client.Follow, error) {
+	ref, path, err := splitRef(ref)
+	if err != nil {
+		return client.Follow{}, err
+	}
 	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return client.Follow{}, err
 	}
@@ -117,6 +153,13 @@ func (f *Follower) Unfollow(ctx context.Context, ref string) (client.Follow, err
 		return client.Follow{}, err
 	}
 	last := c.describe()
+	left, err := c.snapshot().Wanted.Paths.without(path)
+	if err == nil && len(left) > 0 {
+		_, err = f.choose(c, left)
+	}
+	if err != nil || len(left) > 0 {
+		return last, err
+	}
 	c.stop()
 	<-c.stopped
 	if err := c.shelf.Abandon(); err != nil {
@@ -132,6 +175,7 @@ func (f *Follower) Unfollow(ctx context.Context, ref string) (client.Follow, err
 
 // Describe tells how one course is doing. Like List, it asks no other node.
 func (f *Follower) Describe(ref string) (client.Follow, error) {
+	ref, _, _ = strings.Cut(ref, "/")
 	c, err := f.meant(ref)
 	if err != nil {
 		return client.Follow{}, err

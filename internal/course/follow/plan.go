@@ -33,10 +33,12 @@ var (
 // A plan is the blobs that an edition needs. Making one puts the manifests on the shelf, and fetch adds the parts.
 type plan struct {
 	shelf     Shelf
+	gate      *gate
 	network   course.Store
 	manifests *course.Library
 	puts      singleflight.Group
 	takenDown atomic.Int64
+	absent    []string // the followed paths that the edition lacks
 
 	mu    sync.Mutex
 	sizes map[blob.Key]int64
@@ -44,7 +46,7 @@ type plan struct {
 }
 
 func (c *followed) newPlan() *plan {
-	p := &plan{shelf: c.shelf, network: course.Unhurried(c.Store, patience), sizes: map[blob.Key]int64{}}
+	p := &plan{shelf: c.shelf, gate: c.gate, network: course.Unhurried(c.Store, patience), sizes: map[blob.Key]int64{}}
 	p.manifests = course.NewLibrary(shelving{p.network, p})
 	return p
 }
@@ -98,9 +100,9 @@ func (p *plan) needs(key blob.Key) bool {
 
 // addEdition adds an edition's tree, and as far as they can be had the folders of those before it.
 func (p *plan) addEdition(ctx context.Context, e edition) error {
-	root, err := p.manifests.Root(ctx, e.Key)
+	level, err := p.tops(ctx, e)
 	seen := map[manifest.Entry]bool{}
-	for level := []manifest.Entry{root}; err == nil && len(level) > 0; {
+	for err == nil && len(level) > 0 {
 		level, err = p.addLevel(ctx, level, seen)
 	}
 	if err != nil {
@@ -205,7 +207,7 @@ func (p *plan) fetch(ctx context.Context, advance func(bytes int64)) error {
 	parts, misses := course.NewLibrary(p.network), make(chan error, maxMisses)
 	window, ctx := course.NewWindow(ctx)
 	fetchOne := func(part course.Span) error {
-		body, err := parts.Read(ctx, part)
+		body, err := p.gate.pass(ctx, func(ctx context.Context) ([]byte, error) { return parts.Read(ctx, part) })
 		if p.unlessTakenDown(err) != nil {
 			select {
 			case misses <- err:

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,14 +16,18 @@ import (
 type edition struct {
 	Key    blob.Key
 	Number uint32
+	Paths  paths
 	names.About
 	names.Kept
 	Proofs    map[string][]byte // of its notes, by their keys, once it is whole
 	confirmed bool              // by the lookup that found it
 }
 
-func (e edition) exists() bool          { return e.Key != blob.Key{} }
-func (e edition) is(other edition) bool { return e.Key == other.Key && e.Number == other.Number }
+func (e edition) exists() bool { return e.Key != blob.Key{} }
+func (e edition) is(other edition) bool {
+	return e.hasTreeOf(other) && slices.Equal(e.Paths, other.Paths)
+}
+func (e edition) hasTreeOf(other edition) bool { return e.Key == other.Key && e.Number == other.Number }
 
 // isKey reports whether it is followed by a key, which never leads elsewhere.
 func (e edition) isKey() bool { return e.exists() && e.Record == nil }
@@ -75,6 +80,7 @@ const (
 // followed is one course.
 type followed struct {
 	Config
+	gate    *gate
 	shelf   Shelf
 	wake    chan struct{}
 	stop    context.CancelFunc
@@ -89,6 +95,7 @@ type followed struct {
 	problem    error // while it is stalled
 	size, have int64
 	takenDown  int
+	absent     []string // those of the paths that the whole edition lacks
 }
 
 func (c *followed) change(change func()) {
@@ -120,7 +127,7 @@ func (c *followed) askAgain(found edition) {
 // want aims at an edition. Only a quorum can lead back to an older one, as after the takedown of a record.
 func (c *followed) want(found edition) {
 	c.change(func() {
-		c.confirmed = found.confirmed
+		c.confirmed, found.Paths = found.confirmed, c.saved.Wanted.Paths
 		if found.confirmed || found.Number >= c.saved.Wanted.Number {
 			c.saved.Wanted = found
 		}
@@ -138,11 +145,12 @@ func (c *followed) describe() client.Follow {
 		State: c.state, Whole: c.saved.Whole.describe(),
 		Size: c.size, Have: c.have, Disk: c.shelf.Used(), TakenDown: c.takenDown,
 		Confirmed: c.confirmed || c.saved.Wanted.isKey(), Successor: c.saved.Hold.Successor,
+		Paths: c.saved.Wanted.Paths, Absent: c.absent,
 	}
 	if c.saved.Hold.Lost && c.state == client.FollowWhole {
 		f.State = client.FollowDisplaced
 	}
-	if !c.saved.Wanted.is(c.saved.Whole) {
+	if !c.saved.Wanted.hasTreeOf(c.saved.Whole) {
 		f.Coming = c.saved.Wanted.describe()
 	}
 	if c.state == client.FollowStalled {

@@ -28,6 +28,9 @@ func (c *followed) update(ctx context.Context, old, wanted edition) error {
 		return c.complete(ctx, old, nil)
 	}
 	c.change(func() { c.size, c.have = 0, 0 })
+	if wanted.hasTreeOf(old) { // only the paths differ, and with no network the earlier editions could not be listed again
+		wanted.Kept, wanted.Proofs = old.Kept, old.Proofs
+	}
 	if !old.exists() {
 		return c.complete(ctx, wanted, c.newPlan())
 	}
@@ -78,7 +81,7 @@ func (c *followed) complete(ctx context.Context, e edition, kept *plan) error {
 func (c *followed) adopt(e edition, p *plan) error {
 	state := c.snapshot()
 	isNews := !state.Whole.is(e)
-	if isNews && state.Whole.exists() {
+	if state.Whole.exists() && !state.Whole.hasTreeOf(e) {
 		state.Replaced = time.Now()
 	}
 	state.Whole = e
@@ -86,7 +89,9 @@ func (c *followed) adopt(e edition, p *plan) error {
 		return err
 	}
 	takenDown, before := int(p.takenDown.Load()), c.takenDown
-	c.change(func() { c.saved.Whole, c.saved.Replaced, c.takenDown = e, state.Replaced, takenDown })
+	c.change(func() {
+		c.saved.Whole, c.saved.Replaced, c.takenDown, c.absent = e, state.Replaced, takenDown, p.absent
+	})
 	if takenDown > before || time.Since(state.Replaced).Abs() > grace {
 		c.sweep(p)
 	}

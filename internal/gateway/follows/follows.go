@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/follow"
@@ -43,6 +45,7 @@ func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.F
 }
 
 // Before returns a node whose gets try the followed courses first. So every gateway and command works with no network.
+// Its other gets go before those that fetch such courses.
 func Before(node Host, follower *follow.Follower) api.Node { return followingNode{node, follower} }
 
 type followingNode struct {
@@ -53,6 +56,7 @@ type followingNode struct {
 func (n followingNode) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 	body, err := n.follower.Open(ctx, key)
 	if body == nil && err == nil {
+		defer n.follower.Yield(ctx)()
 		return n.Host.Get(ctx, key)
 	}
 	if sized, ok := body.(interface{ Size() int64 }); ok {
@@ -68,7 +72,11 @@ func Register(server *api.Server, follower *follow.Follower) {
 			if err := server.AdmitChange(r); err != nil {
 				return err
 			}
-			result, err := answer(r.Context(), r.PathValue("ref"))
+			ref := r.PathValue("ref")
+			if strings.Contains(ref, "/") {
+				return api.Errorf(client.ErrInvalid, "%.90q is no course's name: leave the slash before a path unescaped", ref)
+			}
+			result, err := answer(r.Context(), ref+"/"+r.PathValue("path"))
 			if err != nil {
 				return err
 			}
@@ -76,7 +84,9 @@ func Register(server *api.Server, follower *follow.Follower) {
 		})
 	}
 	call("GET /v1/follows", http.StatusOK, func(context.Context, string) (any, error) { return follower.List(), nil })
-	call("GET /v1/follows/{ref}", http.StatusOK, func(_ context.Context, ref string) (any, error) { return follower.Describe(ref) })
-	call("PUT /v1/follows/{ref}", http.StatusAccepted, func(ctx context.Context, ref string) (any, error) { return follower.Follow(ctx, ref) })
-	call("DELETE /v1/follows/{ref}", http.StatusOK, func(ctx context.Context, ref string) (any, error) { return follower.Unfollow(ctx, ref) })
+	for _, path := range []string{"/v1/follows/{ref}", "/v1/follows/{ref}/{path...}"} {
+		call("GET "+path, http.StatusOK, func(_ context.Context, ref string) (any, error) { return follower.Describe(ref) })
+		call("PUT "+path, http.StatusAccepted, func(ctx context.Context, ref string) (any, error) { return follower.Follow(ctx, ref) })
+		call("DELETE "+path, http.StatusOK, func(ctx context.Context, ref string) (any, error) { return follower.Unfollow(ctx, ref) })
+	}
 }

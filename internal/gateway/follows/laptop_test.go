@@ -2,6 +2,7 @@ package follows_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -30,6 +31,7 @@ const token = "the user's"
 type laptop struct {
 	t        testing.TB
 	network  *coursetest.Store
+	link     course.Store // leads to that, if it is set
 	issuer   member.Issuer
 	lecturer *names.Registry
 	editions names.Disk
@@ -56,7 +58,7 @@ func (l *laptop) restart(disk vfs.FS) {
 	ctx, cancel := context.WithCancel(context.Background())
 	l.disk, l.follower = disk, follow.New()
 	l.stop = func() { cancel(); l.follower.Wait() }
-	node := follows.Before(memoryNode{network: l.network}, l.follower)
+	node := follows.Before(memoryNode{network: cmp.Or[course.Store](l.link, l.network)}, l.follower)
 	store := throughNode{l.network, files.InProcess(node, nil)}
 	courses := files.NewCourses(names.Config{Store: store, Node: l.network, Self: l.lecturer.Self, Disk: l.editions, Follower: l.follower})
 	l.names, courses.Library.Kept = courses.Names(), l.follower.RootOf

@@ -13,6 +13,20 @@ import (
 	"driftwood/internal/localnet/localtest"
 )
 
+func TestStudentFollowsOneFolderAndThenAll(t *testing.T) {
+	t.Parallel()
+	network := localtest.Start(t, 3)
+	publish(t, network, makeCourse(t), "tides-101")
+	page := openPage(t, network.Nodes()[1].Client.URL("/#/course/tides-101/lectures"))
+	page.click("Follow this folder")
+	page.awaitText("1 part kept on this machine")
+	page.awaitText("Stop following this folder")
+	page.look("folder")
+	page.await("$('.crumbs a').click(); true")
+	page.click("Follow all of it")
+	page.awaitText("Whole on this machine")
+}
+
 func TestStudentFollowsACourseAndPlaysItOnTheTrain(t *testing.T) {
 	t.Parallel()
 	network := localtest.Start(t, 3)

@@ -111,6 +111,7 @@ class OpenCourse {
     else this.#frame(view, path.length === 0 && folder?.entries.length === 1 && folder.entries[0].name);
     document.title = [isChosen ? file.name : path.at(-1), view.querySelector('h1').textContent, 'Driftwood'].filter(Boolean).join(' · ');
     if (folder && this.#listing?.folder !== folder) this.#listing = new Listing([this.ref, ...path], [this.#root, ...path], folder);
+    view.querySelector('.follow')?.dispatchEvent(new CustomEvent('folder', { detail: path }));
     const source = [this.#root, ...path, ...(folder && file ? [file.name] : [])];
     show(this.#panes, folder && this.#listing.element, file && viewer(this.ref, source, file, folder?.entries ?? []));
     this.#panes.ariaBusy = false;

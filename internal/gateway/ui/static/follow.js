@@ -29,7 +29,8 @@ function summary(course) {
   if (course.state === 'whole') {
     const but = course.taken_down ? `, but for ${plural(course.taken_down, 'item')} taken down` : '';
     const doubt = course.confirmed ? '' : ', though a newer edition may be out of reach';
-    return `Whole on this machine${but}${doubt} · ${bytes(course.disk).replace(' ', '\u00a0')}`;
+    const only = course.paths ? `${plural(course.paths.length, 'part')} kept` : 'Whole';
+    return `${only} on this machine${but}${doubt} · ${bytes(course.disk).replace(' ', '\u00a0')}`;
   }
   const reasons = {
     404: `Some of ${what} was never published${progress}`,
@@ -52,22 +53,37 @@ const oldEdition = course => (course.coming || hasEnded(course)) && wholeEdition
 
 const successor = course => course.successor && html('a', { href: courseLink([course.successor]) }, `Open the course that is now called ${titleOf(course)}`);
 
-// followBar lets the reader follow a course, and shows how that goes. With no edition, it goes by key.
+const covers = (course, folder) => !course.paths || course.paths.some(path => `${folder.join('/')}/`.startsWith(`${path}/`));
+
+const partLinks = course => course.paths?.map(path => course.absent?.includes(path)
+  ? html('span', { class: 'soft' }, `This edition has no “${path}”.`)
+  : html('a', { href: courseLink([course.ref, ...path.split('/')]) }, path));
+
+// followBar lets the reader follow a course or one of its folders, and shows how that goes. With no edition, it goes by key.
+// An event named "folder" tells it which one is listed.
 export function followBar(key, edition, signal) {
   const ref = edition ? fullName(edition) : key;
   const [text, more] = [html('span', { class: 'soft grow' }), html('div', { class: 'stack' })];
-  const button = html('button', { onclick: toggle });
-  const bar = html('div', { class: 'follow stack', hidden: true }, html('div', { class: 'row' }, button, text), more);
-  let course, refusal;
+  const button = html('button', { onclick: () => change(course ? 'DELETE' : 'PUT', []) });
+  const partButton = html('button', { onclick: () => change(isPart() ? 'DELETE' : 'PUT', folder) });
+  const bar = html('div', { class: 'follow stack', hidden: true, onfolder: event => { folder = event.detail; draw(); } },
+    html('div', { class: 'row wrap' }, button, partButton, text), more);
+  let course, refusal, folder = [];
+  const isPart = () => course?.paths?.includes(folder.join('/'));
   const update = watch(signal, courses => {
     course = courses.find(c => c.ref === ref) ?? courses.find(c => c.whole?.key === ref);
     bar.hidden = false;
-    refresh(button, course ? 'Stop following' : [icon('download'), 'Follow']);
-    refresh(text, refusal ?? (course ? summary(course) : 'Keep it on this machine, to open with no network.'));
-    refresh(more, course && [meter(course), course.whole?.key !== key && oldEdition(course), successor(course)]);
+    draw();
   });
-  async function toggle() {
-    refusal = await call(`/v1/follows/${join([course?.ref ?? ref])}`, { method: course ? 'DELETE' : 'PUT' }).then(() => null, error => plainly(error, { 413: 'You follow too many courses. Stop following one.' }));
+  function draw() {
+    refresh(button, course ? 'Stop following' : [icon('download'), 'Follow']);
+    partButton.hidden = course ? !isPart() && covers(course, folder) : folder.length === 0;
+    refresh(partButton, isPart() ? 'Stop following this folder' : [icon('download'), folder.length > 0 ? 'Follow this folder' : 'Follow all of it']);
+    refresh(text, refusal ?? (course ? summary(course) : 'Keep it on this machine, to open with no network.'));
+    refresh(more, course && [meter(course), partLinks(course), course.whole?.key !== key && oldEdition(course), successor(course)]);
+  }
+  async function change(method, path) {
+    refusal = await call(`/v1/follows/${join([course?.ref ?? ref, ...path])}`, { method }).then(() => null, error => plainly(error, { 413: 'You follow too much. Stop following something.' }));
     await update();
   }
   return bar;
