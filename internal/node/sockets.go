@@ -123,11 +123,11 @@ func (s *sockets) close() error {
 }
 
 // steerTunnels says when the socket may give UDP up. Keepers that all turned guest at once would forget each other.
-// So a lab on the ring never does, and no other keeper does so beside a peer unless it has lost most of the rest.
+// So a lab on the ring does so only beside another that keeps it, and no other keeper does so beside a peer unless it has lost most of the rest.
 func (h *housekeeper) steerTunnels() {
 	overlay, storage := h.core.Overlay, h.core.Storage
 	if h.config.AlwaysOn && overlay.Ready() && !overlay.Guest() {
-		h.sockets.main.KeepToUDP()
+		h.sockets.main.BeLab()
 	}
 	keepsNothing := storage.Index.Empty() && h.folder.store.Empty()
 	h.sockets.main.SetStranded(!overlay.Self().Stable && isStranded(overlay.Keepers().List, keepsNothing, storage.Missing))

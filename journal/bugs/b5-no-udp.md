@@ -1,4 +1,4 @@
-# B5: a node without UDP never worked (open for labs that lose it)
+# B5: a node without UDP never worked
 
 **How it showed.** On a network that passes only TCP, a node never got ready, and every get and put was 503. The contract makes it a guest. Found by an independent review of 7103b56.
 
@@ -22,7 +22,7 @@ A second reading found that one stranger could crowd all guests out, and that a 
 The same check found four more.
 
 - In an outage of UDP between labs, all turned guest and forgot each other, and some stayed off the ring for good. A lab machine that has been on the ring now keeps to UDP (`TestALabThatHasBeenOnTheRingTriesNoTunnel`).
-  If it loses UDP for good, it is cut off until it is restarted.
+  It gives UDP up only on another lab's word: see below.
 - 70 guests by TCP took a lab to 6,732 B/s of upkeep, where its meter said 4,184. Their datagrams now count with TCP's headers (`TestADatagramByTCPCostsItsSegmentAndTheAcknowledgement`).
   The busiest lab of six then spent 5,070 B/s by the kernel's count, in one run, which is still over the limit.
 - At 1 Mbit/s no put of 1 MB was taken, since messages waited behind seconds of bodies. They now go first, and a body's datagram is dropped after 100 ms (`TestMessagesOvertakeBodiesAndStaleBodiesAreDropped`).
@@ -45,9 +45,13 @@ Three real laptops had 503 for all gets for over a minute, and now get all from 
 Then any keeper that had lost the labs did, and an independent test showed that one lab's firewall made guests of eight sound desktops, even after that lab was switched off. Hence the count of keepers, and the return to UDP once nobody beyond has answered for 20 s (`TestKeepersThatAreMostOfTheNetworkAreNotStrandedWithoutALab`, `TestAnIslandReturnsToUDPOnceNobodyBeyondAnswers`).
 The cost: while all labs are down, or in a network with none, laptops dial dead peers in vain, once in 20 s each. `TestAPeerOnTheSameLANKeepsNobodyFromTCP` now tells its socket that it is stranded, and also demands that the tunnel stays and that UDP's return ends it. `TestOnePeerWithoutUDPTakesNoSoundNodeToTCP` has the old set-up, with the other demand.
 
+**A lab that loses UDP while it runs** stayed cut off until it was restarted, since labs that all lose it together would all turn guest. It now tries tunnels like any node, and at the end of a trial asks its peer for a word.
+Only a lab on the ring that has heard UDP in the last two seconds gives it. The asker has heard none for over three, so that lab is not in the same outage, and stays on the ring.
+Labs of one campus that still hear each other are not silent, and stay as in a cut. `TestALabThatLosesUDPReachesMembersByTCP` and `TestALabThatHasBeenOnTheRingTriesNoTunnel` show both sides, on real sockets. It was not run on whole nodes.
+
+UDP that is [throttled or narrow](../decisions/throttled-udp.md) has its own entry.
+
 ## Still open
 
 **A crowd of guests** has [its own entry](a-crowd-of-guests-fed-on-itself.md). Before that, the busiest of six labs took 6,333 to 6,483 B/s as they come, and 5,340 to 5,543 if they have UDP (simulated, three seeds).
 So most of the excess is TCP's headers, and the rest is that of any crowd. No further fix was tried.
-
-**A lab that loses UDP while it runs** stays cut off until it is restarted, since labs that all lose it together would all turn guest (`TestALabThatHasBeenOnTheRingTriesNoTunnel` pins that). `TestALabThatLosesUDPReachesMembersByTCP` is marked.

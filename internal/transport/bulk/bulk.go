@@ -111,9 +111,13 @@ type Transport struct {
 // New returns a transport that is idle until datagrams or calls reach it.
 func New(config Config) *Transport { return &Transport{newUploads(config), newDownloads(config)} }
 
-// Receive takes the socket's bulk datagrams. Where one came from says nothing: its key does.
-func (t *Transport) Receive(_ netip.AddrPort, waited time.Duration, datagram []byte) {
-	t.ReceiveBatch(waited, datagram, len(datagram))
+// Receive takes the socket's bulk datagrams. Its key says whose one is, and not where it came from.
+func (t *Transport) Receive(from netip.AddrPort, waited time.Duration, datagram []byte) {
+	if pull.IsPull(datagram) {
+		t.uploads.receive(from, waited, datagram, len(datagram))
+	} else {
+		t.downloads.receive(waited, datagram, len(datagram))
+	}
 }
 
 // ReceiveBatch is Receive for datagrams that lie end to end, all but the last of one size.
@@ -125,7 +129,7 @@ func (t *Transport) ReceiveBatch(waited time.Duration, datagrams []byte, size in
 		}
 		end = min(end, len(datagrams))
 		if isPull {
-			t.uploads.receive(waited, datagrams[:end], size)
+			t.uploads.receive(netip.AddrPort{}, waited, datagrams[:end], size)
 		} else {
 			t.downloads.receive(waited, datagrams[:end], size)
 		}

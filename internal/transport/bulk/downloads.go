@@ -26,6 +26,7 @@ type downloads struct {
 func newDownloads(config Config) *downloads {
 	d := new(downloads)
 	d.reader = pull.NewReader(d.outbox.Add, config.DownloadLimit)
+	d.reader.SendByTCP = config.Socket.Bypass
 	d.reader.Locate(config.Wired)
 	d.start(d.reader, config.Socket)
 	return d

@@ -123,13 +123,13 @@ func (u *uploads) Close() {
 	u.workers.Wait()
 }
 
-func (u *uploads) receive(waited time.Duration, datagrams []byte, size int) {
+func (u *uploads) receive(from netip.AddrPort, waited time.Duration, datagrams []byte, size int) {
 	u.do(func(now peer.Time) {
 		if u.closed {
 			return
 		}
 		for datagram := range slices.Chunk(datagrams, size) {
-			u.server.Receive(now, waited, datagram)
+			u.server.ReceiveFrom(now, from, waited, datagram)
 		}
 	})
 }
@@ -156,7 +156,7 @@ func (u *uploads) transmit(upload *pull.Upload, body Body, batch pull.Batch) boo
 	if n, _ := body.ReadAt(plain, batch.Offset); n < len(plain) {
 		return false
 	}
-	u.config.Socket.SendBatch(upload.Reader, upload.Seal(u.now(), &buffers.sealed, batch, plain))
+	u.config.Socket.SendBatch(batch.To, upload.Seal(u.now(), &buffers.sealed, batch, plain))
 	return true
 }
 

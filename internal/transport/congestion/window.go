@@ -78,6 +78,12 @@ func NewWindow(rate float64, near bool) *Window {
 	return w
 }
 
+// Reopen is for when the datagrams are to take another way. What was lost on the old one says nothing of it, and it may carry at least a rate.
+func (w *Window) Reopen(now peer.Time, rate float64) {
+	w.capacity = capacity{peak: max(w.capacity.peak, rate), headroom: mostHeadroom}
+	w.size, w.growth, w.loss, w.cutAt = max(w.size, rate), 1, 0, now
+}
+
 // SetDemand must be called whenever that has changed.
 func (w *Window) SetDemand(d Demand) {
 	if w.demand.clients() && !d.clients() && d.Wanted > 0 { // repair does not inherit what was opened for clients

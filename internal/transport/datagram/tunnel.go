@@ -33,6 +33,8 @@ type tunnel struct {
 	queued chan struct{}
 	// answered is whether anything has come through since the caller last looked.
 	answered atomic.Bool
+	// isWitnessed is whether a lab at its other end has said that it hears UDP.
+	isWitnessed atomic.Bool
 
 	mu       sync.Mutex
 	messages []byte

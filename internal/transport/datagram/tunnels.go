@@ -25,6 +25,8 @@ import (
 const (
 	// These start the two datagrams of an echo, whose rest is the tunnel's nonce. The request is also a tunnel's first datagram.
 	echoRequest, echoReply = 0x7e, 0x7d
+	// witness, alone in a frame, asks for a lab's word and gives it. A lab gives it if it has heard UDP within witnessLife, which is since the asker last did.
+	witness, witnessLife = 0x7c, 2 * time.Second
 
 	// suspectAfter is how long nothing may come by UDP, after something was sent, before a tunnel is tried.
 	suspectAfter = 3 * time.Second
@@ -49,6 +51,8 @@ const (
 )
 
 type nonce [8]byte
+
+func isWitness(datagram []byte) bool { return len(datagram) == 1 && datagram[0] == witness }
 
 func newStandIn() netip.AddrPort {
 	addr := peer.StandIns.Addr().As16()
@@ -81,35 +85,39 @@ type tunnels struct {
 
 	began      time.Time
 	silentFrom atomic.Int64 // the first send since UDP was last heard, after began, or zero
-	open       atomic.Int64 // len(dialled) + len(accepted), for a look without the lock
+	heardAt    atomic.Int64 // when that was, likewise
+	open       atomic.Int64 // all the tunnels, for a look without the lock
 	pongs      atomic.Int64
 	called     called
 	island     island
 
 	mu                sync.Mutex
 	dialled, accepted map[netip.AddrPort]*tunnel
+	bypasses          map[netip.AddrPort]*tunnel
 	tried             map[netip.AddrPort]time.Time
 	smallAt           time.Time // the last turn that a small frame was given
 	hasNoUDP          bool
-	keepsToUDP        bool
+	isLab             bool // see BeLab
 }
 
 // AddTunnels lets datagrams go by TCP where UDP does not pass. Call it before the socket is used.
 // After an error this node can still reach others so, but they cannot reach it.
 func (s *Socket) AddTunnels() (err error) {
 	ts := &tunnels{socket: s, began: time.Now(), dialled: map[netip.AddrPort]*tunnel{}, accepted: map[netip.AddrPort]*tunnel{}, tried: map[netip.AddrPort]time.Time{}}
+	ts.heardAt.Store(int64(-witnessLife))
 	ts.ctx, ts.stop = context.WithCancel(context.Background())
-	ts.island.firstCalls = map[netip.AddrPort]time.Time{}
+	ts.island.firstCalls, ts.bypasses = map[netip.AddrPort]time.Time{}, map[netip.AddrPort]*tunnel{}
 	s.tunnels = ts
 	ts.listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(ts.ctx, "tcp", s.Addr().String())
 	return err
 }
 
-// KeepToUDP has the socket try no tunnels from now on. It still takes others'.
-func (s *Socket) KeepToUDP() {
+// BeLab is for a lab machine on the ring. Labs that all lost UDP together would all turn guest, and forget each other.
+// So from now on it gives UDP up only on the word of another lab that still hears some, and gives others that word.
+func (s *Socket) BeLab() {
 	s.tunnels.mu.Lock()
 	defer s.tunnels.mu.Unlock()
-	s.tunnels.keepsToUDP = true
+	s.tunnels.isLab = true
 }
 
 // Pongs counts the pings that tunnels have returned. Each shows that a node is in reach by TCP, long before a datagram goes that way.
@@ -176,9 +184,6 @@ func (ts *tunnels) isSilent(now time.Time) bool {
 }
 
 func (ts *tunnels) mayTry(now time.Time, to netip.AddrPort) bool {
-	if ts.keepsToUDP {
-		return false
-	}
 	for addr, at := range ts.tried {
 		if now.Sub(at) > retryAfter {
 			delete(ts.tried, addr)
@@ -202,8 +207,10 @@ func (ts *tunnels) heard(from netip.AddrPort, datagram []byte) (isEcho bool) {
 		return false
 	}
 	isAnswer = isAnswer && !isBehindBorder
-	isBack := isAnswer && (isEcho || ts.isSilent(time.Now()))
+	now := time.Now()
+	isBack := isAnswer && (isEcho || ts.isSilent(now))
 	if isAnswer {
+		ts.heardAt.Store(int64(now.Sub(ts.began)))
 		ts.silentFrom.Store(0)
 	}
 	if !isBack && (!isEcho || ts.open.Load() == 0) {
@@ -253,19 +260,10 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 			t.close()
 		}
 	})
-	dialer := net.Dialer{Timeout: dialTime, KeepAlive: -1}
-	if own := ts.socket.Addr().Addr(); !own.IsUnspecified() {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(own, 0))
-	}
 	ts.add(ts.dialled, maxDialled, t, func() {
 		defer trial.Stop()
-		pause := time.After(redialAfter)
-		conn, err := dialer.DialContext(t.ctx, "tcp", to.String())
-		if err != nil {
-			select {
-			case <-t.ctx.Done():
-			case <-pause:
-			}
+		conn := ts.connect(t)
+		if conn == nil {
 			ts.mu.Lock()
 			defer ts.mu.Unlock()
 			delete(ts.tried, to)
@@ -273,7 +271,10 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 		}
 		t.run(conn, func(datagram []byte) {
 			ts.noteAnswer(to)
-			if t.answered.Store(true); len(datagram) > 0 {
+			if t.answered.Store(true); isWitness(datagram) {
+				t.isWitnessed.Store(true)
+				return
+			} else if len(datagram) > 0 {
 				ts.deliver(to, datagram)
 				return
 			}
@@ -283,6 +284,24 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 		})
 	})
 	return t
+}
+
+// connect returns nil if the call is not taken, but no sooner than redialAfter.
+func (ts *tunnels) connect(t *tunnel) net.Conn {
+	dialer := net.Dialer{Timeout: dialTime, KeepAlive: -1}
+	if own := ts.socket.Addr().Addr(); !own.IsUnspecified() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(own, 0))
+	}
+	pause := time.After(redialAfter)
+	conn, err := dialer.DialContext(t.ctx, "tcp", t.peer.String())
+	if err == nil {
+		return conn
+	}
+	select {
+	case <-t.ctx.Done():
+	case <-pause:
+	}
+	return nil
 }
 
 func (ts *tunnels) notePong(t *tunnel) {
@@ -300,9 +319,12 @@ func (ts *tunnels) goOn(t *tunnel) {
 	case ts.hasNoUDP || t.ctx.Err() != nil:
 	case t.pongs > trialPings:
 		isSilent := ts.isSilent(time.Now())
-		ts.hasNoUDP = !ts.keepsToUDP && (isSilent || ts.island.liesBeyond(t.peer))
+		ts.hasNoUDP = (!ts.isLab || t.isWitnessed.Load()) && (isSilent || ts.island.liesBeyond(t.peer))
 		ts.island.isCutOff.Store(ts.hasNoUDP && !isSilent)
 	case ts.othersAsFarAs(t) < maxTrials:
+		if ts.isLab && t.pongs == trialPings {
+			t.send([]byte{witness})
+		}
 		time.AfterFunc(pingGap, func() { t.send(nil) })
 	default:
 		time.AfterFunc(pingGap, func() {
@@ -346,10 +368,11 @@ func (ts *tunnels) answer(t *tunnel, datagram []byte) {
 		t.nonce, t.pongs = nonce(datagram[1:]), 1
 	}
 	wait := ts.turnOf(t.usedAt, len(datagram))
+	bearsWitness := isWitness(datagram) && ts.isLab && time.Since(ts.began)-time.Duration(ts.heardAt.Load()) < witnessLife
 	ts.mu.Unlock()
-	if time.Sleep(wait); len(datagram) == 0 {
-		t.send(nil)
-	} else if !isRequest {
+	if time.Sleep(wait); len(datagram) == 0 || bearsWitness {
+		t.send(datagram)
+	} else if !isRequest && !isWitness(datagram) {
 		ts.deliver(t.peer, datagram)
 	}
 }

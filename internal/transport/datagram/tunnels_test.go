@@ -11,8 +11,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"driftwood/internal/known"
 )
 
 // withTunnels returns a socket that answers nothing by itself, and who has sent it what.
@@ -237,6 +235,10 @@ func TestATunnelWhosePathHasDiedIsDialledAnew(t *testing.T) {
 // tunnelsWithin reports whether anything that a socket sends gets past a firewall in a while. It calls meanwhile between tries.
 func tunnelsWithin(t *testing.T, while time.Duration, s *Socket, meanwhile func()) bool {
 	member, log := withTunnels(t)
+	return tunnelsToWithin(t, while, s, member, log, meanwhile)
+}
+
+func tunnelsToWithin(t *testing.T, while time.Duration, s, member *Socket, log <-chan heard, meanwhile func()) bool {
 	front, greeting := firewall(t, member, new(atomic.Bool)), "hello from "+t.Name()
 	for began := time.Now(); time.Since(began) < while; {
 		meanwhile()
@@ -251,11 +253,21 @@ func tunnelsWithin(t *testing.T, while time.Duration, s *Socket, meanwhile func(
 	return false
 }
 
+// Its peer is a lab that hears no UDP either, or is no lab. Else all labs could turn guest.
 func TestALabThatHasBeenOnTheRingTriesNoTunnel(t *testing.T) {
 	t.Parallel()
-	lab, _ := withTunnels(t)
-	if lab.KeepToUDP(); tunnelsWithin(t, 3*suspectAfter, lab, func() {}) {
-		t.Error("it has")
+	for name, prepare := range map[string]func(*testing.T, *Socket) func(){
+		"a deaf lab": func(_ *testing.T, s *Socket) func() { return s.BeLab },
+		"a laptop":   hearsUDP,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lab, _ := withTunnels(t)
+			other, log := withTunnels(t)
+			if lab.BeLab(); tunnelsToWithin(t, 3*suspectAfter, lab, other, log, prepare(t, other)) {
+				t.Error("it has")
+			}
+		})
 	}
 }
 
@@ -487,9 +499,20 @@ func TestTinyFramesAreReadNoFasterThanTheyCanBeJudged(t *testing.T) {
 // The contract makes such a lab a guest. TestALabThatHasBeenOnTheRingTriesNoTunnel must give way once labs can tell its case from that.
 func TestALabThatLosesUDPReachesMembersByTCP(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, "it tries no tunnel")
 	lab, _ := withTunnels(t)
-	if lab.KeepToUDP(); !tunnelsWithin(t, 3*suspectAfter, lab, func() {}) {
+	other, log := withTunnels(t)
+	lab.BeLab()
+	other.BeLab()
+	if !tunnelsToWithin(t, 2*time.Minute, lab, other, log, hearsUDP(t, other)) {
 		t.Error("it tries no tunnel")
+	}
+}
+
+// hearsUDP returns a function that has a socket hear an answer.
+func hearsUDP(t *testing.T, s *Socket) func() {
+	neighbour, _ := withTunnels(t)
+	return func() {
+		s.Send(neighbour.Addr(), []byte("hello"))
+		neighbour.Send(s.Addr(), []byte("welcome"))
 	}
 }

@@ -277,7 +277,7 @@ func (h *node) Transmit(u *Upload, batch Batch) {
 		}
 		for rest := u.Seal(h.now, &h.sealed, batch, content[batch.Offset:][:batch.Size]); len(rest) > 0; {
 			size := min(len(rest), peer.MaxDatagram)
-			h.Send(u.Reader, rest[:size])
+			h.Send(batch.To, rest[:size])
 			rest = rest[size:]
 		}
 		h.server.Sent(h.now, u)

@@ -206,15 +206,22 @@ func parseData(plain []byte) (data, bool) {
 }
 
 // A note says how many pieces a source has. It is the sign of life of one that has nothing else to send.
-type note struct{ pieces int }
+type note struct {
+	pieces int
+	sent   uint32 // the datagrams that have left before it. It is an optional last field
+}
 
 func (n note) append(datagram []byte) []byte {
-	return binary.BigEndian.AppendUint16(datagram, uint16(n.pieces))
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(datagram, uint16(n.pieces)), n.sent)
 }
 
 func parseNote(plain []byte) (note, bool) {
 	r := wire.NewReader(plain)
-	return note{int(r.U16())}, r.OK()
+	n := note{pieces: int(r.U16())}
+	if r.More() {
+		n.sent = r.U32()
+	}
+	return n, r.OK()
 }
 
 func packDelay(d time.Duration) uint16   { return uint16(min(max(d/delayUnit, 0), math.MaxUint16)) }

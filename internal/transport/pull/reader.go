@@ -38,6 +38,10 @@ const (
 
 // Reader runs all of a node's fetches, which share its downlink.
 type Reader struct {
+	// SendByTCP may be nil. It does not keep the datagram, and reports false if it has no tunnel to that address yet.
+	SendByTCP func(to netip.AddrPort, datagram []byte) bool
+
+	carrier    carrier
 	send       func(to netip.AddrPort, datagram []byte)
 	limit      float64 // the operator's, in datagrams a second, or else infinite
 	limited    congestion.Pacer
@@ -146,7 +150,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 func (r *Reader) Stop(now peer.Time, f *Fetch) {
 	for _, s := range f.streams {
 		if s.pulls > 0 && s.fault != Refused {
-			r.send(s.Addr, s.pull(now, r.scratch[:], true))
+			r.sendPull(now, s, true)
 		}
 		f.releaseAll(s)
 		f.distrust(s)
@@ -168,7 +172,7 @@ func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece, later ...*Piece) {
 	f.slots[f.taken].whole, f.movedAt = p, now
 	f.distrust(liar)
 	f.drop(liar, Lied)
-	r.send(liar.Addr, liar.pull(now, r.scratch[:], true))
+	r.sendPull(now, liar, true)
 	r.Tick(now)
 }
 
@@ -193,6 +197,7 @@ func (r *Reader) Tick(now peer.Time) {
 			r.review(now, f)
 		}
 	}
+	r.chooseWay(now, counted)
 	r.weigh(now)
 	if r.backlog < maxBacklog-maxBacklog/8 { // so that one pull asks for several pieces
 		r.share(now, counted)
@@ -201,7 +206,7 @@ func (r *Reader) Tick(now peer.Time) {
 	for _, f := range r.fetches {
 		for _, s := range f.streams {
 			if f.active() && s.hasNews(now) {
-				r.send(s.Addr, s.pull(now, r.scratch[:], false))
+				r.sendPull(now, s, false)
 			}
 		}
 	}

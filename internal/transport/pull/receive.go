@@ -90,7 +90,7 @@ func (r *Reader) heed(s *stream, n note) {
 	if needed := s.fetch.needs(s.fetch.fresh); s.pieces < needed && needed <= n.pieces {
 		r.arrivals = tickArrivals
 	}
-	s.pieces = max(s.pieces, n.pieces)
+	s.pieces, s.unarrived = max(s.pieces, n.pieces), max(s.unarrived, n.sent-min(s.arrived, n.sent))
 }
 
 func (r *Reader) accept(now peer.Time, s *stream, d data) {
@@ -115,6 +115,7 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 	if m.held >= longestDelay { // or longer
 		rtt = min(rtt, s.path.RTT())
 	}
+	r.carrier.arrived += count
 	s.path.Arrived(now, count, rtt, m.held+waited)
 	s.heard(now, m.askedAt, count, rtt-s.path.Least())
 }

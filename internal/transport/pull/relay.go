@@ -66,6 +66,6 @@ func (g *grant) abandoned() bool { return g.relay != nil && g.relay.abandoned }
 // sendNote tells a reader how far the chain is, and that this node is alive.
 func (s *Server) sendNote(g *grant) {
 	g.notes++
-	datagram := note{g.available()}.append(header{kindNote, g.stream, g.notes}.append(s.scratch[:0]))
-	s.host.Send(g.reader.Addr, g.sealer().seal(datagram, headerSize))
+	datagram := note{g.available(), g.left}.append(header{kindNote, g.stream, g.notes}.append(s.scratch[:0]))
+	s.host.Send(g.addr, g.sealer().seal(datagram, headerSize))
 }

@@ -55,6 +55,7 @@ type grant struct {
 	size    int64
 	relay   *Relay // nil if the chain was whole
 	reader  peer.Contact
+	addr    netip.AddrPort // the reader's, or that of the tunnel through which its latest pull came
 	near    bool
 	keeper  bool // it has the right to store, without which it makes no copies
 	account *account
@@ -65,7 +66,8 @@ type grant struct {
 	notes               uint32
 	nextAsk             uint64
 	sent, arrived, lost uint32
-	closed              bool // the stream is over: done or refused
+	left                uint32 // those of sent that the host is done with
+	closed              bool   // the stream is over: done or refused
 	upload              *Upload
 	unseenQueue         time.Duration // stood on the uplink before the stream began
 }
@@ -106,7 +108,7 @@ func NewServer(host Host, random io.Reader, limit int64) *Server {
 	}
 }
 
-// Grant makes a ticket. The body will go to reader's address and to no other, and only once the ticket has
+// Grant makes a ticket. The body will go to reader's address and to no other by UDP, and only once the ticket has
 // been used. The link lets only somebody at that address read the ticket, so nobody can aim a body at a victim.
 func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Identity) []byte {
 	return s.grant(now, key, size, reader).bytes()
@@ -121,7 +123,7 @@ func (s *Server) grant(now peer.Time, key blob.Key, size int64, reader peer.Iden
 	a := s.accountOf(reader.ID)
 	reused := len(a.grants) == maxGrantsEach
 	g := s.newGrant(a)
-	*g = grant{key: key, size: size, reader: reader.Contact, keeper: reader.MayStore, account: a, expires: now + ticketLife, reused: reused}
+	*g = grant{key: key, size: size, reader: reader.Contact, addr: reader.Addr, keeper: reader.MayStore, account: a, expires: now + ticketLife, reused: reused}
 	g.near = reader.Campus == s.campus
 	out := s.meet(now, g)
 	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
@@ -207,15 +209,20 @@ func (s *Server) meet(now peer.Time, g *grant) *outlet {
 
 // Receive handles a pull, which has waited so long since it reached this machine.
 func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
+	s.ReceiveFrom(now, netip.AddrPort{}, waited, datagram)
+}
+
+// ReceiveFrom is Receive for a pull that may have come through a tunnel. The body then goes back through that, for TCP has proved who is there.
+func (s *Server) ReceiveFrom(now peer.Time, from netip.AddrPort, waited time.Duration, datagram []byte) {
 	g, h, p, ok := s.authenticate(now, datagram)
 	if !ok {
 		return
 	}
 	if s.now = now; h.stream != g.stream {
 		s.end(g.upload)
-		g.stream, g.nextAsk, g.sent, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, 0, false
+		g.stream, g.nextAsk, g.sent, g.left, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, 0, 0, false
 	}
-	g.lastPull, g.expires = h.number, now+ticketLife
+	g.lastPull, g.expires, g.addr = h.number, now+ticketLife, g.wayBack(from)
 	out := s.meet(now, g)
 	s.observe(now-waited, out, g, p)
 	switch {
@@ -240,6 +247,13 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 			s.sendNote(g)
 		}
 	}
+}
+
+func (g *grant) wayBack(from netip.AddrPort) netip.AddrPort {
+	if peer.StandIns.Contains(from.Addr()) {
+		return from
+	}
+	return g.reader.Addr
 }
 
 // authenticate accepts only a pull that is newer than all before it. One that was overtaken is no
@@ -304,7 +318,7 @@ func (s *Server) overloaded(now peer.Time, out *outlet) bool {
 
 // Sent says that an upload's batch has left.
 func (s *Server) Sent(now peer.Time, u *Upload) {
-	u.busy, u.sentAt = false, now
+	u.busy, u.sentAt, u.grant.left = false, now, u.grant.sent
 	s.forgetIfOver(u)
 	s.Tick(now)
 }
@@ -341,7 +355,7 @@ func (s *Server) Withdraw(test func(key blob.Key, reader ring.ID) bool) {
 func (s *Server) refuse(g *grant) {
 	g.closed = true
 	refusal := header{kind: kindRefusal, stream: g.stream}.append(s.scratch[:0])
-	s.host.Send(g.reader.Addr, g.sealer().seal(refusal, headerSize))
+	s.host.Send(g.addr, g.sealer().seal(refusal, headerSize))
 	s.end(g.upload)
 }
 

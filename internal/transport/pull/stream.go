@@ -88,6 +88,7 @@ type stream struct {
 	agedAt   peer.Time // when repeated last moved on
 
 	arrived, lost, reported uint32
+	unarrived, missed       uint32        // the most that a note has shown to be lost; and the losses that the carrier knows of
 	queueSum                time.Duration // of the arrivals since the last report
 	heardAt                 peer.Time     // when it last answered an ask
 	aliveAt                 peer.Time     // when it last sent anything, or was not awaited

@@ -16,9 +16,8 @@ const maxWaitingRuns = 1024
 
 // Upload is one stream at its source. The exported fields never change.
 type Upload struct {
-	Key    blob.Key
-	Size   int64
-	Reader netip.AddrPort
+	Key  blob.Key
+	Size int64
 
 	stream         uint32
 	opener, sealer sealer // the server's and Seal's
@@ -38,6 +37,7 @@ type Upload struct {
 
 // Batch is a stretch of a body to be sent.
 type Batch struct {
+	To     netip.AddrPort
 	Offset int64
 	Size   int
 
@@ -48,7 +48,7 @@ type Batch struct {
 
 func newUpload(g *grant, class traffic.Class) *Upload {
 	s := newSealer(g.secret)
-	return &Upload{Key: g.key, Size: g.size, Reader: g.reader.Addr, stream: g.stream, opener: s, sealer: s, grant: g, layout: newLayout(g.size), class: class}
+	return &Upload{Key: g.key, Size: g.size, stream: g.stream, opener: s, sealer: s, grant: g, layout: newLayout(g.size), class: class}
 }
 
 // Class is what its reader wants the body for.
@@ -85,6 +85,7 @@ func (u *Upload) hasRoomFor(chunks int) bool {
 func (u *Upload) dequeue(limit int) Batch {
 	head := &u.waiting[0]
 	batch := *head
+	batch.To = u.grant.addr
 	piece := u.layout.pieceOf(batch.chunk) // whose last chunk is short, and so ends a batch
 	batch.count = min(batch.count, limit, u.layout.firstChunk(piece+1)-batch.chunk)
 	within := (batch.chunk - u.layout.firstChunk(piece)) * ChunkSize
