@@ -26,7 +26,7 @@ Only the last was built. The others are reckoned from its measured sizes and rou
   A fold depends on the log alone, so two honest publishers make the same bytes, and the second's note need not even be read: its key shows its text.
 - **A card has the edition's key,** which is a third of the bytes. Without it a takedown could be seen only by resolving each result: 40 listings for a page of 20.
 - **Listed by default.** A course that nobody can find was the complaint. The price is that a name which was a secret at cf50dd8 is one no longer. An unlisted name is never posted, so a new laptop does not list it.
-- **A revoked publisher's courses are hidden,** though they still open. It is the operator's only way to be rid of offensive cards.
+- **A revoked publisher's courses are hidden,** though they still open, [unless an assistant goes on](door-keys.md#a-revoked-lecturers-courses). It is the operator's only way to be rid of offensive cards.
 
 ## Figures
 

@@ -120,20 +120,30 @@ func (c *Catalogue) search(ctx context.Context, q Query, named func() Results) R
 		isFolderDown, _ := c.names.Node.HasTakedownOf(card.Key)
 		isRecordDown, isSure := c.names.Node.HasTakedownOf(card.Record)
 		hasAllTakedowns = hasAllTakedowns && isSure
-		if isFolderDown || isRecordDown || !c.reader.isMember(h.author) {
+		if isFolderDown || isRecordDown || !c.isStillTaught(drawers, card) {
 			r.Total--
 		} else {
 			r.Cards = append(r.Cards, card)
 		}
 	}
 	if !hasAllTakedowns {
-		return c.askAfterEach(ctx, r)
+		return c.askAfterEach(ctx, drawers, r)
 	}
 	return r
 }
 
+// isStillTaught reports whether a course's owner is a member, or else its second publisher. That one must have published it,
+// since a revoked owner may have named anybody.
+func (c *Catalogue) isStillTaught(drawers map[ring.ID]*piece, card Card) bool {
+	if c.reader.isMember(card.Name.Publisher) {
+		return true
+	}
+	p := drawers[card.SharedWith]
+	return p != nil && c.reader.isMember(card.SharedWith) && p.drawerOf(card.SharedWith).find(card.Name).Second == card.SharedWith
+}
+
 // askAfterEach leaves out the courses that no longer open. Others can be asked only about whole keys, and the names lead to those.
-func (c *Catalogue) askAfterEach(ctx context.Context, all Results) Results {
+func (c *Catalogue) askAfterEach(ctx context.Context, drawers map[ring.ID]*piece, all Results) Results {
 	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
 	defer cancel()
 	answers := make([]Results, len(all.Cards))
@@ -149,7 +159,7 @@ func (c *Catalogue) askAfterEach(ctx context.Context, all Results) Results {
 	standing := Results{Total: all.Total, Freshness: all.Freshness}
 	for i, answer := range answers {
 		standing.Freshness = cmp.Or(standing.Freshness, answer.Freshness)
-		if answer.Total == 0 && answer.Freshness == Complete || !c.reader.isMember(all.Cards[i].Name.Publisher) {
+		if answer.Total == 0 && answer.Freshness == Complete || !c.isStillTaught(drawers, all.Cards[i]) {
 			standing.Total--
 		} else {
 			standing.Cards = append(standing.Cards, all.Cards[i])

@@ -76,6 +76,22 @@ func TestWhatIsWithdrawnUnlistedOrTakenDownVanishes(t *testing.T) {
 	})
 }
 
+func TestARevokedOwnersCourseIsFoundWhileItsAssistantPublishesIt(t *testing.T) {
+	inWorld(t, func(w world) {
+		ctx, owner, assistant := w.Context(), w.member(), w.member()
+		taught, onlyShared := w.publish(owner, "taught", "A course"), w.publish(owner, "only-shared", "A course")
+		w.change(owner)(owner.names.Share(ctx, taught.Name, assistant.names.Self.ID, nil))
+		w.change(owner)(owner.names.Share(ctx, onlyShared.Name, assistant.names.Self.ID, nil))
+		w.Revoke(owner.names.Self.ID)
+		w.change(assistant)(assistant.names.Publish(ctx, taught.Name, randomKey()))
+		w.expect(w.member(), "course", "taught")
+		w.DelayTakedowns()
+		w.expect(w.member(), "course", "taught")
+		w.Revoke(assistant.names.Self.ID)
+		w.expect(w.member(), "course")
+	})
+}
+
 func TestOnePublisherCannotFloodIt(t *testing.T) {
 	inWorld(t, func(w world) {
 		alice, rogue := w.member(), w.as(1)
