@@ -35,6 +35,8 @@ func TestThePackagedProgramPutsAndGets(t *testing.T) {
 	for path, want := range map[string]string{
 		"lib/systemd/system/driftwood.service":           `ExecStart="/usr/bin/driftwood" node`,
 		"lib/systemd/system/driftwood.socket":            "ListenStream=",
+		"lib/systemd/system/driftwood-door.service":      "authority serve /var/lib/driftwood-door",
+		"usr/share/doc/driftwood/notices.txt":            "Mozilla Public License",
 		"usr/share/doc/driftwood/README.md":              "# Driftwood",
 		"usr/share/doc/driftwood/docs/guide/recovery.md": "vouch",
 	} {
