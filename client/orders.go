@@ -36,6 +36,14 @@ type OrderNames struct {
 	Room *OrderRoom `json:"room,omitempty"`
 	// Ended is the latest Unix second that a revocation of readers lasts until, among those that are over by the clocks of the node's peers.
 	Ended uint32 `json:"ended,omitempty"`
+	// Doors is set in the answer of a node that has caught up with the orders.
+	Doors *Doors `json:"doors,omitempty"`
+}
+
+// Doors says how many of a network's door keys have been handed out, and how many of those have been ended.
+type Doors struct {
+	Latest uint8 `json:"latest"`
+	Ended  uint8 `json:"ended"`
 }
 
 // OrderRoom is how many more members a network can revoke, and how many more takedowns of a few keys it takes.

@@ -17,6 +17,8 @@ type authorityCommand struct {
 	Issue    authorityIssueCommand `cmd:"" help:"Write the one file that makes one node a member."`
 	Invite   inviteCommand         `cmd:"" help:"Make a token with which people can join."`
 	Serve    serveCommand          `cmd:"" help:"Redeem tokens and renew credentials."`
+	Door     doorCommand           `cmd:"" help:"Give the server a key that admits only readers, so that the root can stay offline."`
+	Replace  replaceCommand        `cmd:"" help:"Give a lecturer's id a new key, after a lost laptop or to pass the courses on."`
 	Reopen   reopenCommand         `cmd:"" help:"Let open tokens work again after the authority's machine has rebooted."`
 	Revoke   revokeCommand         `cmd:"" help:"Expel a member."`
 	Takedown takedownCommand       `cmd:"" help:"Erase a blob or a file from every node."`

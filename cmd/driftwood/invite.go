@@ -2,12 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/internal/host"
 	"driftwood/internal/member"
@@ -43,7 +46,7 @@ func (c inviteCommand) Run() error {
 	if _, _, err := net.SplitHostPort(c.Server); err != nil {
 		return usageError{fmt.Errorf("--server: %q is not HOST:PORT, such as driftwood.example.edu:7472", c.Server)}
 	}
-	issuer, err := authority.Open(c.Dir)
+	issuer, err := authority.OpenToAdmit(c.Dir)
 	if err != nil {
 		return err
 	}
@@ -55,6 +58,9 @@ func (c inviteCommand) Run() error {
 	secret, err := issuer.Invite(invitation)
 	if err != nil {
 		return err
+	}
+	if doors, _ := issuer.Doors(); doors.Latest > 0 && !issuer.IsDoor() {
+		fmt.Fprintln(os.Stderr, "This token works only while the root's folder is being served. Invite readers from the door's folder.")
 	}
 	fmt.Fprintf(os.Stderr, "To withdraw this invitation, delete %s.\n", issuer.InvitationDir(secret))
 	_, err = fmt.Println(enrol.Token{Network: issuer.Network(), Secret: secret, Server: c.Server})
@@ -78,7 +84,7 @@ Example:
 }
 
 func (c reopenCommand) Run() error {
-	issuer, err := authority.Open(c.Dir)
+	issuer, err := authority.OpenToAdmit(c.Dir)
 	if err != nil {
 		return err
 	}
@@ -102,14 +108,14 @@ type serveCommand struct {
 }
 
 func (serveCommand) Help() string {
-	return "The network runs on while this is down. Only joining and renewing wait for it."
+	return "The network runs on while this is down. Only joining and renewing wait for it.\nServe a door's folder, from \"driftwood authority door\", and the root can stay offline."
 }
 
 func (c serveCommand) Run(ctx context.Context) error {
 	if len(c.Join) > member.MaxJoin {
 		return usageError{fmt.Errorf("--join: name %d members at most", member.MaxJoin)}
 	}
-	issuer, err := authority.Open(c.Dir)
+	issuer, err := authority.OpenToAdmit(c.Dir)
 	if err != nil {
 		return err
 	}
@@ -123,27 +129,36 @@ func (c serveCommand) Run(ctx context.Context) error {
 	for _, addr := range c.Join {
 		server.Join = append(server.Join, netip.AddrPort(addr))
 	}
+	serving, ctx := errgroup.WithContext(ctx)
 	if c.API != "" {
 		flags := apiFlags{API: c.API, Token: c.Token}
 		server.Draw = enrol.DrawThrough(flags.client())
-		go keepInContact(ctx, issuer, flags, server.Log)
+		serving.Go(func() error { return keepInContact(ctx, issuer, flags, server.Log) })
 	}
 	if held, _ := issuer.OnHold(time.Now()); len(held) > 0 {
 		server.Log.Warn("open tokens are on hold: after a reboot run `driftwood authority reopen DIR --not-restored`, and after a restore delete DIR/invitations", "count", len(held))
 	}
-	server.Log.Info("listening", "network", issuer.Network().String(), "addr", listener.Addr())
-	return server.Serve(ctx, listener)
+	server.Log.Info("listening", "network", issuer.Network().String(), "door", issuer.Signer().Number, "addr", listener.Addr())
+	serving.Go(func() error { return server.Serve(ctx, listener) })
+	return serving.Wait()
 }
 
 // contactPeriod is how long a network whose every disk was restored can be without its takedowns.
 const contactPeriod = 10 * time.Second
 
-func keepInContact(ctx context.Context, issuer *authority.Authority, flags apiFlags, log *slog.Logger) {
+var errDoorEnded = errors.New("this door key has been ended, so no node takes what it signs: serve the folder of a later one")
+
+// keepInContact returns once ctx ends, or the server's key does.
+func keepInContact(ctx context.Context, issuer *authority.Authority, flags apiFlags, log *slog.Logger) error {
 	for failing := false; ctx.Err() == nil; _ = pause(ctx, contactPeriod) {
 		_, err := contact(ctx, issuer, flags)
+		if doors, _ := doorsAt(ctx, issuer, flags.client()); doors.HasEnded(issuer.Signer().Number) {
+			return errDoorEnded
+		}
 		if err != nil && !failing && ctx.Err() == nil {
 			log.Warn("cannot give the node at --api the orders that it may lack", "err", err)
 		}
 		failing = err != nil
 	}
+	return nil
 }

@@ -1,17 +1,20 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"strings"
 
 	"driftwood/internal/host/folders"
+	"driftwood/internal/member"
 	"driftwood/internal/member/enrol"
 	"driftwood/internal/member/keyfile"
 )
 
 type joinCommand struct {
-	Token string `arg:"" help:"The token from the network's operator."`
+	Token string `arg:"" help:"The token from the network's operator, or a credential file that the operator has sent."`
 	// NoStart leaves the node to a service; there is no gain to measure. It is off so that one command has a student's node running.
 	// Turn it on in scripts, and where a service runs the node (journal/bugs/h5-debian-service.md).
 	NoStart bool `help:"Only get the credential, and do not run the node."`
@@ -30,7 +33,7 @@ Example:
 }
 
 func (c joinCommand) Run(ctx context.Context) error {
-	token, err := enrol.ParseToken(c.Token)
+	obtain, err := c.source(ctx)
 	if err != nil {
 		return usageError{err}
 	}
@@ -38,12 +41,12 @@ func (c joinCommand) Run(ctx context.Context) error {
 	if err := c.checkPlace(path); err != nil {
 		return err
 	}
-	credential, err := enrol.Join(ctx, token)
+	credential, err := obtain()
 	if err != nil {
 		return err
 	}
-	if old, err := os.ReadFile(path); err == nil { // it may be the only key to some courses
-		kept := path + ".before-" + credential.ID.String()
+	if old, err := os.ReadFile(path); err == nil && !bytes.Equal(old, credential.Marshal()) { // it may be the only key to some courses
+		kept := fmt.Sprintf("%s.before-%v-%x", path, credential.ID, credential.Key[:4]) // an id may have several keys
 		if err := keyfile.Create(kept, old); err != nil {
 			return err
 		}
@@ -62,6 +65,19 @@ func (c joinCommand) Run(ctx context.Context) error {
 	}
 	fmt.Println("Running the node until Ctrl-C. To keep it running in the background: driftwood service install")
 	return run(ctx, []string{"node"})
+}
+
+// source returns the way to the credential that the argument stands for.
+func (c joinCommand) source(ctx context.Context) (func() (member.Credential, error), error) {
+	if info, err := os.Stat(c.Token); err == nil && info.Mode().IsRegular() {
+		credential, err := keyfile.Load(c.Token)
+		return func() (member.Credential, error) { return credential, nil }, err
+	}
+	token, err := enrol.ParseToken(c.Token)
+	if err != nil && !strings.HasPrefix(c.Token, "dw1_") {
+		err = fmt.Errorf("%w; nor is it a file", err)
+	}
+	return func() (member.Credential, error) { return enrol.Join(ctx, token) }, err
 }
 
 // checkPlace finds out, before the token is spent, whether the credential could be kept.

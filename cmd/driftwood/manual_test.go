@@ -66,19 +66,32 @@ var (
 func TestTheManualWorksAsWritten(t *testing.T) {
 	shell := startShell(t)
 	for _, page := range followedPages {
-		for _, step := range stepsOf(readPage(t, page)) {
-			check := func() error {
-				output, failed := shell.run(step.command)
-				return step.judge(page, output, failed)
-			}
-			if reportsState.MatchString(step.command + " ") {
-				localtest.Eventually(t, check)
-				continue
-			}
-			err := check()
-			if err != nil {
-				t.Fatal(err)
-			}
+		shell.follow(page, readPage(t, page))
+	}
+}
+
+// This guide ends the server and the tokens that the others go on with, so it has a network of its own.
+func TestTheGuideToKeysWorksAsWritten(t *testing.T) {
+	const first, keys = "docs/guide/operators.md", "docs/guide/keys.md"
+	shell := startShell(t)
+	firstNetwork, _, _ := strings.Cut(readPage(t, first), "## Install real machines")
+	shell.follow(first, firstNetwork)
+	shell.follow(keys, readPage(t, keys))
+}
+
+func (s *readersShell) follow(page, text string) {
+	for _, step := range stepsOf(text) {
+		check := func() error {
+			output, failed := s.run(step.command)
+			return step.judge(page, output, failed)
+		}
+		if reportsState.MatchString(step.command + " ") {
+			localtest.Eventually(s.t, check)
+			continue
+		}
+		err := check()
+		if err != nil {
+			s.t.Fatal(err)
 		}
 	}
 }

@@ -53,7 +53,11 @@ func (m members) expect(code int, says string, args ...string) string {
 
 // serveAuthority returns its address, and a way to stop it.
 func (m members) serveAuthority(flags ...string) (addr string, stop func()) {
-	args := []string{"authority", "serve", m.AuthorityDir(), "--listen", "127.0.0.1:0", "--join", m.Nodes()[0].Addr}
+	return m.serveFolder(m.AuthorityDir(), flags...)
+}
+
+func (m members) serveFolder(dir string, flags ...string) (addr string, stop func()) {
+	args := []string{"authority", "serve", dir, "--listen", "127.0.0.1:0", "--join", m.Nodes()[0].Addr}
 	server := exec.Command(string(m.Program), append(args, flags...)...)
 	log, err := server.StderrPipe()
 	if err := errors.Join(err, server.Start()); err != nil {

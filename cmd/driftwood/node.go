@@ -95,7 +95,7 @@ func (c nodeCommand) Run(ctx context.Context) error {
 		if err := c.operate(ctx, running, config, listener, site, &former); err != errMoved && (err != nil || !running.IsCovered()) {
 			return errors.Join(err, running.Close())
 		}
-		if renewed, err := c.config(log); err == nil && renewed.Credential.ID == config.Credential.ID {
+		if renewed, err := c.config(log); err == nil && renewed.Credential.Key == config.Credential.Key {
 			config = renewed
 		}
 		c.JSON = false // the addresses stay
@@ -134,9 +134,15 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 	server.PublicURL = site.url()
 	stopSite := site.start(ctx, courses, config.Log)
 	defer stopSite()
-	go enrol.KeepRenewed(ctx, c.Credential, config.Credential, config.Log, func(renewed member.Certificate) {
-		running.Renew(renewed)
-		if saved, err := keyfile.Load(c.Credential); err == nil && saved.ID == renewed.ID && len(c.Join) == 0 && len(saved.Join) > 0 {
+	go enrol.KeepRenewed(ctx, c.Credential, config.Credential, running.Doors, config.Log, func(renewed member.Certificate) {
+		saved, err := keyfile.Load(c.Credential)
+		isSaved := err == nil && saved.Certificate == renewed
+		if renewed.ID == config.Credential.ID {
+			running.Renew(renewed)
+		} else if isSaved { // a door has given it an id that it may certify
+			running.AskToReopen()
+		}
+		if isSaved && len(c.Join) == 0 && len(saved.Join) > 0 {
 			running.SetJoin(saved.Join)
 		}
 	})

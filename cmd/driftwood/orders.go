@@ -71,7 +71,7 @@ func giveLacking(ctx context.Context, issuer *authority.Authority, node *client.
 	if err != nil {
 		return err
 	}
-	if err := giveAgain(ctx, issuer, node, final, answer.Names); err != nil {
+	if err := giveAgain(ctx, issuer, node, final, answer.Names); err != nil || issuer.IsDoor() {
 		return err
 	}
 	return endRevocations(ctx, issuer, node, member.Expiry(answer.Ended))

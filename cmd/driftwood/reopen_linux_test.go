@@ -111,13 +111,6 @@ func (m members) endJustAfterAMount(signal unix.Signal) {
 	m.Grow(0) // waits for the ring
 }
 
-func (m members) must(err error) {
-	m.Helper()
-	if err != nil {
-		m.Fatal(err)
-	}
-}
-
 func TestANodeThatIsStoppedJustAfterAMountBringsItsCopiesAlong(t *testing.T) {
 	m := oneCampus(t)
 	key := m.Put(m.Nodes()[0], []byte("put beneath the mounts")).Key

@@ -37,6 +37,7 @@ type revokeCommand struct {
 
 func (revokeCommand) Help() string {
 	return `No node talks to it again, and the copies that it held are made anew elsewhere. This cannot be undone.
+For a lecturer who has lost a laptop or has left, use "driftwood authority replace" instead: nobody can change the courses of a revoked id.
 The command leaves a few seconds between two keepers. While ok-to-stop calls it unsafe to lose the machine it waits, for half a minute at most,
 and then expels the member all the same. So to retire a lab machine, drain it first.
 Name many members in one command: their orders then spread many times as fast.
@@ -59,11 +60,12 @@ func (c revokeCommand) Run(ctx context.Context) error {
 	if slices.ContainsFunc(ids, func(id ring.ID) bool { return id.String() == status.ID }) {
 		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", c.API)}
 	}
-	standings, unlisted := issuer.Standings(ids, time.Now())
+	all, standings, unlisted := whoGoes(ctx, issuer, c.client(), ids)
 	if unlisted != nil && len(ids) > 1 && !c.Now {
 		return fmt.Errorf("nobody was revoked, since keepers must go one at a time, and the list of members cannot be read: %w", unlisted)
 	}
-	if err := c.revoke(ctx, issuer, ids, standings); err != nil {
+	warnOfCourses(ids, standings)
+	if err := c.revoke(ctx, issuer, all, standings, len(ids) == 1); err != nil {
 		return err
 	}
 	// The orders go first. They harm nobody if an id is wrong, and a restored authority lacks its later members.
@@ -78,6 +80,31 @@ func (c revokeCommand) Run(ctx context.Context) error {
 			len(unknown), unknown[0])
 	}
 	return c.reportOrder(status, expulsion(ids))
+}
+
+// whoGoes returns all the ids of some members, and what the root knows of them. It has no list of a door's readers,
+// nor can it know when their certificates end, so those revocations never do.
+func whoGoes(ctx context.Context, issuer *authority.Authority, node *client.Client, ids []ring.ID) ([]ring.ID, map[ring.ID]authority.Standing, error) {
+	known, unread := issuer.Doors()
+	heard, _ := doorsAt(ctx, issuer, node) // a folder that was restored may know of none
+	hasDoor := unread != nil || known.Merge(heard).Latest > 0
+	if hasDoor {
+		ids = issuer.WithAliases(ids)
+	}
+	standings, unlisted := issuer.Standings(ids, time.Now())
+	for _, id := range ids {
+		if _, isListed := standings[id]; !isListed && hasDoor && member.IsDoorID(id) {
+			standings[id] = authority.Standing{}
+		}
+	}
+	return ids, standings, unlisted
+}
+
+func warnOfCourses(ids []ring.ID, standings map[ring.ID]authority.Standing) {
+	if at := slices.IndexFunc(ids, func(id ring.ID) bool { return standings[id].MayPublish }); at >= 0 {
+		fmt.Fprintf(os.Stderr, "%v may publish. Any courses of its own still open, but searches find only those that an assistant publishes too. "+
+			"To pass a lecturer's courses on, use `driftwood authority replace` in place of this command.\n", ids[at])
+	}
 }
 
 // An expulsion is what one command orders.
@@ -112,7 +139,7 @@ func (c revokeCommand) members() (ids []ring.ID, err error) {
 }
 
 // revoke leaves out those who are revoked already, so that a command can be repeated. Keepers go last, and one at a time.
-func (c revokeCommand) revoke(ctx context.Context, issuer *authority.Authority, ids []ring.ID, standings map[ring.ID]authority.Standing) error {
+func (c revokeCommand) revoke(ctx context.Context, issuer *authority.Authority, ids []ring.ID, standings map[ring.ID]authority.Standing, namesOne bool) error {
 	revoked, err := issuer.Revoked()
 	if err != nil {
 		return err
@@ -121,7 +148,7 @@ func (c revokeCommand) revoke(ctx context.Context, issuer *authority.Authority, 
 	for _, id := range ids {
 		switch standing, isListed := standings[id]; {
 		case revoked[id]:
-		case !c.Now && (standing.MayStore || !isListed && len(ids) == 1):
+		case !c.Now && (standing.MayStore || !isListed && namesOne):
 			keepers = append(keepers, id)
 		default:
 			others = append(others, id)
@@ -168,25 +195,34 @@ func endRevocations(ctx context.Context, issuer *authority.Authority, node *clie
 	if !end.Passed(time.Now()) {
 		return nil
 	}
-	revoked, err := issuer.Revoked()
+	lacked, err := revokedUnawares(ctx, issuer, node)
 	if err != nil {
 		return err
 	}
-	given, err := node.Orders(ctx)
-	if err != nil {
-		return err
-	}
-	for _, order := range given { // A folder that was restored without a revocation goes on renewing that member.
-		if id, err := ring.ParseID(strings.TrimPrefix(order.Text, "revoke ")); err == nil && !revoked[id] {
-			fmt.Fprintf(os.Stderr, "The network has revocations that this folder lacks, such as that of %s. Revoke all that GET /v1/orders lists again: until then none ends.\n", id)
-			return nil
-		}
+	if len(lacked) > 0 { // A folder that was restored without a revocation goes on renewing that member.
+		fmt.Fprintf(os.Stderr, "The network has revocations that this folder lacks, such as that of %s. Revoke all that GET /v1/orders lists again: until then none ends.\n", lacked[0])
+		return nil
 	}
 	lapse, err := issuer.Lapse(end, time.Now())
 	if err != nil {
 		return err
 	}
 	return node.SubmitOrder(ctx, lapse.Marshal())
+}
+
+// revokedUnawares returns the members whose revocations the node has, and the authority's folder lacks.
+func revokedUnawares(ctx context.Context, issuer *authority.Authority, node *client.Client) (ids []ring.ID, _ error) {
+	revoked, err := issuer.Revoked()
+	if err != nil {
+		return nil, err
+	}
+	given, err := node.Orders(ctx)
+	for _, order := range given {
+		if id, err := ring.ParseID(strings.TrimPrefix(order.Text, "revoke ")); err == nil && !revoked[id] {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
 }
 
 // timeToSpread is how long a ruling on a keeper may still count on another that has just been revoked.

@@ -53,7 +53,13 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 			}
 		}
 	case member.Lapse:
+		n.Orders.Notify(now, n.Link.ShutOutBy(now, order), order)
 		n.Link.Lapse(order.Ends())
+	case member.Door, member.Rekey:
+		n.Orders.Notify(now, n.Link.ShutOutBy(now, order), order)
+		for _, id := range n.Link.TakeKeys(order) {
+			n.config.Host.Expel(id)
+		}
 	case member.Takedown:
 		banned := slices.DeleteFunc(order.Keys(), blob.Key.IsOfNothing) // every empty file of every course is that blob
 		n.config.Host.Ban(banned)

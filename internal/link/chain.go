@@ -25,5 +25,6 @@ func (l *Link) certified(c member.Certificate) bool {
 	if s := l.sessions.latest(c.ID); s != nil && s.certificate == l.fingerprintOf(c) {
 		return true
 	}
-	return l.Suite.Verify(member.PublicKey(l.Credential.Network), c.Statement(), c.Signature)
+	signer, exists := l.Credential.Network.SignerOf(c, l.Keys.Doors)
+	return exists && l.Suite.Verify(signer, c.Statement(), c.Signature)
 }

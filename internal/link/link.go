@@ -63,6 +63,9 @@ type Stats struct {
 // Link is one node's end of all its sessions. Calls must not be concurrent.
 type Link struct {
 	Config
+	// Keys is changed only through TakeKeys.
+	Keys member.Keyring
+
 	sessions table
 	calls    []*call
 	greeting map[sessionID]*greeting // for new sessions, until the caller shows that it has the key
@@ -90,6 +93,7 @@ func New(now peer.Time, config Config) *Link {
 	}
 	l.gate = newGate(config.Suite, l.randomKey(), l.stamp(now))
 	l.SetAddresses(config.Addresses)
+	l.Keys.Take(config.Credential.Doors)
 	return l
 }
 

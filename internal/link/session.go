@@ -36,6 +36,7 @@ type session struct {
 	campus      peer.Campus
 	mayPublish  bool
 	mayStore    bool
+	door        uint8 // that certified it
 	weCalled    bool
 	lost        bool // the peer bounced a datagram, and has not used the session since
 	hasCookie   bool // it was greeted with a cookie, which may still be good
@@ -102,7 +103,7 @@ func (l *Link) open(in arrival, key Key, with member.Certificate, addr netip.Add
 	l.stats.Handshakes++
 	return l.sessions.add(session{
 		key: key, peer: with.ID, id: in.session, certificate: l.fingerprintOf(with), expires: with.Expires, campus: campus,
-		mayPublish: with.MayPublish, mayStore: with.MayStore, heardAt: now, burstAt: now,
+		mayPublish: with.MayPublish, mayStore: with.MayStore, door: with.Door, heardAt: now, burstAt: now,
 		addr: endpointOf(addr), source: endpointOf(in.from).digest(),
 	})
 }

@@ -1,5 +1,5 @@
 // Package member says who belongs to a network. A network is one Ed25519 key, its authority's, and a
-// member is whoever holds a certificate signed by it. Anyone can check that without asking anybody.
+// member is whoever holds a certificate signed by it, or by one of its door keys. Anyone can check that without asking anybody.
 //
 // Nothing here touches a file: see keyfile and authority for that.
 package member
@@ -45,9 +45,9 @@ func (n Network) String() string {
 	return hex.EncodeToString(tag[:])
 }
 
-// Certified reports whether the network's authority signed c, which may have expired since.
+// Certified reports whether the network's root key signed c, which may have expired since.
 func (n Network) Certified(c Certificate) bool {
-	return ed25519.Verify(n[:], c.Statement(), c.Signature[:])
+	return n.Admitted(c, Doors{})
 }
 
 // Expiry is the Unix second at which a certificate ends.
@@ -98,8 +98,12 @@ type Certificate struct {
 	ID  ring.ID
 	Key PublicKey
 	Terms
+	Door      uint8 // the number of the door key that signed it, or 0 for the root
 	Signature Signature
 }
+
+// doorShift puts Door in the byte of the rights, above them.
+const doorShift = 2
 
 // Statement is the text that the authority signs.
 func (c Certificate) Statement() []byte {
@@ -119,6 +123,7 @@ func (c Certificate) writeClaims(w *wire.Writer) {
 	w.Raw(c.Key[:])
 	w.U32(uint32(c.Expires))
 	w.Flags(c.MayPublish, c.MayStore)
+	(*w)[len(*w)-1] |= c.Door << doorShift
 	w.Bytes([]byte(c.Campus))
 }
 
@@ -127,7 +132,8 @@ func ReadCertificate(r *wire.Reader) (c Certificate) {
 	c.ID = ring.ID(r.U64())
 	r.Fill(c.Key[:])
 	c.Expires = Expiry(r.U32())
-	r.Flags(&c.MayPublish, &c.MayStore)
+	flags := r.U8()
+	c.MayPublish, c.MayStore, c.Door = flags&1 != 0, flags&2 != 0, flags>>doorShift
 	c.Campus = string(r.Raw(r.Count(MaxCampusName)))
 	r.Fill(c.Signature[:])
 	if c.ID == 0 {

@@ -25,13 +25,14 @@ type Credential struct {
 	PrivateKey ed25519.PrivateKey
 	Enrolment
 	Receipt []byte // the authority's signed copy of its record of an enrolled member, in case it loses that
+	Doors   Order  // of the kind Door. A credential from before there were door keys has none.
 }
 
 // Secret is the same for all members of a network. It lets a node tell a stranger's datagram from a
 // member's before it checks a signature, and grants nothing.
 type Secret [32]byte
 
-// Enrolment is what a member that joined by invitation knows besides. It is empty in an issued credential.
+// Enrolment is what a member that joined by invitation knows besides. An issued credential has no Authority.
 type Enrolment struct {
 	Authority  string           // HOST:PORT of the server that renews the certificate
 	RenewAfter Expiry           // when to start asking it
@@ -65,7 +66,8 @@ func ReadEnrolment(r *wire.Reader) (e Enrolment) {
 	return e
 }
 
-const credentialType = "DRIFTWOOD CREDENTIAL 2"
+// The door keys have a block of their own in the file, after the credential's.
+const credentialType, doorsType = "DRIFTWOOD CREDENTIAL 2", "DRIFTWOOD DOORS 1"
 
 // Marshal returns the text of a credential file. Its headers are for people; nothing reads them.
 func (c Credential) Marshal() []byte {
@@ -74,11 +76,11 @@ func (c Credential) Marshal() []byte {
 	w.Raw(c.Secret[:])
 	c.Certificate.Write(&w)
 	w.Raw(c.PrivateKey.Seed())
-	if c.Authority != "" {
+	if c.Authority != "" || len(c.Join) > 0 {
 		c.Enrolment.Write(&w)
 		w.Raw(c.Receipt)
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: credentialType, Bytes: w, Headers: map[string]string{
+	text := pem.EncodeToMemory(&pem.Block{Type: credentialType, Bytes: w, Headers: map[string]string{
 		"Network":     c.Network.String(),
 		"Node":        c.ID.String(),
 		"Campus":      c.Campus,
@@ -86,6 +88,10 @@ func (c Credential) Marshal() []byte {
 		"May-Store":   strconv.FormatBool(c.MayStore),
 		"Expires":     c.Expires.String(),
 	}})
+	if c.Doors.Kind == Door {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: doorsType, Bytes: c.Doors.Marshal()})...)
+	}
+	return text
 }
 
 // IsOverdue reports whether a credential that renews itself, and now ends at expires, has missed a tenth of its time for that.
@@ -99,9 +105,9 @@ var lineEnd = regexp.MustCompile(`[\s\p{Zs}]*[\r\n][\s\p{Zs}]*`)
 
 // ParseCredential reads what Marshal wrote, and checks all but its expiry.
 func ParseCredential(text []byte) (c Credential, err error) {
-	block, _ := pem.Decode(lineEnd.ReplaceAll(bytes.TrimSpace(text), []byte("\n")))
-	if block == nil && bytes.Contains(text, []byte(credentialType)) {
-		return Credential{}, errors.New("it is cut short or damaged")
+	block, rest := pem.Decode(lineEnd.ReplaceAll(bytes.TrimSpace(text), []byte("\n")))
+	if (block == nil || block.Type == doorsType) && bytes.Contains(text, []byte(credentialType)) {
+		return Credential{}, errDamaged
 	}
 	if block == nil || block.Type != credentialType {
 		return Credential{}, errors.New("it is not a credential that this version of Driftwood can read")
@@ -117,14 +123,29 @@ func ParseCredential(text []byte) (c Credential, err error) {
 	if r.More() {
 		c.Receipt = r.Rest()
 	}
-	if !r.OK() {
-		return Credential{}, errors.New("it is cut short or damaged")
+	if c.Doors, err = c.Network.doorsIn(rest); err != nil || !r.OK() {
+		return Credential{}, errDamaged
 	}
 	c.PrivateKey = ed25519.NewKeyFromSeed(seed)
-	if PublicKeyOf(c.PrivateKey) != c.Key || !c.Network.Certified(c.Certificate) {
+	if PublicKeyOf(c.PrivateKey) != c.Key || !c.Network.Admitted(c.Certificate, c.Doors.Doors()) {
 		return Credential{}, errors.New("it is damaged: its keys and its signature do not agree")
 	}
 	return c, nil
+}
+
+var errDamaged = errors.New("it is cut short or damaged")
+
+// doorsIn reads what follows the credential's block in its file.
+func (n Network) doorsIn(text []byte) (Order, error) {
+	if !bytes.Contains(text, []byte(doorsType)) {
+		return Order{}, nil
+	}
+	if block, _ := pem.Decode(text); block != nil {
+		if order, ok := n.ParseOrder(block.Bytes); ok && order.Kind == Door {
+			return order, nil
+		}
+	}
+	return Order{}, errDamaged
 }
 
 // PublicKeyOf returns the public half of a key.

@@ -10,7 +10,7 @@ import (
 	"driftwood/internal/ring"
 )
 
-// Issuer is the private key of a network's authority.
+// Issuer is the root: the private key of a network's authority.
 type Issuer ed25519.PrivateKey
 
 // NewIssuer makes a new network's key.
@@ -41,9 +41,7 @@ func (i Issuer) Issue(terms Terms) Credential {
 
 // Certify signs that key belongs to the member id. The campus must have passed CheckCampus.
 func (i Issuer) Certify(id ring.ID, key PublicKey, terms Terms) Certificate {
-	c := Certificate{ID: id, Key: key, Terms: terms}
-	c.Signature = Signature(ed25519.Sign(ed25519.PrivateKey(i), c.Statement()))
-	return c
+	return Signer{Key: ed25519.PrivateKey(i)}.Certify(id, key, terms)
 }
 
 // NewID draws a place on the ring. It owes nothing to the member's key, so trying keys cannot steer
@@ -52,7 +50,7 @@ func NewID() ring.ID {
 	for {
 		var b [8]byte
 		rand.Read(b[:])
-		if id := ring.ID(binary.BigEndian.Uint64(b[:])); id != 0 {
+		if id := ring.ID(binary.BigEndian.Uint64(b[:])); id != 0 && !IsDoorID(id) {
 			return id
 		}
 	}

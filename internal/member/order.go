@@ -58,6 +58,12 @@ const Summons OrderKind = 14
 // Lapse makes void the readers' credentials that expire by some time, and so ends their revocations: see revocation.go.
 const Lapse OrderKind = 15
 
+// Door lists the door keys, hands one out, and may end those before it: see door.go.
+const Door OrderKind = 24
+
+// Rekey gives a member a new key, and ends its others: see keyring.go.
+const Rekey OrderKind = 136
+
 // A new kind below FirstOfMember is general: every node has all of those before it serves, so there must be few. From here on,
 // the subject starts with a member's id, and a node that is catching up asks only for those about the members that it meets.
 const FirstOfMember OrderKind = 128
@@ -208,6 +214,11 @@ func (o Order) String() string {
 		return "revoke " + strings.Trim(fmt.Sprint(o.Nodes()), "[]")
 	case Lapse:
 		return fmt.Sprintf("lapse of readers' credentials up to %v", o.Ends())
+	case Door:
+		return o.Doors().String()
+	case Rekey:
+		number, key := o.NewKey()
+		return fmt.Sprintf("rekey %v number %d %x", o.Node(), number, key[:8])
 	case TakedownList:
 		return "takedown list " + o.Key().String()
 	case Takedown:

@@ -215,13 +215,16 @@ func (n *Node) Lacking(asked client.OrderNames) (client.OrderNames, error) {
 	if asked.Network != n.config.Credential.Network.String() {
 		return client.OrderNames{}, errNotAnOrder
 	}
-	asked.Ended = 0
+	asked.Ended, asked.Doors = 0, nil
 	var known []member.Order
 	var why trouble
 	var isShunned bool
 	n.loop.enter(func(now peer.Time) {
 		why, isShunned = n.shunned(now)
 		asked.Room = &client.OrderRoom{Revocations: n.core.Orders.Room(member.Revoke), Takedowns: n.core.Orders.Room(member.Takedown)}
+		if doors := n.core.Link.Keys.Doors; n.core.Orders.Briefed(now) {
+			asked.Doors = &client.Doors{Latest: doors.Latest, Ended: doors.Ended}
+		}
 		if wall, isKnown := n.core.Link.CallersWall(now); isKnown {
 			asked.Ended = uint32(n.core.Orders.Ended(wall))
 		}
@@ -298,6 +301,12 @@ func (n *Node) Summon(ctx context.Context, id ring.ID, from uint16) (client.Stat
 
 // Renew puts a newer certificate of the node's id and key to use.
 func (n *Node) Renew(c member.Certificate) { n.loop.enter(func(peer.Time) { n.core.Link.Renew(c) }) }
+
+// Doors is what the node knows of the network's door keys.
+func (n *Node) Doors() (doors member.Doors) {
+	n.loop.enter(func(peer.Time) { doors = n.core.Link.Keys.Doors })
+	return doors
+}
 
 // SetJoin replaces Config.Join, as a renewal may.
 func (n *Node) SetJoin(join []netip.AddrPort) {

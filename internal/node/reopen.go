@@ -95,6 +95,9 @@ type legacy struct {
 	sign     snapshot.Sign // that ended the run, if any did
 }
 
+// AskToReopen has Moved deliver, for a node whose id is to change.
+func (n *Node) AskToReopen() { n.askToReopen() }
+
 // Reopen closes the node, and starts another at its address, on the folder that the path names now.
 func (n *Node) Reopen(config Config) (*Node, error) {
 	n.loop.halt() // so that nobody else touches the layers

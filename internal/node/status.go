@@ -121,6 +121,9 @@ func (n *Node) shunned(now peer.Time) (trouble, bool) {
 	if n.core.Revoked {
 		return trouble{"revoked", "the authority has revoked this node: ask the network's operator for a new credential"}, true
 	}
+	if ruling := n.core.Link.RulingOn(n.core.Link.Credential.Certificate); ruling != 0 {
+		return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", ruling)}, true
+	}
 	stats := n.core.Link.Stats()
 	// Those that are revoked together still hear each other. Any other refusal may be a stranger's, at a dead keeper's address.
 	isOutcast := stats.Refusal == link.Revoked && len(n.core.Storage.Missing()) > len(n.core.Overlay.Keepers().List)

@@ -160,6 +160,8 @@ func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 		if key := readKey(r); r.OK() {
 			g.answerWant(now, from.Contact, key)
 		}
+	case kindNotice:
+		g.receiveNotice(now, r)
 	case kindLater:
 		g.lists.expectMore(now)
 	case kindProof:

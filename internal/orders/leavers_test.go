@@ -137,6 +137,21 @@ func TestANewcomerServesWhileRevocationsSpread(t *testing.T) {
 	}
 }
 
+func TestANewcomerHearsNothingThatAReplacedKeySentBeforeItKnew(t *testing.T) {
+	t.Parallel()
+	f := newFleet(8)
+	f.restoreEverywhere(append(leavers(yearGroup, 100), issuer.Order(member.RekeyOf(500, 1, member.PublicKey{1}), time.UnixMilli(1))))
+	n := f.add()
+	f.awaitNode(t, n, 2*time.Second, func() bool { return n.InformedAbout(f.now, 1) })
+	var layer listener
+	for _, id := range []ring.ID{500, 501} {
+		n.Guard(&layer).Receive(f.now, peer.Identity{Contact: peer.Contact{ID: id}}, nil)
+	}
+	if f.run(time.Second); layer.heard != 1 {
+		t.Errorf("it has heard %d members, of which one has a new key", layer.heard)
+	}
+}
+
 // The few nodes that have the revocations have no room to send them, and most partners of a newcomer are newcomers.
 func TestAClassOfNewcomersDealsWithNobodyWhoIsRevoked(t *testing.T) {
 	t.Parallel()

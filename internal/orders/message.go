@@ -23,6 +23,7 @@ const (
 	kindProof    = 9  // a sheet, in answer to a query
 	kindShortAsk = 10 // an ask that leaves out the orders about members
 	kindAbout    = 11 // a memberQuery
+	kindNotice   = 12 // an order that shuts its receiver out
 
 	pageHeader = 1 + 4 + 1 + 1 + 1 + 3 + 1
 	// pageRoom holds the largest order, or ten revocations.

@@ -111,6 +111,8 @@ type Gossip struct {
 	trickle  peer.Allowance // bytes of large takedowns that it sends though either side has no room
 	hashing  peer.Allowance // orders that are hashed for others
 
+	notices peer.Allowance // signatures that are checked unasked
+
 	short       shortcut
 	vetting     vetting
 	inquiries   map[tag]*inquiry
@@ -149,6 +151,7 @@ func New(now peer.Time, config Config) *Gossip {
 	g.haste = peer.Allowance{Rate: 100, Burst: 4000}                      // a rumour at once, and a quarter of what the ceiling leaves over
 	g.trickle = peer.Allowance{Rate: 250, Burst: 2000}                    // an order every few seconds, so that they never stop
 	g.hashing = peer.Allowance{Rate: 8 * MaxOrders, Burst: 8 * MaxOrders} // a few hundredths of a core
+	g.notices = peer.Allowance{Rate: 10, Burst: 10}
 	g.fallBehind(now)
 	return g
 }
@@ -188,6 +191,9 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 func (g *Gossip) obey(now peer.Time, order member.Order) {
 	if order.IsGeneral() {
 		g.general.add(order)
+	}
+	if order.Kind == member.Rekey { // those may be the old key's, and the new one sends its own again
+		g.dropHeld(order.Node())
 	}
 	if order.Kind == member.TakedownList {
 		g.beginList(now, order.Key())

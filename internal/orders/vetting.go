@@ -163,6 +163,15 @@ func (g *Gossip) hold(now peer.Time, layer peer.Layer, from peer.Identity, messa
 	g.vetting.held = append(g.vetting.held, heldMessage{layer, from, slices.Clone(message), now})
 }
 
+func (g *Gossip) dropHeld(from ring.ID) {
+	g.vetting.held = slices.DeleteFunc(g.vetting.held, func(h heldMessage) bool {
+		if h.from.ID == from {
+			g.unread(h.from)
+		}
+		return h.from.ID == from
+	})
+}
+
 func (g *Gossip) askAbout(now peer.Time, q *memberInquiry, to peer.Contact) {
 	m := memberQuery{nonce: q.nonce, members: q.members}
 	for _, at := range g.book.placesAbout(q.members) {

@@ -68,7 +68,7 @@
 - [A lab with a rate limit named none of its courses to a cut-off campus](a-lab-with-a-rate-limit-named-no-course.md)
 - [A lab without its disk said that it was empty](a-lab-without-its-disk-said-it-was-empty.md)
 - [A lagging view asked the living first](a-lagging-view-asked-the-living-first.md)
-- [A reader whose credential had lapsed was not always told (partly mended, still open)](a-lapsed-reader-was-not-told.md)
+- [A reader whose credential had lapsed was not always told](a-lapsed-reader-was-not-told.md)
 - [A laptop that went on battery uploaded its store](a-laptop-on-battery-uploaded-its-store.md)
 - [A laptop with only IPv6 asked its campus for bodies by IPv4](a-laptop-with-only-ipv6-borrowed-by-ipv4.md)
 - [A laptop without UDP served a taken-down blob](a-laptop-without-udp-served-a-taken-down-blob.md)

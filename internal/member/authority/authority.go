@@ -1,9 +1,11 @@
 // Package authority keeps a network's private key and its records in a folder:
 //
-//	authority.key    the key: whoever has it owns the network
+//	authority.key    the root key: whoever has it owns the network
+//	door.key         in a door's folder, in place of that: a key that admits only readers, and signs no order
 //	campuses/XXXX    the name that each abbreviation stands for
 //	members.log      a line for each certificate
 //	invitations/X/   the terms of an invitation, and a file for each time that it was used
+//	moved/X/         an invitation that a door has taken over
 //	seals/X          what shows that the invitation's folder, or the whole, is no older copy
 //	unfounded        there until the network is founded
 //	members/ID       the invitation that a member came by
@@ -37,7 +39,8 @@ const (
 // Authority admits members to one network.
 type Authority struct {
 	dir    string
-	issuer member.Issuer
+	issuer member.Issuer // nil in a door
+	signer member.Signer
 
 	spending sync.Mutex     // from the check of an invitation's seal to its next
 	spent    map[string]int // the uses that this process has seen of each invitation
@@ -45,6 +48,9 @@ type Authority struct {
 
 // Init makes a network's key in dir. It never replaces one.
 func Init(dir string) (*Authority, error) {
+	if isDoor(dir) {
+		return nil, fmt.Errorf("%s is a door of a network: name another folder", dir)
+	}
 	issuer := member.NewIssuer()
 	text := pem.EncodeToMemory(&pem.Block{Type: keyType, Bytes: ed25519.PrivateKey(issuer).Seed()})
 	err := keyfile.Create(filepath.Join(dir, keyFile), text)
@@ -54,17 +60,20 @@ func Init(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a network's key in %s: %w", dir, err)
 	}
-	a := &Authority{dir: dir, spent: map[string]int{}, issuer: issuer}
+	a := &Authority{dir: dir, spent: map[string]int{}, issuer: issuer, signer: issuer.Root()}
 	if err := a.sealOriginal(); err != nil {
 		return nil, fmt.Errorf("cannot mark %s as the original, so delete it and try again: %w", dir, err)
 	}
 	return a, nil
 }
 
-// Open takes up the network that Init made in dir.
+// Open takes up the network that Init made in dir. It refuses a door.
 func Open(dir string) (*Authority, error) {
 	path := filepath.Join(dir, keyFile)
 	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) && isDoor(dir) {
+		return nil, fmt.Errorf("%s is a door, which only admits readers: this command needs the root, the folder that `driftwood authority init` made", dir)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no network: make one with `driftwood authority init %s`", dir, dir)
 	}
@@ -75,11 +84,12 @@ func Open(dir string) (*Authority, error) {
 	if block == nil || block.Type != keyType || len(block.Bytes) != ed25519.SeedSize {
 		return nil, fmt.Errorf("%s is damaged, or from a newer Driftwood: restore it from a backup, or upgrade", path)
 	}
-	return &Authority{dir: dir, spent: map[string]int{}, issuer: member.Issuer(ed25519.NewKeyFromSeed(block.Bytes))}, nil
+	issuer := member.Issuer(ed25519.NewKeyFromSeed(block.Bytes))
+	return &Authority{dir: dir, spent: map[string]int{}, issuer: issuer, signer: issuer.Root()}, nil
 }
 
 // Network is what members know the authority by.
-func (a *Authority) Network() member.Network { return a.issuer.Network() }
+func (a *Authority) Network() member.Network { return a.signer.Network }
 
 // Issue makes a new member.
 func (a *Authority) Issue(terms member.Terms) (member.Credential, error) {
@@ -87,6 +97,7 @@ func (a *Authority) Issue(terms member.Terms) (member.Credential, error) {
 		return member.Credential{}, err
 	}
 	credential := a.issuer.Issue(terms)
+	credential.Doors = a.signer.Doors
 	return credential, a.log(credential.Certificate, "issued")
 }
 

@@ -34,6 +34,16 @@ type Invitation struct {
 	Until time.Time `json:"until,omitzero"`
 }
 
+func (i Invitation) isForReaders() bool { return !i.MayPublish && !i.MayStore }
+
+// Once a door is out, the root is seldom served. So it certifies those whom no door can for longLease, and they ask again a year before that ends.
+const longLease, year = 10 * year, 365 * 24 * time.Hour
+
+// IsShortLived reports whether a credential that only the root can renew is still to get its long lease.
+func IsShortLived(c member.Credential, now time.Time) bool {
+	return !c.IsReader() && c.RenewAfter.Passed(now.Add(year))
+}
+
 // Refusal is an answer that asking again will not change. Its text is for the member.
 type Refusal string
 
@@ -55,6 +65,9 @@ func (a *Authority) Invite(invitation Invitation) (secret Secret, err error) {
 	if invitation.Uses < 1 || invitation.Lease < time.Second {
 		return Secret{}, errors.New("an invitation needs at least one use, and a lease of at least a second")
 	}
+	if a.IsDoor() && !invitation.isForReaders() {
+		return Secret{}, fmt.Errorf("%s is a door, which only admits readers: invite lecturers and lab machines from the root's folder, or issue their credentials there", a.dir)
+	}
 	if err := a.registerCampus(invitation.Campus); err != nil {
 		return Secret{}, err
 	}
@@ -69,14 +82,14 @@ func (a *Authority) Invite(invitation Invitation) (secret Secret, err error) {
 // Redeem spends one use of an invitation, to make a member of whoever has proved to hold key.
 func (a *Authority) Redeem(secret Secret, key member.PublicKey, now time.Time) (Grant, error) {
 	dir := a.InvitationDir(secret)
-	invitation, err := readInvitation(filepath.Join(dir, "terms"), "this token is unknown, or was withdrawn")
+	invitation, err := readInvitation(filepath.Join(dir, "terms"), "this token is unknown here, or was withdrawn")
 	if err != nil {
 		return Grant{}, err
 	}
 	if now.After(invitation.RedeemBy) {
 		return Grant{}, refuse("this token expired at %s", invitation.RedeemBy.UTC().Format(time.RFC3339))
 	}
-	id := member.NewID()
+	id := a.idFor(member.NewID())
 	grant, err := a.grant(id, key, invitation, now)
 	if err != nil {
 		return Grant{}, err
@@ -92,11 +105,13 @@ func (a *Authority) Redeem(secret Secret, key member.PublicKey, now time.Time) (
 
 // Renew extends the certificate of a member that has proved to hold its key. The old one may have
 // expired, as it will on a laptop that spent the summer in a drawer.
+// A door gives a reader that the root has admitted the nearest id that it may certify.
 func (a *Authority) Renew(old member.Certificate, now time.Time) (Grant, error) {
-	if !a.Network().Certified(old) {
-		return Grant{}, refuse("this credential belongs to another network")
+	if err := a.checkRenewable(old); err != nil {
+		return Grant{}, err
 	}
-	if revoked, err := a.HasRevoked(old.ID); revoked {
+	id := a.idFor(old.ID)
+	if revoked, err := a.Revoked(); revoked[old.ID] || revoked[id] {
 		return Grant{}, refuse("this credential was revoked")
 	} else if err != nil {
 		return Grant{}, err
@@ -105,15 +120,61 @@ func (a *Authority) Renew(old member.Certificate, now time.Time) (Grant, error) 
 	if err != nil {
 		return Grant{}, err
 	}
-	grant, err := a.grant(old.ID, old.Key, invitation, now)
+	grant, err := a.grant(id, old.Key, invitation, now)
 	if err != nil {
 		return Grant{}, err
+	}
+	if id != old.ID { // its next renewal recalls the record from the new receipt
+		return grant, a.log(grant.Certificate, "renewed formerly="+old.ID.String())
 	}
 	return grant, a.log(grant.Certificate, "renewed")
 }
 
+// idFor returns the nearest id that this folder's key may certify.
+func (a *Authority) idFor(id ring.ID) ring.ID {
+	if a.IsDoor() {
+		return member.DoorID(id)
+	}
+	return id
+}
+
+// checkRenewable sees to it that no key launders what another has signed. What a door has certified goes only to the same door or
+// a later one, and ending a door ends all before it. So nothing that a thief has made outlasts the order that ends its key.
+func (a *Authority) checkRenewable(old member.Certificate) error {
+	keys, err := a.keyring("rekey-" + old.ID.String())
+	switch {
+	case err != nil:
+		return err
+	case !a.Admitted(old):
+		return refuse("this credential belongs to another network")
+	case keys.Doors.HasEnded(old.Door):
+		return refuse("the key that admitted this member was stolen, and has been ended")
+	case !keys.IsCurrent(old):
+		return Refusal("this member has been given a new key: use the credential that the network's operator made for it")
+	case old.Door > a.signer.Number:
+		return Refusal(fmt.Sprintf("this credential is renewed by door %d or a later one, and the server has an earlier key: try again later, or tell the network's operator", old.Door))
+	case a.IsDoor() && !old.IsReader():
+		return Refusal("a credential that may publish or store is renewed by the root, and the server has only a door key: ask the network's operator to serve the root's folder for an afternoon")
+	}
+	return nil
+}
+
+// Admitted reports whether the root or a door key of this network has signed a certificate.
+func (a *Authority) Admitted(c member.Certificate) bool {
+	return a.Network().Admitted(c, a.signer.Doors.Doors())
+}
+
 func (a *Authority) grant(id ring.ID, key member.PublicKey, invitation Invitation, now time.Time) (Grant, error) {
-	end := now.Add(invitation.Lease)
+	end, renewAfter := now.Add(invitation.Lease), now.Add(invitation.Lease/3)
+	if !invitation.isForReaders() {
+		doors, err := a.Doors()
+		if err != nil {
+			return Grant{}, err
+		}
+		if doors.Latest > 0 && invitation.Lease < longLease {
+			end, renewAfter = now.Add(longLease), now.Add(longLease-year)
+		}
+	}
 	if until := invitation.Until; !until.IsZero() && until.Before(end) {
 		if !now.Before(until) {
 			return Grant{}, refuse("this membership ended at %s", until.UTC().Format(time.RFC3339))
@@ -122,7 +183,7 @@ func (a *Authority) grant(id ring.ID, key member.PublicKey, invitation Invitatio
 	}
 	terms := member.Terms{Campus: invitation.Campus, MayPublish: invitation.MayPublish, MayStore: invitation.MayStore, Expires: member.ExpiryAt(end)}
 	receipt, err := a.receipt(id, invitation)
-	return Grant{a.issuer.Certify(id, key, terms), member.ExpiryAt(now.Add(invitation.Lease / 3)), receipt}, err
+	return Grant{a.signer.Certify(id, key, terms), member.ExpiryAt(renewAfter), receipt}, err
 }
 
 // InvitationDir is the folder to delete to withdraw an invitation. Those who joined by it stay.
@@ -154,5 +215,8 @@ func writeJSON(path string, value any) error {
 	return keyfile.Create(path, append(text, '\n'))
 }
 
-// Issuer is the authority's key, with which its server proves who it is.
+// Issuer is the root key. A door has none.
 func (a *Authority) Issuer() member.Issuer { return a.issuer }
+
+// Signer is the key that admits members from this folder, with which its server proves who it is.
+func (a *Authority) Signer() member.Signer { return a.signer }

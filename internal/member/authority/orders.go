@@ -79,10 +79,10 @@ func (a *Authority) StandingVouches() (names []int64, _ error) {
 	return names, err
 }
 
-// Final returns the names of its revocations, takedowns, withdrawals and lapses, sorted. Those mean the same whenever they are given, so every node
-// must have them. A vouch or a write-off is the operator's word about one moment, and is not among them.
+// Final returns the names of its revocations, takedowns, withdrawals, lapses and orders about keys, sorted. Those mean the same whenever they are given,
+// so every node must have them. A vouch or a write-off is the operator's word about one moment, and is not among them.
 func (a *Authority) Final() ([]string, error) {
-	return a.namesIn("", "revoke", "revocations", "lapse", "takedown", "takedowns", "withdrawal")
+	return a.namesIn("", "revoke", "revocations", "lapse", "takedown", "takedowns", "withdrawal", "door", "rekey")
 }
 
 // signed returns every order whose name begins with one of some words, or an error: an order that cannot be read still binds.

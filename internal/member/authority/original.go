@@ -61,12 +61,15 @@ func (a *Authority) origin() (string, error) {
 }
 
 // IsOriginal reports whether the folder is proved to be the one that Init made, so that MayStore lacks nobody.
-func (a *Authority) IsOriginal() bool {
+func (a *Authority) IsOriginal() bool { return a.IsUncopied() && !a.admitsElsewhere() }
+
+// IsUncopied reports whether the folder is proved to be the one that Init made, though a server may run on a copy.
+func (a *Authority) IsUncopied() bool {
 	given, _ := os.ReadFile(a.sealPath(originalSeal)) // what cannot be read matches nothing
 	current, err := a.origin()
 	tally, tallyErr := os.ReadFile(a.sealPath(tallySeal)) // before the list, which others may be adding to
 	members, listErr := os.ReadFile(filepath.Join(a.dir, logFile))
-	return errors.Join(err, tallyErr, listErr) == nil && string(given) == current && bytes.Count(members, []byte("\n")) >= len(tally) && !a.admitsElsewhere()
+	return errors.Join(err, tallyErr, listErr) == nil && string(given) == current && bytes.Count(members, []byte("\n")) >= len(tally)
 }
 
 // Serving marks the folder as the one that admits members, until the result is closed or the process ends.

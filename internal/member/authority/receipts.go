@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 
+	"driftwood/internal/member"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
@@ -14,7 +15,7 @@ import (
 // receipt is a signed copy of a member's record. The member keeps it, since a backup of this folder may be older than the member.
 func (a *Authority) receipt(id ring.ID, invitation Invitation) ([]byte, error) {
 	record, err := json.Marshal(invitation)
-	return append(ed25519.Sign(ed25519.PrivateKey(a.issuer), receiptStatement(id, record)), record...), err
+	return append(ed25519.Sign(a.signer.Key, receiptStatement(id, record)), record...), err
 }
 
 func receiptStatement(id ring.ID, record []byte) []byte {
@@ -24,15 +25,20 @@ func receiptStatement(id ring.ID, record []byte) []byte {
 	return w
 }
 
-// Recall writes a member's record again from its receipt, if the record is missing and the receipt is true.
-func (a *Authority) Recall(id ring.ID, receipt []byte) error {
+// Recall writes a member's record again from its receipt, if the record is missing and the certificate's signer made the receipt.
+func (a *Authority) Recall(c member.Certificate, receipt []byte) error {
+	id := c.ID
 	if _, err := os.Stat(a.memberPath(id)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	r, network := wire.NewReader(receipt), a.Network()
+	if err := a.checkRenewable(c); err != nil {
+		return err
+	}
+	r := wire.NewReader(receipt)
+	signer, _ := a.Network().SignerOf(c, a.signer.Doors.Doors()) // which exists, since it is renewable
 	signature, record := r.Raw(ed25519.SignatureSize), r.Rest()
 	var invitation Invitation
-	if !r.OK() || !ed25519.Verify(network[:], receiptStatement(id, record), signature) || json.Unmarshal(record, &invitation) != nil {
+	if !r.OK() || !ed25519.Verify(signer[:], receiptStatement(id, record), signature) || json.Unmarshal(record, &invitation) != nil {
 		return nil
 	}
 	if err := a.registerCampus(invitation.Campus); err != nil {

@@ -25,7 +25,7 @@ const (
 
 // Standing is what the list of members says of one.
 type Standing struct {
-	MayStore bool
+	MayStore, MayPublish bool
 	// Ends is when a reader's last credential expires, at the latest. It is NeverExpires for other members, and in any doubt.
 	Ends member.Expiry
 }
@@ -61,7 +61,7 @@ func (a *Authority) standingOn(line string, id ring.ID, now time.Time) Standing 
 	}
 	end, err := time.Parse(time.RFC3339, expires)
 	if err != nil || !terms.IsReader() {
-		return Standing{MayStore: terms.MayStore}
+		return Standing{MayStore: terms.MayStore, MayPublish: terms.MayPublish}
 	}
 	if how == "issued" {
 		return Standing{Ends: member.ExpiryAt(end)}
@@ -75,6 +75,26 @@ func (a *Authority) standingOn(line string, id ring.ID, now time.Time) Standing 
 		renewed = until
 	}
 	return Standing{Ends: max(member.ExpiryAt(end), member.ExpiryAt(renewed))}
+}
+
+// WithAliases adds the other id of each reader that the root has admitted by token: a door may have renewed it under an id of the door's.
+// A member that is not on the list may be such a reader too.
+func (a *Authority) WithAliases(ids []ring.ID) []ring.ID {
+	entries, _ := a.Entries() // if the list cannot be read, nobody is on it
+	all, isNamed := slices.Clone(ids), map[ring.ID]bool{}
+	for _, id := range ids {
+		if e, isListed := entries[id]; !isListed || e.Renews && e.IsReader() {
+			all = append(all, member.DoorID(id))
+		}
+		isNamed[id] = true
+	}
+	for id, e := range entries {
+		if e.Renews && e.IsReader() && isNamed[member.DoorID(id)] {
+			all = append(all, id)
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // RevocationsOf returns few orders, not yet signed, that expel all these members. Those that end together share one.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sort"
 	"strconv"
 	"time"
@@ -91,7 +92,13 @@ func (a *Authority) claimUse(dir string, uses int) (*os.File, error) {
 }
 
 // OnHold returns the folders of the invitations that could be used, but for a broken seal.
-func (a *Authority) OnHold(now time.Time) (dirs []string, _ error) {
+func (a *Authority) OnHold(now time.Time) ([]string, error) {
+	dirs, err := a.openInvitations(now, func(Invitation) bool { return true })
+	return slices.DeleteFunc(dirs, a.isSealed), err
+}
+
+// openInvitations returns the folders of those of some kind that are neither spent nor expired.
+func (a *Authority) openInvitations(now time.Time, isWanted func(Invitation) bool) (dirs []string, _ error) {
 	entries, err := os.ReadDir(filepath.Join(a.dir, "invitations"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -100,7 +107,7 @@ func (a *Authority) OnHold(now time.Time) (dirs []string, _ error) {
 		dir := filepath.Join(a.dir, "invitations", entry.Name())
 		terms, err := readInvitation(filepath.Join(dir, "terms"), "it was withdrawn")
 		isOpen := err == nil && !now.After(terms.RedeemBy) && spent(dir, terms.Uses) < terms.Uses
-		if isOpen && !a.isSealed(dir) {
+		if isOpen && isWanted(terms) {
 			dirs = append(dirs, dir)
 		}
 	}

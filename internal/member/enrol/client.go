@@ -7,18 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"strings"
-	"time"
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
-	"driftwood/internal/member/keyfile"
 	"driftwood/internal/wire"
 )
 
@@ -26,24 +20,39 @@ import (
 func Join(ctx context.Context, token Token) (member.Credential, error) {
 	applicant := member.Credential{Network: token.Network, PrivateKey: member.NewKey()}
 	applicant.Authority = token.Server
-	return apply(ctx, applicant, joinPath, token.Secret[:])
+	return apply(ctx, applicant, member.Doors{}, joinPath, token.Secret[:])
 }
 
 // Renew returns the credential with a later expiry, and with the authority's latest members to join.
+// The first renewal by a door gives it another id.
 func Renew(ctx context.Context, old member.Credential) (member.Credential, error) {
+	return renew(ctx, old, member.Doors{})
+}
+
+// renew also takes what the node has heard of the doors, so that it does not turn to one that has ended.
+func renew(ctx context.Context, old member.Credential, heard member.Doors) (member.Credential, error) {
 	var request wire.Writer
 	old.Certificate.Write(&request)
 	request.Raw(old.Receipt)
-	renewed, err := apply(ctx, old, renewPath, request)
-	if err == nil && renewed.Expires < old.Expires {
+	renewed, err := apply(ctx, old, heard.Merge(old.Doors.Doors()), renewPath, request)
+	switch {
+	case err != nil:
+		return member.Credential{}, err
+	case renewed.Secret != old.Secret, renewed.Door != 0 && !old.IsReader(), renewed.ID != old.ID && renewed.ID != member.DoorID(old.ID):
+		return member.Credential{}, fmt.Errorf("the server at %s offers another membership than this one: tell the network's operator", old.Authority)
+	case renewed.Expires < old.Expires:
 		return member.Credential{}, fmt.Errorf("the authority offers a certificate that ends earlier, at %v: have the network's operator check its clock", renewed.Expires)
 	}
-	return renewed, err
+	return renewed, nil
 }
 
-func apply(ctx context.Context, c member.Credential, path string, request []byte) (member.Credential, error) {
-	server := c.Authority
-	answer, err := post(ctx, c, path, request)
+func apply(ctx context.Context, c member.Credential, known member.Doors, path string, request []byte) (member.Credential, error) {
+	server, formerDoor := c.Authority, c.Door
+	var door uint8
+	answer, err := post(ctx, c, path, request, func(state tls.ConnectionState) (err error) {
+		door, c.Doors, err = checkServer(&state, c.Network, known)
+		return err
+	})
 	if err != nil {
 		return member.Credential{}, err
 	}
@@ -51,24 +60,38 @@ func apply(ctx context.Context, c member.Credential, path string, request []byte
 	r.Fill(c.Secret[:])
 	c.Certificate, c.Enrolment = member.ReadCertificate(r), member.ReadEnrolment(r)
 	c.Authority, c.Receipt = server, r.Rest()
-	if !r.OK() || c.Key != member.PublicKeyOf(c.PrivateKey) || !c.Network.Certified(c.Certificate) {
+	isItsOwn := c.Door == door && door >= formerDoor // and not one that it has overheard
+	if !r.OK() || !isItsOwn || c.Key != member.PublicKeyOf(c.PrivateKey) || !c.Network.Admitted(c.Certificate, c.Doors.Doors()) {
 		return member.Credential{}, fmt.Errorf("the authority at %s gave an answer that this version cannot use: upgrade Driftwood", server)
 	}
 	return c, nil
 }
 
-func post(ctx context.Context, c member.Credential, path string, body []byte) ([]byte, error) {
-	config, err := showing(c.PrivateKey)
+// checkServer returns which of the network's keys a server has, and the order that it showed.
+func checkServer(state *tls.ConnectionState, network member.Network, known member.Doors) (door uint8, order member.Order, _ error) {
+	key, ok := shown(state)
+	if ok {
+		order = shownDoors(state, network)
+	}
+	doors := order.Doors()
+	switch doorKey, isListed := doors.Key(doors.Latest); {
+	case key == member.PublicKey(network):
+		return 0, order, nil
+	case !isListed || key != doorKey:
+		return 0, member.Order{}, fmt.Errorf("the server there is not the authority of network %s", network)
+	case known.HasEnded(doors.Latest):
+		return 0, member.Order{}, fmt.Errorf("the server there has door key %d, which was stolen", doors.Latest)
+	}
+	return doors.Latest, order, nil
+}
+
+// post sends nothing until verify has accepted the server.
+func post(ctx context.Context, c member.Credential, path string, body []byte, verify func(tls.ConnectionState) error) ([]byte, error) {
+	config, err := showing(c.PrivateKey, member.Order{})
 	if err != nil {
 		return nil, err
 	}
-	config.InsecureSkipVerify = true // The pinned key takes the place of names and chains.
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if key, _ := shown(&state); key != member.PublicKey(c.Network) {
-			return fmt.Errorf("the server there is not the authority of network %s", c.Network)
-		}
-		return nil
-	}
+	config.InsecureSkipVerify, config.VerifyConnection = true, verify // The pinned key takes the place of names and chains.
 	client := http.Client{Timeout: answerPatience, Transport: &http.Transport{
 		DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext, TLSHandshakeTimeout: requestTimeout,
 		TLSClientConfig: config, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true,
@@ -91,61 +114,4 @@ func post(ctx context.Context, c member.Credential, path string, body []byte) ([
 	default:
 		return nil, fmt.Errorf("the authority at %s failed (%s): tell the network's operator", c.Authority, text)
 	}
-}
-
-const (
-	// Renewal is tried ever less often while it fails, from firstRetry up to lastRetry apart.
-	firstRetry = time.Second
-	lastRetry  = time.Hour
-	// clockCheck bounds a wait, since a timer does not count the time that a laptop sleeps.
-	clockCheck = time.Minute
-)
-
-// KeepRenewed renews the credential in the file at path whenever it falls due, until ctx ends, and
-// passes each new certificate to use. It returns at once if the credential is not of the kind that renews.
-func KeepRenewed(ctx context.Context, path string, c member.Credential, log *slog.Logger, use func(member.Certificate)) {
-	if c.Authority == "" {
-		return
-	}
-	due, retry := c.RenewAfter.Time(), firstRetry
-	for sleepUntil(ctx, due) {
-		renewed, err := Renew(ctx, c)
-		if err == nil {
-			c, err = renewed, saveOver(path, renewed)
-			use(renewed.Certificate)
-		}
-		if err != nil && ctx.Err() == nil && (retry == firstRetry || retry == lastRetry) {
-			log.Warn("cannot renew the credential", "expires", c.Expires.String(), "error", err)
-		}
-		// A clock that is ahead makes even a new credential due, and must not make us hammer the authority.
-		if due = c.RenewAfter.Time(); err == nil && time.Until(due) > 0 {
-			retry = firstRetry
-		} else {
-			due, retry = time.Now().Round(0).Add(retry+rand.N(retry/2)), min(2*retry, lastRetry)
-		}
-	}
-}
-
-// saveOver spares another member's credential, such as `join --replace` leaves while the node runs.
-func saveOver(path string, renewed member.Credential) error {
-	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		return keyfile.SaveNew(path, renewed)
-	}
-	if there, err := keyfile.Load(path); err != nil { // it may be a new one, which root has written
-		return err
-	} else if there.ID != renewed.ID {
-		return fmt.Errorf("%s is now the credential of %v: restart the node to use it", path, there.ID)
-	}
-	return keyfile.Save(path, renewed)
-}
-
-// sleepUntil goes by the wall clock, and reports false if ctx ended.
-func sleepUntil(ctx context.Context, due time.Time) bool {
-	for time.Until(due) > 0 && ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(min(time.Until(due), clockCheck)):
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -23,6 +23,8 @@ const day = 24 * time.Hour
 
 var quiet = slog.New(slog.DiscardHandler)
 
+func noDoors() member.Doors { return member.Doors{} }
+
 // office is a running server whose clock the test can move.
 type office struct {
 	Server
@@ -274,7 +276,7 @@ func TestACredentialThatIsDueRenewsItself(t *testing.T) {
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	var used member.Certificate
-	KeepRenewed(ctx, path, expired, quiet, func(c member.Certificate) { used = c; stop() })
+	KeepRenewed(ctx, path, expired, noDoors, quiet, func(c member.Certificate) { used = c; stop() })
 	saved, err := keyfile.Load(path)
 	if err != nil || saved.Certificate != used || saved.Expires.Passed(time.Now()) {
 		t.Errorf("saved %+v, %v", saved.Terms, err)

@@ -63,7 +63,7 @@ func TestARenewalSparesANewerCredential(t *testing.T) {
 	}
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
-	KeepRenewed(ctx, path, running, quiet, func(member.Certificate) { stop() })
+	KeepRenewed(ctx, path, running, noDoors, quiet, func(member.Certificate) { stop() })
 	if saved, err := keyfile.Load(path); err != nil || saved.ID != newer.ID {
 		t.Errorf("the file is now that of %v, and not of %v: %v", saved.ID, newer.ID, err)
 	}
@@ -80,7 +80,7 @@ func TestARenewalSparesAFileThatItCannotRead(t *testing.T) {
 	}
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
-	KeepRenewed(ctx, path, running, quiet, func(member.Certificate) { stop() })
+	KeepRenewed(ctx, path, running, noDoors, quiet, func(member.Certificate) { stop() })
 	if _, err := keyfile.Load(path); err == nil {
 		t.Error("it has been overwritten")
 	}

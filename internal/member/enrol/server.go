@@ -2,7 +2,6 @@ package enrol
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -51,7 +50,7 @@ type Server struct {
 
 // Serve answers on listener until ctx ends, and then finishes the calls that it has begun.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	config, err := showing(ed25519.PrivateKey(s.Authority.Issuer()))
+	config, err := showing(s.Authority.Signer().Key, s.Authority.Signer().Doors)
 	if err != nil {
 		return err
 	}
@@ -89,11 +88,11 @@ func (s *Server) renew(key member.PublicKey, r *wire.Reader) (authority.Grant, e
 	if !r.OK() || old.Key != key {
 		return authority.Grant{}, authority.Refusal("that is not the certificate of the key that was shown")
 	}
-	if s.Authority.Network().Certified(old) && !s.renewed.take(s.Now(), old.ID, renewalsPerMinute) {
+	if s.Authority.Admitted(old) && !s.renewed.take(s.Now(), old.ID, renewalsPerMinute) {
 		return authority.Grant{}, errTooOften
 	}
 	if r.More() {
-		if err := s.Authority.Recall(old.ID, r.Rest()); err != nil {
+		if err := s.Authority.Recall(old, r.Rest()); err != nil {
 			return authority.Grant{}, err
 		}
 	}
@@ -124,7 +123,7 @@ func (s *Server) granting(event string, decide func(member.PublicKey, *wire.Read
 			return
 		}
 		s.Log.Info(event, "node", grant.ID.String(), "campus", grant.Campus, "from", r.RemoteAddr)
-		secret := s.Authority.Issuer().Secret()
+		secret := s.Authority.Signer().Secret
 		answer := wire.Writer(secret[:])
 		grant.Write(&answer)
 		enrolment := member.Enrolment{RenewAfter: grant.RenewAfter, Join: s.Join}

@@ -1,8 +1,8 @@
 // Package enrol lets a machine become a member with a token, and stay one, without its private key
 // ever leaving it.
 //
-// It is two HTTP calls over TLS 1.3, in which each side shows a bare Ed25519 key: the server the
-// authority's, which the token pins, and the client its own. No certificate authority is involved.
+// It is two HTTP calls over TLS 1.3, in which each side shows a bare Ed25519 key: the client its own, and the server the
+// root, which the token pins, or a door key from the root's list, which it shows too. No certificate authority is involved.
 package enrol
 
 import (
@@ -11,8 +11,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"hash/crc32"
+	"net/url"
 	"strings"
 
 	"driftwood/internal/member"
@@ -22,6 +24,7 @@ import (
 
 const (
 	tokenPrefix = "dw1_"
+	doorsScheme = "driftwood-doors"
 
 	joinPath  = "/v1/join"
 	renewPath = "/v1/renew"
@@ -60,9 +63,12 @@ func ParseToken(text string) (t Token, err error) {
 	return t, nil
 }
 
-// showing returns a TLS configuration that proves possession of key. X.509 is only its envelope.
-func showing(key ed25519.PrivateKey) (*tls.Config, error) {
+// showing returns a TLS configuration that proves possession of key. X.509 is only its envelope, and that of the list of door keys.
+func showing(key ed25519.PrivateKey, doors member.Order) (*tls.Config, error) {
 	var blank x509.Certificate
+	if doors.Kind == member.Door {
+		blank.URIs = []*url.URL{{Scheme: doorsScheme, Opaque: hex.EncodeToString(doors.Marshal())}}
+	}
 	der, err := x509.CreateCertificate(rand.Reader, &blank, &blank, key.Public(), key)
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -78,4 +84,15 @@ func shown(state *tls.ConnectionState) (member.PublicKey, bool) {
 		}
 	}
 	return member.PublicKey{}, false
+}
+
+// shownDoors returns the network's order that a server has shown with its key, or none.
+func shownDoors(state *tls.ConnectionState, network member.Network) member.Order {
+	for _, uri := range state.PeerCertificates[0].URIs {
+		text, _ := hex.DecodeString(uri.Opaque) // what is damaged does not parse
+		if order, ok := network.ParseOrder(text); ok && uri.Scheme == doorsScheme && order.Kind == member.Door {
+			return order
+		}
+	}
+	return member.Order{}
 }
