@@ -38,6 +38,7 @@ func (c joinCommand) Run(ctx context.Context) error {
 		return usageError{err}
 	}
 	path := folders.Default().Credential()
+	c.Replace = c.Replace || isSameMember(c.Token, path) // a new key gives nothing up
 	if err := c.checkPlace(path); err != nil {
 		return err
 	}
@@ -78,6 +79,12 @@ func (c joinCommand) source(ctx context.Context) (func() (member.Credential, err
 		err = fmt.Errorf("%w; nor is it a file", err)
 	}
 	return func() (member.Credential, error) { return enrol.Join(ctx, token) }, err
+}
+
+func isSameMember(file, other string) bool {
+	a, aErr := keyfile.Load(file)
+	b, bErr := keyfile.Load(other)
+	return aErr == nil && bErr == nil && a.Network == b.Network && a.ID == b.ID
 }
 
 // checkPlace finds out, before the token is spent, whether the credential could be kept.

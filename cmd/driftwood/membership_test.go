@@ -119,6 +119,22 @@ func TestJoiningAgainKeepsTheOldKey(t *testing.T) {
 	}
 }
 
+func TestAMachineTakesItsNewKeyAndKeepsTheOld(t *testing.T) {
+	m, file := members{localtest.Start(t, 1), t}, filepath.Join(t.TempDir(), "new")
+	t.Setenv(folders.HomeVariable, t.TempDir())
+	path := folders.Default().Credential()
+	id := m.expect(0, "", "authority", "issue", m.AuthorityDir(), "--campus", "south", "--out", path)
+	m.expect(exitFailed, "joined already", "join", m.Nodes()[0].CredentialFile(), "--no-start")
+	m.root(0, "write it off", "replace", id, "--out", file)
+	for range 2 {
+		m.expect(0, id+" on campus south. It may read and publish.", "join", file, "--no-start")
+	}
+	kept, _ := filepath.Glob(path + ".before-*")
+	if c, err := keyfile.Load(path); len(kept) != 1 || len(c.Join) != 1 || c.Join[0].String() != m.Nodes()[0].Addr {
+		t.Errorf("it keeps %v, and starts from %v: %v", kept, c.Join, err)
+	}
+}
+
 // enrolled joins by token, and returns a way to run the node with no --join until it is ready.
 func (m members) enrolled(server string) (c member.Credential, run func()) {
 	m.Setenv(folders.HomeVariable, m.TempDir())
