@@ -312,3 +312,29 @@ func (m members) eventuallyServes(n *localnet.Node, path, want string) {
 		return nil
 	})
 }
+
+func TestALabWhoseKeyWasReplacedStaysWrittenOffWhileTheNewKeyPublishes(t *testing.T) {
+	t.Parallel()
+	m := members{localtest.Start(t, 1), t}
+	lost, api := m.Grow(5, "--always-on")[0], m.Nodes()[0].API
+	m.eventuallySays("All is well", "health", "--api", api)
+	m.Kill(lost)
+	m.root(0, "write it off", "replace", lost.ID, "--out", m.credentialOf("new"))
+	m.eventuallySays(lost.ID, "health", "--api", api)
+	m.root(0, "passing it on", "write-off", "--they-are-gone", lost.ID)
+	m.eventuallySays("All is well", "health", "--api", api)
+	laptop := m.start("new")
+	for week := range 8 { // so that every keeper hears from it, and then counts anew
+		m.Put(laptop, fmt.Append(nil, "week ", week))
+	}
+	localtest.Eventually(t, func() error {
+		output := m.Program.Run(t, "", "health", "--api", api).Stdout
+		if strings.Contains(output, lost.ID) {
+			t.Fatalf("it is missed again: %s", output)
+		}
+		if !strings.Contains(output, "Blobs: 8.") {
+			return errors.New(output)
+		}
+		return nil
+	})
+}

@@ -244,7 +244,7 @@ func (n *Node) planBeat(now peer.Time) (period time.Duration) {
 
 // Receive implements peer.Layer.
 func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) {
-	if len(message) > 0 {
+	if len(message) > 0 && from.MayStore { // an id whose new key may not store takes no more copies
 		n.Index.NoteAlive(from.ID)
 	}
 	n.env.Calls.Receive(now, from, message)

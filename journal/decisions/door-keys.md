@@ -68,7 +68,7 @@ A `Rekey` that lifts a revocation was considered, for those who were revoked bef
 - A server on a door gives a node only its own order. Takedowns that restored disks have lost come back with the root's next command.
 - A door does not hear of later revocations. It renews such a reader, whom every node refuses.
 - A thief chooses its readers' places on the ring. With the server's address too, it can take a newcomer's token, since a token cannot know of later orders.
-- After `replace`, a lecturer's machine that kept copies is a lab that has vanished.
+- After `replace`, a lecturer's machine that kept copies is a lab that has vanished. At first its write-off did not last, since any message from the id counted as a sign that it had run on. Only one from a key that may store does now.
 - One id in a million from before this ends in the doors' bits. A thief could pose as that member, with no rights.
 
 ## What logins will need
