@@ -34,10 +34,17 @@ func (m members) must(err error) {
 	}
 }
 
-// root runs one of the authority's commands on its folder, at the first node.
+// labs are the running nodes that Start and Grow have made, by name.
+func (m members) labs() []*localnet.Node {
+	labs := slices.DeleteFunc(m.Nodes(), func(n *localnet.Node) bool { return !strings.HasPrefix(n.Name, "node-") })
+	slices.SortFunc(labs, func(a, b *localnet.Node) int { return strings.Compare(a.Name, b.Name) })
+	return labs
+}
+
+// root runs one of the authority's commands on its folder, at the first lab.
 func (m members) root(code int, says, command string, args ...string) string {
 	m.Helper()
-	return m.expect(code, says, append([]string{"authority", command, m.AuthorityDir(), "--api", m.Nodes()[0].API}, args...)...)
+	return m.expect(code, says, append([]string{"authority", command, m.AuthorityDir(), "--api", m.labs()[0].API}, args...)...)
 }
 
 // credentialOf is where Add looks for that of a node.
@@ -71,7 +78,7 @@ func (m members) joined(name string, token enrol.Token) *localnet.Node {
 // reads waits until a node gets a blob that it cannot have had.
 func (m members) reads(n *localnet.Node) {
 	m.Helper()
-	key := m.Put(m.Nodes()[0], fmt.Append(nil, time.Now())).Key
+	key := m.Put(m.labs()[0], fmt.Append(nil, time.Now())).Key
 	localtest.Eventually(m.T, func() error { _, err := n.Client.Get(m.Context(), key); return err })
 }
 
@@ -93,7 +100,7 @@ func TestANetworkMovesToADoorAndKeepsItsTokensAndCredentials(t *testing.T) {
 	lecturer := m.joined("lecturer", m.tokenOf(m.AuthorityDir(), server, "--publisher"))
 	m.root(0, lecturer.ID, "door")
 	m.root(0, "have moved there: 1", "door", "--out", door)
-	m.eventuallySays("No member needs the root", "authority", "door", m.AuthorityDir(), "--api", m.Nodes()[0].API)
+	m.eventuallySays("No member needs the root", "authority", "door", m.AuthorityDir(), "--api", m.labs()[0].API)
 
 	stopRoot()
 	m.must(os.Rename(m.AuthorityDir(), m.AuthorityDir()+"-offline"))
@@ -114,7 +121,7 @@ func TestANetworkMovesToADoorAndKeepsItsTokensAndCredentials(t *testing.T) {
 func TestADoorKeysThiefCanReadButNotPublishStoreOrOrder(t *testing.T) {
 	t.Parallel()
 	m, dir := members{localtest.Start(t, 3), t}, t.TempDir()
-	lab := m.Nodes()[0]
+	lab := m.labs()[0]
 	key := m.Put(lab, []byte("week 1")).Key
 	m.root(0, "Door key 1", "door", "--out", dir)
 	stolen, err := authority.OpenToAdmit(dir)
@@ -132,7 +139,7 @@ func TestADoorKeysThiefCanReadButNotPublishStoreOrOrder(t *testing.T) {
 		t.Cleanup(func() { _ = n.Close() })
 		return n
 	}
-	labID, _ := ring.ParseID(m.Nodes()[1].ID)
+	labID, _ := ring.ParseID(m.labs()[1].ID)
 	forgeries := []*node.Node{
 		forge(member.DoorID(member.NewID()), member.Terms{MayPublish: true}), forge(member.DoorID(member.NewID()), member.Terms{MayStore: true}), forge(labID, member.Terms{}),
 	}
@@ -187,7 +194,7 @@ func TestANodeThatSleptThroughTwoReplacementsRejoins(t *testing.T) {
 	m.root(exitFailed, "the thief may have added tokens", "door", "--out", door, "--stolen")
 	m.root(0, "up to 3 are ended", "door", "--out", fresh, "--stolen")
 	m.eventuallySays("was stolen", "status", "--api", newcomer.API)
-	m.expect(exitFailed, "has been ended", "authority", "serve", door, "--listen", "127.0.0.1:0", "--join", ofRoot.Addr, "--api", m.Nodes()[0].API)
+	m.expect(exitFailed, "has been ended", "authority", "serve", door, "--listen", "127.0.0.1:0", "--join", ofRoot.Addr, "--api", m.labs()[0].API)
 	server, _ = m.serveFolder(fresh)
 	m.reads(m.joined("again", m.tokenOf(fresh, server)))
 	m.reads(ofRoot)
@@ -196,7 +203,7 @@ func TestANodeThatSleptThroughTwoReplacementsRejoins(t *testing.T) {
 func TestMistakesWithDoorsAreRefusedAndLoseNothing(t *testing.T) {
 	t.Parallel()
 	m := members{localtest.Start(t, 1), t}
-	door, backup, other, foreign, full, api := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir(), m.Nodes()[0].API
+	door, backup, other, foreign, full, api := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir(), m.labs()[0].API
 	const nobody = "127.0.0.1:1"
 	m.must(errors.Join(os.CopyFS(backup, os.DirFS(m.AuthorityDir())), os.WriteFile(filepath.Join(full, "thesis"), nil, 0o600)))
 	m.expect(0, "", "authority", "init", other)
@@ -209,7 +216,7 @@ func TestMistakesWithDoorsAreRefusedAndLoseNothing(t *testing.T) {
 	}
 	m.root(0, "Door key 1 of", "door", "--out", door)
 
-	id := m.Nodes()[0].ID
+	id := m.labs()[0].ID
 	for _, args := range [][]string{
 		{"init"}, {"issue", "--campus", "north", "--out", filepath.Join(full, "c")}, {"found", "--data", t.TempDir()}, {"door", "--out", t.TempDir()},
 		{"revoke", id}, {"replace", id, "--out", filepath.Join(full, "c")}, {"takedown", strings.Repeat("a", 64)}, {"vouch", "--no-disk-was-restored"}, {"write-off", "--they-are-gone"}, {"lost"},
@@ -253,9 +260,9 @@ func TestAReplacedKeyCannotPublishAndItsCoursesGoOn(t *testing.T) {
 	}
 	isShutOut := func(n *localnet.Node) {
 		t.Helper()
-		m.everywhere(m.Nodes()[:4], func(lab *localnet.Node) error {
+		m.everywhere(m.labs(), func(lab *localnet.Node) error {
 			orders, err := lab.Client.Orders(t.Context())
-			newest, _ := m.Nodes()[0].Client.Orders(t.Context())
+			newest, _ := m.labs()[0].Client.Orders(t.Context())
 			if len(orders) < len(newest) {
 				return errors.Join(err, errors.New("it lacks the order"))
 			}
@@ -285,13 +292,13 @@ func TestAReplacedKeyCannotPublishAndItsCoursesGoOn(t *testing.T) {
 	m.eventuallyServes(student, editions.Editions[1].Key+"/notes.txt", "the first")
 
 	// The lecturer leaves, and the operator has only a backup from before that replacement.
-	m.expect(0, "number 2", "authority", "replace", backup, lost.ID, "--out", m.credentialOf("operator"), "--api", m.Nodes()[0].API)
+	m.expect(0, "number 2", "authority", "replace", backup, lost.ID, "--out", m.credentialOf("operator"), "--api", m.labs()[0].API)
 	isShutOut(laptop)
 	operator := m.start("operator")
 	m.expect(0, "", "course", "share", "law", successor.ID, "--api", operator.API)
 	m.Kill(operator)
 	publishes(successor, "the third")
-	m.eventuallySays(fullName, "search", "contract", "--api", m.Nodes()[1].API)
+	m.eventuallySays(fullName, "search", "contract", "--api", m.labs()[1].API)
 	m.eventuallySays("whole", "following", "--api", student.API)
 
 	m.root(0, "searches find only", "revoke", lost.ID)
@@ -316,7 +323,7 @@ func (m members) eventuallyServes(n *localnet.Node, path, want string) {
 func TestALabWhoseKeyWasReplacedStaysWrittenOffWhileTheNewKeyPublishes(t *testing.T) {
 	t.Parallel()
 	m := members{localtest.Start(t, 1), t}
-	lost, api := m.Grow(5, "--always-on")[0], m.Nodes()[0].API
+	lost, api := m.Grow(5, "--always-on")[0], m.labs()[0].API
 	m.eventuallySays("All is well", "health", "--api", api)
 	m.Kill(lost)
 	m.root(0, "write it off", "replace", lost.ID, "--out", m.credentialOf("new"))
