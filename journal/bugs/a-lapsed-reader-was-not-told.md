@@ -12,4 +12,4 @@ The reader was shut out as it should be, but for two minutes its status named no
 **The fix.** A node that obeys a lapse, or an order about keys, first sends it to six of the members that it cuts off, and those pass it on likewise. A node that has such an order about itself says so, whatever it hears.
 One that was asleep still goes by refusals.
 
-**Tests.** That one, and the end of `TestANodeThatSleptThroughTwoReplacementsRejoins`, which failed without the notice.
+**Tests.** That one, which passed 210 runs of 210 on two busy cores without the race detector, and the end of `TestANodeThatSleptThroughTwoReplacementsRejoins`, which failed without the notice.

@@ -78,3 +78,8 @@ A `Rekey` that lifts a revocation was considered, for those who were revoked bef
 - Reader keys should derive from a secret of their own, by HKDF from the root with `ended` in the info, and travel in `door.key`. From the door's key they would change at each routine change.
 - `revoke --person` is a command of the root, and only the door knows persons. It needs the door's `members.log`, or a list that the door prints. Bear the first price in mind.
 - A node tells why it is refused through `Link.RulingOn`, which reads no clock.
+
+## What was run
+
+`cmd/driftwood/keys_test.go` and the guide run on real processes. By hand, once, a network of five labs and a student that v0.3.1 had made went through the upgrade, a door and a `replace`, and kept its token, its credentials and a follower.
+The unit passes `systemd-analyze verify`, and has never been started. Nothing was run with more than ten nodes, so the burst of thousands of labs that ask for their ten years at once is not measured.
