@@ -145,6 +145,7 @@
 - [A returning node served a taken-down blob](a-returning-node-served-a-taken-down-blob.md)
 - [A revoked keeper and a restored campus took puts that the others denied](a-revoked-keeper-and-a-restored-campus.md)
 - [A revoked lab advised a write-off](a-revoked-lab-advised-a-write-off.md)
+- [A revoked lecturer's course left the search, though its assistant went on](a-revoked-lecturers-course-left-the-search.md)
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
@@ -243,7 +244,7 @@
 - [B3, in part: gets missed their time as most labs closed (open)](b3-gets-as-most-labs-close.md)
 - [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
 - [B4: a put leaves five copies or more (open)](b4-five-copies.md)
-- [B5: a node without UDP never worked (open for labs that lose it)](b5-no-udp.md)
+- [B5: a node without UDP never worked](b5-no-udp.md)
 - [Bugs, and what found them](bugs.md)
 - [The hosts of `busy-hosts` shrank with the calm](busy-hosts-shrank-with-the-calm.md)
 - [Call-ups were slow, and piled up (open in part)](call-ups-were-slow-and-piled-up.md)

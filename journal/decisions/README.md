@@ -31,6 +31,7 @@
 - [Each attack, its defence and its test](defences.md)
 - [`driftwood dev`, and the web page](dev-and-page.md)
 - [The disk: copies, bodies in transit, and the journal](disk.md)
+- [Door keys, and a new key for an old id](door-keys.md)
 - [Downloads by name that join no two editions](downloads-by-name.md)
 - [Names that tell the truth](editions.md)
 - [Fetch keeps receipts, outside the copy](fetch-keeps-receipts.md)
@@ -41,6 +42,7 @@
 - [A new node's first get and put](first-calls.md)
 - [Tests that failed by luck](flakes.md)
 - [Following a course](following-a-course.md)
+- [A follow gives way to whoever waits, and may keep part of a course](follows-yield.md)
 - [What a forged ledger may do](forged-ledgers.md)
 - [Dropping the names of arcs that a keeper has left](forgetting.md)
 - [Founding once, and naming the gone](founding.md)
@@ -88,6 +90,7 @@
 - [A simulator that can show overload](overload-simulator.md)
 - [Overload that outlasts its cause](overload.md)
 - [The page has the node read the lecturer's folder](page-reads-the-disk.md)
+- [A page resolves its name once, and its folder is read ahead](pages.md)
 - [Where bodies live](placement.md)
 - [Proving each block by the key alone, and passing it on](proving-each-block.md)
 - [The public port is a server of its own](public-port.md)
@@ -134,6 +137,7 @@
 - [The pace of a patch night](the-pace-of-a-patch-night.md)
 - [A restarted process goes on as the same run](the-run-note.md)
 - [The tail of a get, once campuses had homes](the-tail-of-a-get.md)
+- [Bodies by TCP where UDP is throttled or narrow](throttled-udp.md)
 - [Titles and edition numbers without clocks](titles-and-numbers-without-clocks.md)
 - [Moving a body in the wire's own time](transport.md)
 - [Trials with full stores and large campuses](trials-with-full-stores.md)

@@ -29,3 +29,14 @@ At full weight the split's 90 s are too short to reach that twentieth, so only t
 
 **Two runs missed the limit on upkeep,** both of the first fleet. Its start, which is a reboot of every lab and a vouch, took 9,462 and 9,309 B/s, and one heal took 18,121. 51aabf68's starts took 3,746, 6,439 and 3,653. Neither is traced.
 During a cut a quarter of the first fleet's gets are refused under both programs, since one of the two readers is behind it.
+
+## The operator's verdicts
+
+Measured once each at 90c13462, on cores that other work kept full, under gets and puts. Every verdict was true, and every limit held.
+
+| | 24 labs at full weight | Four servers, with four million copies each |
+|---|---|---|
+| `health` | All is well, in 0.5 s | All is well, in 4.7 s, covering every key |
+| `ok-to-stop` | Yes, in 0.3 s | Yes, in 15.5 s |
+| … `--for-good` | Yes, in 33 s | Not run |
+| The largest keeper's peak, MB | 258 | 1,093 |
