@@ -23,6 +23,9 @@ const (
 	// maxStuck bounds the operations of each kind that wait for a disk of which only a part hangs, and
 	// the work that callers have walked away from. Each holds a thread.
 	maxStuck = 256
+	// maxThreads bounds those that are in the kernel at once, on a disk that is only slow too. The rest wait as goroutines.
+	// It leaves room beside a part that hangs.
+	maxThreads = maxStuck + 64
 )
 
 // ErrHung means that the disk has stopped answering. It may pass.
@@ -215,18 +218,25 @@ func (f watchedFile) Close() error {
 // operations are those of one kind that are under way.
 type operations struct {
 	mu       sync.Mutex
-	began    list.List // of time.Time, the oldest in front
-	endedAt  time.Time // of the latest to end
-	workedAt time.Time // the same, of those that took leastDiskTime
+	began    list.List     // of time.Time, the oldest in front
+	endedAt  time.Time     // of the latest to end
+	workedAt time.Time     // the same, of those that took leastDiskTime
+	threads  chan struct{} // has one element for each that is in the kernel
 }
 
 func (o *operations) begin() *list.Element {
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.began.PushBack(time.Now())
+	if o.threads == nil {
+		o.threads = make(chan struct{}, maxThreads)
+	}
+	operation := o.began.PushBack(time.Now())
+	o.mu.Unlock()
+	o.threads <- struct{}{}
+	return operation
 }
 
 func (o *operations) end(operation *list.Element) {
+	<-o.threads
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	began := o.began.Remove(operation).(time.Time)

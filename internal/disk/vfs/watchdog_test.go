@@ -96,3 +96,27 @@ func TestOnlyADiskThatFinishesNothingIsDead(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowDiskHoldsOnlySoManyThreads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := NewMem(1 << 20)
+		w := Watch(mem)
+		file, _ := w.Create("file")
+		var begun, synced atomic.Int32
+		release := mem.Hang(func(Op) bool { begun.Add(1); return true })
+		for range 3 * maxThreads {
+			go func() {
+				if file.Sync() == nil {
+					synced.Add(1)
+				}
+			}()
+		}
+		if synctest.Wait(); begun.Load() != maxThreads {
+			t.Errorf("%d syncs were begun at once", begun.Load())
+		}
+		release()
+		if synctest.Wait(); synced.Load() != 3*maxThreads {
+			t.Errorf("only %d syncs were done", synced.Load())
+		}
+	})
+}
