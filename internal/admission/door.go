@@ -39,23 +39,31 @@ func (r ramp) share(lag time.Duration) float64 { return float64(lag-r.none) / fl
 const overloadMemory = 10 * time.Second
 
 // ramps have each class give way entirely before the next begins to. Puts do so early, for their price shows only a second later,
-// and they can wait for their turn. A get waits at about five machines, so it would miss its two seconds at the top of its ramp.
+// and they can wait for their turn. So a lag that stands refuses them as it does proofs.
+// A get waits at about five machines, so it would miss its two seconds at the top of its ramp.
 // That ramp is long because the lag is known late: on a steep one the door swings, and processors lie idle.
 var ramps = [Stream]ramp{
 	Proof: {100 * time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond},
-	Put:   {30 * time.Millisecond, 30 * time.Millisecond, 100 * time.Millisecond},
+	Put:   {90 * time.Millisecond, 30 * time.Millisecond, 100 * time.Millisecond},
 	Get:   {250 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond},
 }
 
 // Door is a node's admission control. Its owner sets the exported fields.
 type Door struct {
-	PeakLag, LagNow func(now peer.Time) time.Duration // those of rpc.Peers
-	Rand            *rand.Rand
-	Processor       *traffic.Processor // is told of every call
+	Lag, PeakLag, LagNow func(now peer.Time) time.Duration // those of rpc.Peers
+	Rand                 *rand.Rand
+	Processor            *traffic.Processor // is told of every call
+	// Searches counts the node's searches that have had no answer in the given time, and its others.
+	Searches func(now peer.Time, limit time.Duration) (stuck, others int)
 
-	// A class's overload lasts for as long as some of its own calls have to be refused.
+	// A class's overload lasts for as long as some of its own calls have to be refused. Not so that of puts:
+	// a machine that is merely busy would turn its publisher away for good after one pause.
 	overloadEnds [Stream]peer.Time
+	missedUntil  peer.Time
 }
+
+// NoteMiss says that a get which was let in has missed its two seconds for the overload.
+func (d *Door) NoteMiss(now peer.Time) { d.missedUntil = now + overloadMemory }
 
 // Overloaded reports whether gets are being turned away, or would be. A machine that is merely slow is not.
 func (d *Door) Overloaded(now peer.Time) bool {
@@ -71,12 +79,32 @@ func (d *Door) Admit(now peer.Time, class Class) bool {
 			d.overloadEnds[each] = now + overloadMemory
 		}
 	}
-	if class == Get {
-		lag = d.LagNow(now)
-	}
-	if class == Stream || now >= d.overloadEnds[class] || d.Rand.Float64() >= ramps[class].share(lag) {
+	if class == Stream || now >= d.overloadEnds[class] {
 		return true
 	}
-	d.overloadEnds[class] = now + overloadMemory
-	return false
+	share := ramps[class].share(lag)
+	switch class {
+	case Put:
+		share = max(share, ramps[Proof].share(d.Lag(now)))
+	case Get:
+		share = ramps[Get].share(d.LagNow(now))
+	}
+	if d.Rand.Float64() < share {
+		if class != Put {
+			d.overloadEnds[class] = now + overloadMemory
+		}
+		return false
+	}
+	return class != Get || lag <= ramps[Proof].all || d.Rand.Float64() >= d.stuckShare(now)
+}
+
+// stuckShare is for the keepers that are furthest behind. They tell of it last, and a median hides them, but a search that waits
+// for one is evidence at once. A node with one search at a time all but stops for it, and one with dozens hardly does.
+func (d *Door) stuckShare(now peer.Time) float64 {
+	const weight = 8
+	if now >= d.missedUntil { // then such waits have been passing ones
+		return 0
+	}
+	stuck, others := d.Searches(now, ramps[Get].onset)
+	return float64(weight*stuck) / float64(weight*stuck+others+1)
 }

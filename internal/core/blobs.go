@@ -72,6 +72,7 @@ func (r *Reader) answer(now peer.Time, got blobs.Got) {
 type search struct {
 	blobs.Pending
 	readers []*Reader
+	began   peer.Time
 }
 
 // Get has the network searched for a blob. The host first calls CatchUpOn, and then looks on its own disk.
@@ -98,10 +99,20 @@ func (n *Node) share(now peer.Time, r *Reader) {
 		r.answer(now, blobs.Got{Err: ErrOverloaded})
 		return
 	}
-	s := &search{readers: []*Reader{r}}
+	s := &search{readers: []*Reader{r}, began: now}
 	r.search, n.searches[r.Key] = s, s
 	s.Pending = n.find(now, r.Key, func(now peer.Time, got blobs.Got) { n.end(now, r.Key, got) })
 	n.alarms.SetUnless(now+inTime, func() bool { return n.searches[r.Key] != s }, func(now peer.Time) { n.shed(now, s) })
+}
+
+// countSearches is admission.Door.Searches.
+func (n *Node) countSearches(now peer.Time, limit time.Duration) (stuck, others int) {
+	for _, s := range n.searches {
+		if now-s.began > limit && s.Unanswered() {
+			stuck++
+		}
+	}
+	return stuck, len(n.searches) - stuck
 }
 
 // shed ends a search that has missed its time in an overload, unless its body is on its way or a player waits for it.
@@ -109,6 +120,7 @@ func (n *Node) share(now peer.Time, r *Reader) {
 func (n *Node) shed(now peer.Time, s *search) {
 	isPlayed := slices.ContainsFunc(s.readers, func(r *Reader) bool { return r.Class == admission.Stream })
 	if !isPlayed && s.WireTime() == 0 && n.Storage.Blobs.Door.Overloaded(now) && n.peers.Lagging(now) {
+		n.Storage.Blobs.Door.NoteMiss(now)
 		s.Cancel(now, ErrOverloaded)
 	}
 }

@@ -40,8 +40,9 @@ func newBench(t *testing.T) *bench {
 	b.find = func(_ peer.Time, _ blob.Key, done func(peer.Time, blobs.Got)) blobs.Pending {
 		b.ends = append(b.ends, done)
 		return blobs.Pending{
-			WireTime: func() time.Duration { return b.wireTime },
-			Cancel:   func(now peer.Time, why error) { b.cancelled++; done(now, blobs.Got{Err: why}) },
+			Unanswered: func() bool { return true },
+			WireTime:   func() time.Duration { return b.wireTime },
+			Cancel:     func(now peer.Time, why error) { b.cancelled++; done(now, blobs.Got{Err: why}) },
 		}
 	}
 	return b

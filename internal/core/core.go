@@ -117,6 +117,7 @@ func (n *Node) addStorage(self peer.Identity, c storage.Config) {
 	n.Storage.Health.Warranted = func(now peer.Time, id ring.ID, warrant []byte) bool {
 		return n.config.Authority.Warranted(warrant, id, n.Link.Wall(now))
 	}
+	n.Storage.Blobs.Door.Searches = n.countSearches
 	n.find, n.Storage.Campus.Get = n.Storage.Blobs.Get, n.getForCampus
 }
 

@@ -116,6 +116,8 @@ type outgoing struct {
 	forOther bool
 	// near, if set, is the patience of CallNear.
 	near time.Duration
+	// lingers is set if done is also to hear a reply that comes after the call was given up.
+	lingers bool
 
 	announce []byte // is sent in place of the request, until the callee has room for that
 	priority upkeep.Priority
@@ -180,6 +182,10 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 		if !c.heard && now-c.began >= patience*slowWait && e.isSlow(now, c) {
 			e.slow.giveUp(now, c.to.ID)
 		}
+		if c.lingers && !c.heard {
+			e.linger(now, c)
+			return
+		}
 		e.end(now, c, Reply{Stalled: c.heard && c.unanswered == 0})
 		return
 	}
@@ -208,6 +214,13 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	e.Alarms.SetUnless(now+max(e.wait(now, c, congested), e.Peers.Slack(now)/2), moot, func(now peer.Time) { e.try(now, c) })
 }
 
+// linger gives a call up, and asks no more. A peer that was only slow has done the work, so its reply is still passed on.
+func (e *Endpoint) linger(now peer.Time, c *outgoing) {
+	number := c.number
+	e.Alarms.SetUnless(now+remembered, func() bool { return e.open[number] != c }, func(peer.Time) { delete(e.open, number) })
+	c.done(now, Reply{})
+}
+
 func (c *outgoing) isOverdue(now peer.Time) bool {
 	switch {
 	case !c.heard && rules[c.kind].work == 0:
@@ -232,8 +245,14 @@ func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
 		return false
 	case now-c.sentAt < e.Peers.Slack(now): // it, or its answer, is likely to be waiting for a processor
 		return false
+	case rule.toKeepers && !c.heard && e.Peers.Dark(now): // its one repeat is best kept until the keeper may be back
+		return c.sent == 1 && c.unanswered == patience-1
+	case rule.broad && !c.heard && e.Peers.Dark(now):
+		return false
 	case c.sent == 1 || c.heard:
 		return true
+	case c.near > 0 && c.unanswered == 2 && e.Peers.Met(now, c.to.Contact): // a peer that is falling behind would get four for one
+		return false
 	case rule.public, rule.broad, c.doubted, e.Peers.Silent(now, c.to.ID):
 		return false
 	default:

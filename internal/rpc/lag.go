@@ -16,6 +16,7 @@ type lag struct {
 	here, keepers samples
 	lastKeepers   [3]ring.ID // whose samples were taken
 	peakGoneAt    peer.Time  // when the longest two waits in a row here will have faded
+	theirsGoneAt  peer.Time  // and the longest that two keepers in a row have told of
 	staleAt       peer.Time  // when the message in hand was read, if it is stale
 }
 
@@ -54,8 +55,17 @@ func (p *Peers) standingLag(now peer.Time) time.Duration {
 	return max(p.lag.here.median(now), p.lag.keepers.median(now))
 }
 
+// onsetLag is standingLag, but the last two keepers raise it at once. It is for holding back repeats and hedges, which would
+// multiply a sudden lag before any median had moved. A wrong guess costs a second, and no call.
+func (p *Peers) onsetLag(now peer.Time) time.Duration {
+	if now-p.lag.keepers.at > freshFor {
+		return p.standingLag(now)
+	}
+	return max(p.standingLag(now), p.lag.keepers.lately(now))
+}
+
 // Slack is how much later than usual an answer may come, for its waits at both ends, and a handshake's at one.
-func (p *Peers) Slack(now peer.Time) time.Duration { return 3 * min(p.standingLag(now), staleRequest) }
+func (p *Peers) Slack(now peer.Time) time.Duration { return 3 * min(p.onsetLag(now), staleRequest) }
 
 // Lagging reports whether the node is congested for want of processors, and not only of links.
 func (p *Peers) Lagging(now peer.Time) bool { return p.standingLag(now) > congestedLag }
@@ -67,7 +77,7 @@ func (p *Peers) Lag(now peer.Time) time.Duration { return max(p.standingLag(now)
 // PeakLag is Lag, but rises at once with two short waits in a row too, and falls only as they fade.
 // It is for work whose price comes a second after it has begun, when each lull would have let in a burst.
 func (p *Peers) PeakLag(now peer.Time) time.Duration {
-	return max(p.Lag(now), (p.lag.peakGoneAt-now)/fade)
+	return max(p.Lag(now), (max(p.lag.peakGoneAt, p.lag.theirsGoneAt)-now)/fade)
 }
 
 // LagNow is what a get would meet, by the latest waits alone. A median is seconds old, for a laptop hears from few keepers,
@@ -155,8 +165,12 @@ func (l *lag) noteKeeper(now peer.Time, id ring.ID, told time.Duration) {
 		copy(l.lastKeepers[1:], l.lastKeepers[:])
 		l.lastKeepers[0] = id
 		l.keepers.add(now, min(told, maxLag))
+		l.theirsGoneAt = max(l.theirsGoneAt, min(l.keepers.goneAt[0], l.keepers.goneAt[1], now+fade*congestedLag))
 	}
 }
+
+// Swamped reports whether so many keepers are behind, or this machine is, that gets are being turned away.
+func (p *Peers) Swamped(now peer.Time) bool { return p.Lag(now) > staleRequest/2 }
 
 func (s *samples) add(now peer.Time, wait time.Duration) {
 	copy(s.goneAt[1:], s.goneAt[:])

@@ -43,6 +43,19 @@ func CallNear[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 	e.begin(now, c)
 }
 
+// CallNearAndLinger is CallNear, but a reply that comes within seconds after the call was given up is passed to late.
+func CallNearAndLinger[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kind Kind, patience time.Duration,
+	request Message, done, late func(peer.Time, M, Reply),
+) {
+	c := newCall[M, P](e, peer.Info{Contact: to}, kind, request, func(now peer.Time, m M, reply Reply) {
+		first := done
+		done = late
+		first(now, m, reply)
+	})
+	c.near, c.lingers = patience, true
+	e.begin(now, c)
+}
+
 func newCall[M any, P Readable[M]](e *Endpoint, to peer.Info, kind Kind, request Message, done func(peer.Time, M, Reply)) *outgoing {
 	w := opening(kind)
 	e.writeProcess(&w)

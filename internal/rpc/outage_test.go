@@ -110,3 +110,39 @@ func TestIdleLaptopsDoNotHideTheKeepersLag(t *testing.T) {
 		t.Error("it has forgotten the keepers' lag")
 	}
 }
+
+func TestTwoKeepersThatLagHoldBackHedgesBeforeTheMedianHasMoved(t *testing.T) {
+	var p Peers
+	now := time.Minute
+	for id := ring.ID(1); id <= 9; id++ {
+		told := lagUnit
+		if id > 7 {
+			told = maxLag
+		}
+		if p.lag.noteKeeper(now, id, told); p.Congested(now) != (id == 9) || p.Lagging(now) {
+			t.Errorf("after keeper %d, congested is %v, and lagging %v", id, p.Congested(now), p.Lagging(now))
+		}
+	}
+	p.lag.noteKeeper(now, 10, lagUnit)
+	if p.Congested(now) || p.PeakLag(now) != congestedLag {
+		t.Errorf("after a lull congested is %v, and a put would meet %v", p.Congested(now), p.PeakLag(now))
+	}
+}
+
+func TestANodeWhoseHomesAreSilentAffordsLittleUntilItIsHelped(t *testing.T) {
+	var p Peers
+	now := time.Minute
+	for range darkHomes {
+		p.NoteSilentHome(now)
+	}
+	calls := 0
+	for p.Afford(now, 1) {
+		calls++
+	}
+	if calls != darkBurst || !p.Troubled(now) || p.Troubled(now+darkFor) {
+		t.Errorf("it affords %d calls; troubled is %v, and later %v", calls, p.Troubled(now), p.Troubled(now+darkFor))
+	}
+	if p.NoteHelp(); !p.Afford(now, LookupCalls) {
+		t.Error("an answer has not given it its budget back")
+	}
+}

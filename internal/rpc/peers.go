@@ -97,20 +97,25 @@ const (
 	earnedBySecond = 0.25
 	// extraReserve is kept for single calls, which are likelier to rescue a request than dear work is.
 	extraReserve = 24
+	// darkBurst is all that may be spent while the node is Dark: enough for a blob's other holders.
+	darkBurst = 3
 )
 
 // LookupCalls is about what a lookup costs the network.
 const LookupCalls = 6
 
 // Afford takes the cost of some extra work from the budget, if there is as much, and reports whether it did.
-func (p *Peers) Afford(now peer.Time, calls int) bool { return p.own.afford(now, calls) }
+func (p *Peers) Afford(now peer.Time, calls int) bool { return p.AffordFor(now, false, calls) }
 
 // AffordFor is Afford for a request that may be another node's.
 func (p *Peers) AffordFor(now peer.Time, other bool, calls int) bool {
 	if other {
-		return p.forOthers.afford(now, calls)
+		return p.forOthers.afford(now, calls, extraBurst)
 	}
-	return p.own.afford(now, calls)
+	if p.Dark(now) {
+		return p.own.afford(now, calls, darkBurst)
+	}
+	return p.own.afford(now, calls, extraBurst)
 }
 
 type extra struct {
@@ -118,9 +123,8 @@ type extra struct {
 	spentAt peer.Time
 }
 
-func (e *extra) afford(now peer.Time, calls int) bool {
+func (e *extra) afford(now peer.Time, calls, limit int) bool {
 	e.spent, e.spentAt = max(0, e.spent-earnedBySecond*(now-e.spentAt).Seconds()), now
-	limit := extraBurst
 	if calls > 1 {
 		limit -= extraReserve
 	}
@@ -210,7 +214,7 @@ func (p *Peers) NoteRoundTrip(now peer.Time, from peer.Identity, took time.Durat
 // Crashes and cuts silence some peers and leave the rest as quick as ever. Slow replies tell of queues, which asking
 // again or asking others only lengthens.
 func (p *Peers) Congested(now peer.Time) bool {
-	return p.gauge.slowShare(now) > congestedAbove || p.standingLag(now) > congestedLag
+	return p.gauge.slowShare(now) > congestedAbove || p.onsetLag(now) > congestedLag
 }
 
 // gauge is the share of recent replies that were slow, for this node: being far from everybody is not congestion.

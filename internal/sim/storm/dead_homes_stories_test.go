@@ -49,3 +49,13 @@ func TestTheLastLiveHomeIsFoundInTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAHomeThatWasOnlyLateStillServesItsReader(t *testing.T) {
+	h := hallReading(t, 1000, 1, 1, whole.Spec{Guest: true})
+	h.students[0].CacheSize = 0
+	h.read(h.students...)
+	h.cutOff()
+	h.labs[0].Process.Pause()
+	h.After(500*time.Millisecond, h.labs[0].Process.Resume)
+	h.read(h.students...)
+}

@@ -9,7 +9,7 @@ import (
 
 // Each such get used to ask every lab of its campus four times, and every home and keeper of its key.
 func TestAGetCostsLittleWhileEveryLabIsDown(t *testing.T) {
-	const labs, students, rounds, mostEach = 40, 10, 5, 55
+	const labs, students, rounds, mostEach = 40, 10, 5, 33
 	h := hallOf(t, labs, students, whole.Spec{})
 	spent := func() (datagrams int64) {
 		for _, cause := range []whole.Cause{whole.Asks, whole.QuorumReads} {

@@ -67,7 +67,7 @@ type Service struct {
 
 // New begins to serve.
 func New(parts Parts) *Service {
-	s := &Service{Parts: parts, Door: admission.Door{PeakLag: parts.Peers.PeakLag, LagNow: parts.Peers.LagNow, Rand: parts.Rand, Processor: &parts.Peers.Processor}}
+	s := &Service{Parts: parts, Door: admission.Door{Lag: parts.Peers.Lag, PeakLag: parts.Peers.PeakLag, LagNow: parts.Peers.LagNow, Rand: parts.Rand, Processor: &parts.Peers.Processor}}
 	s.Fetcher.Lent = s.lent
 	rpc.Handle(s.Calls, rpc.Read, s.serveRead)
 	rpc.Handle(s.Calls, rpc.Notes, s.serveNotes)

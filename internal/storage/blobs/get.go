@@ -70,6 +70,8 @@ type Pending struct {
 	WireTime func() time.Duration
 	// Cancel stops its transfer, and ends it with an error at once.
 	Cancel func(peer.Time, error)
+	// Unanswered reports whether it has yet to hear anything of the blob: an offer, its holders, or that it is unknown.
+	Unanswered func() bool
 }
 
 // Get finds a blob and has the host fetch it ForClient. It calls done once.
@@ -86,7 +88,11 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) Pe
 		g.setDeadline(now)
 		g.turn(now, exhausted)
 	}
-	return Pending{g.linkTime, g.fetch.Abandon}
+	return Pending{g.linkTime, g.fetch.Abandon, g.isUnanswered}
+}
+
+func (g *get) isUnanswered() bool {
+	return g.phase() <= asking && g.fetch.FirstOffer == 0 && !g.fetch.Recorded() && !g.fetch.Denied()
 }
 
 func (g *get) phase() phase {

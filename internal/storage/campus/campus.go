@@ -57,7 +57,7 @@ type Campus struct {
 	shunned    map[ring.ID]shunning
 	inVain     map[blob.Key]failure
 	followings map[ring.ID]following
-	deserted   bool                          // all the homes of some key were silent, and no machine of the campus has answered since
+	deserted   bool                          // all the homes of some key were silent while its holders were not, and no machine of the campus has answered since
 	probes     map[ring.ID][]func(peer.Time) // under way, with who waits for each
 }
 

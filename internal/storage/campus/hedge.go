@@ -28,6 +28,14 @@ const (
 
 // hedge is for a get that is behind, or has long had nothing. A holder's prompt offer is then better already.
 func (v *Visit) hedge(now peer.Time) {
+	if v.stage == onCampus && v.fetch.HasEnclosed() && !v.fetch.Transferring() { // the body has crossed already
+		v.cross(now)
+		return
+	}
+	if v.stage == onCampus && v.darkness == groping && v.isHelped() {
+		v.dawn(now)
+		return
+	}
 	isStuck := v.isStuck(now)
 	switch {
 	case v.stage != onCampus, !isStuck && !v.fetch.IsBehind(), v.Peers.Congested(now), now < v.inLineUntil:

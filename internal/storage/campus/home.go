@@ -51,7 +51,9 @@ func (c *Campus) betterHomes(now peer.Time, r request) (better []peer.Info, rank
 		switch {
 		case slices.Contains(r.bad, home.ID), home.ID == r.from.ID, c.knowsLiar(now, home.ID):
 		case c.shuns(now, home.ID):
-			c.Overlay.Doubt(now, home.ID)
+			if !c.Peers.Congested(now) { // else it would strike nobody
+				c.Overlay.Doubt(now, home.ID)
+			}
 		default:
 			better = append(better, home)
 		}

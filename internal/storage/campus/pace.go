@@ -39,7 +39,7 @@ func (v *Visit) watch(now peer.Time) {
 		switch {
 		case v.stage == onCampus && !v.calling:
 			v.askHome(now, crawling && !v.fetch.HasPromptOffer()) // or else it may be about to leave
-		case v.stage == onRing && v.seated && v.home.ID != v.Self.ID:
+		case v.stage == onRing && v.seated && v.home.ID != v.Self.ID && (v.fetch.Transferring() || !v.Peers.Lagging(now)):
 			v.tell(now, v.home, have{reading: true})
 		}
 	})

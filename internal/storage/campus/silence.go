@@ -95,7 +95,7 @@ func (v *Visit) findAny(now peer.Time, homes []peer.Contact, found func(peer.Tim
 				v.found = home.ID
 				found(now, home)
 			case left == 0:
-				v.deserted, v.triedHolder = true, true
+				v.deserted, v.triedHolder = v.deserted || v.isHelped(), true
 				v.cross(now)
 			}
 		})

@@ -48,6 +48,8 @@ type Visit struct {
 	triedHolder bool
 	swept       bool // see Missed
 
+	darkness darkness
+
 	askedLabs bool
 	labsLeft  int // that have yet to answer
 
@@ -142,7 +144,8 @@ func (v *Visit) End(now peer.Time, whole bool, done func()) {
 		delete(v.visits, v.key)
 	}
 	v.halls.leave(v.key, v.Self.ID)
-	if v.seated && v.home.ID != v.Self.ID {
+	// A seat lapses by itself, so a home that lags is told only of a body that is worth lending.
+	if v.seated && v.home.ID != v.Self.ID && (whole && v.fetch.Size > env.MaxEnclosed || !v.Peers.Lagging(now)) {
 		body := held{key: v.key}
 		if whole {
 			body.pass = v.passToShare(v.key)
@@ -255,6 +258,8 @@ func (v *Visit) askHome(now peer.Time, crawling bool) {
 		ask(now, v.home, asHome)
 	case slices.Contains(homes, v.Self.Contact): // as a home it probes all the better ones at once
 		ask(now, v.Self.Contact, asHome)
+	case v.darkness != dawned && !v.deserted && !v.isHelped():
+		v.grope(now)
 	case v.Peers.Afford(now, len(homes)) || !v.Peers.Troubled(now):
 		v.findAny(now, homes, func(now peer.Time, home peer.Contact) { ask(now, home, asHome) })
 	default:
@@ -317,7 +322,7 @@ func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
 	if v.Private {
 		v.confide(now, to, w, heard)
 	} else {
-		rpc.CallNear(v.Calls, now, to, rpc.Want, v.patienceWith(now, to.ID), w, heard)
+		rpc.CallNearAndLinger(v.Calls, now, to, rpc.Want, v.patienceWith(now, to.ID), w, heard, v.hearLate)
 	}
 }
 
@@ -355,6 +360,9 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 		v.cross(now)
 		return
 	case !reply.OK:
+		if as.seats() {
+			v.Peers.NoteSilentHome(now)
+		}
 		v.noteLate(now, from.ID)
 		v.askHome(now, false)
 		return
@@ -362,12 +370,28 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 		a.verdict = declined
 	}
 	v.noteHeard(from.ID)
+	if a.verdict != declined { // as from a lab that is still starting
+		v.darkness = dawned
+		v.Peers.NoteHelp()
+	}
 	v.swept = v.swept || (a.verdict == missed || a.swept) && reply.From.MayStore
 	if as.seats() {
 		v.trusted = reply.From.MayStore
 		v.seated = a.keepsSeat()
 	}
 	v.obey(now, reply.From.Contact, a, reply.RTT)
+}
+
+// hearLate takes the offer of a machine that was given up, if the get has found nothing better. It was busy, and not dead.
+func (v *Visit) hearLate(now peer.Time, a answer, reply rpc.Reply) {
+	if !reply.OK || reply.From.Campus != v.Self.Campus {
+		return
+	}
+	v.noteHeard(reply.From.ID)
+	v.Peers.NoteHelp()
+	if a.verdict == offered && !v.fetch.Over() && !v.fetch.Transferring() && (v.stage == onCampus || isEnclosed(a.offer)) {
+		v.take(now, reply.From.Contact, a, reply.RTT)
+	}
 }
 
 func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Duration) {

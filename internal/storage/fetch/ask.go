@@ -148,6 +148,9 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 	if f.purpose == env.ForClient && reply.From.MayStore {
 		f.Follow(a.Others)
 	}
+	if a.Has || len(a.Others) == 0 {
+		f.n.Peers.NoteHelp()
+	}
 	f.exists = f.exists || a.Has || a.Withheld
 	if a.Has && a.Offer.Swamped && f.purpose == env.ForClient && reply.From.MayStore {
 		f.swamped, f.FirstOffer = true, cmp.Or(f.FirstOffer, now)
@@ -192,6 +195,9 @@ func (f *Fetch) widen(now peer.Time) {
 	}
 	if f.Hopeless && f.placed {
 		f.guesses = nil
+	}
+	if f.purpose == env.ForClient && len(f.answered) == 0 && len(f.asks.Waiting()) > 1 && f.n.Peers.Swamped(now) { // two are silent only because they are late
+		return
 	}
 	isIdle := func(c candidate) bool { return f.rank(now, c) == idle }
 	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0

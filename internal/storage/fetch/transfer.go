@@ -138,6 +138,11 @@ func (f *Fetch) HasPromptOffer() bool {
 	return prompt >= max(queued, 1)
 }
 
+// HasEnclosed reports whether an offer that is held back has brought the body with it.
+func (f *Fetch) HasEnclosed() bool {
+	return slices.ContainsFunc(f.offers, func(c candidate) bool { return len(c.Body) > 0 })
+}
+
 func (f *Fetch) take(now peer.Time, source env.Source) {
 	same := func(c candidate) bool { return c.ID == source.ID }
 	if slices.Contains(f.liars, source.ID) || slices.ContainsFunc(f.offers, same) || slices.ContainsFunc(f.sources, same) {
