@@ -118,6 +118,11 @@ func (n *Node) CatchUpOn(now peer.Time, key blob.Key, done func(peer.Time, error
 	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.InformedOf(now, key) }, done)
 }
 
+// CatchUpOnFollowed is CatchUpOn for a key of a followed course, which is to open at once where nobody answers.
+func (n *Node) CatchUpOnFollowed(now peer.Time, key blob.Key, done func(peer.Time, error)) {
+	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.InformedOf(now, key) || n.Orders.Unanswered(now) }, done)
+}
+
 // CatchUpOnMembers is CatchUp, but also waits while the node may be missing an order about some members.
 func (n *Node) CatchUpOnMembers(now peer.Time, ids []ring.ID, done func(peer.Time, error)) {
 	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool {

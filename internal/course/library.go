@@ -280,7 +280,17 @@ func (l *Library) CheckTakedown(ctx context.Context, file manifest.Entry) error 
 	if err := CheckKey(ctx, l.store, file.Key); err != nil || !file.IsCut() {
 		return err
 	}
-	return CheckKey(ctx, l.store, file.Sum)
+	return CheckKey(context.WithValue(ctx, sumOf{}, file.Key), l.store, file.Sum)
+}
+
+type sumOf struct{}
+
+// BlobAskedAbout is for a Store's TakenDown. Given a file's sum, which is no blob's key, it returns that of the file's manifest.
+func BlobAskedAbout(ctx context.Context, key blob.Key) blob.Key {
+	if manifest, ok := ctx.Value(sumOf{}).(blob.Key); ok {
+		return manifest
+	}
+	return key
 }
 
 // CheckKey returns client.ErrGone if a key, or a file's sum, was taken down.

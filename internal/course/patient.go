@@ -3,6 +3,7 @@ package course
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,7 +16,15 @@ import (
 
 // Patient returns a Store that rides out "retry later". Every call may be repeated safely, because
 // blobs and notes are named by their content.
-func Patient(store Store, patience time.Duration) Store { return patient{store, patience, nil} }
+func Patient(store Store, patience time.Duration) Store {
+	return patient{store: store, patience: patience}
+}
+
+// Outlasting is Patient for a gateway, whose client cannot be told to retry once its answer has begun. A read of such an
+// answer gets its patience anew if the node was cut off meanwhile. So it waits out a gap in the network, as one from a web server does.
+func Outlasting(store Store, patience time.Duration, wasCutOff func(since time.Time) bool) Store {
+	return patient{store: store, patience: patience, wasCutOff: wasCutOff}
+}
 
 // getsAgain is how many gets that have failed a command repeats at once.
 const getsAgain = 4
@@ -23,13 +32,27 @@ const getsAgain = 4
 // Unhurried is Patient for one command. Gets that have failed wait for their turns, since on a slow link
 // a whole Window of them would each be too slow again.
 func Unhurried(store Store, patience time.Duration) Store {
-	return patient{store, patience, semaphore.NewWeighted(getsAgain)}
+	return patient{store: store, patience: patience, turns: semaphore.NewWeighted(getsAgain)}
 }
 
 type patient struct {
 	store    Store
 	patience time.Duration
 	turns    *semaphore.Weighted // or nil
+
+	wasCutOff func(since time.Time) bool // or nil
+}
+
+// read repeats a step of reading a file.
+func read[T any](ctx context.Context, p patient, step func() (T, error)) (T, error) {
+	for {
+		began := time.Now()
+		result, err := client.Retry(ctx, due.Patience(ctx, p.patience), step)
+		mayPass := errors.Is(err, client.ErrRetryLater) && !errors.Is(err, client.ErrGap) && ctx.Err() == nil
+		if !mayPass || p.wasCutOff == nil || !due.IsMet(ctx) || !p.wasCutOff(began) {
+			return result, err
+		}
+	}
 }
 
 func getInTurn[T any](ctx context.Context, p patient, get func() (T, error)) (T, error) {
@@ -39,7 +62,7 @@ func getInTurn[T any](ctx context.Context, p patient, get func() (T, error)) (T,
 			p.turns.Release(1)
 		}
 	}()
-	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (T, error) {
+	return read(ctx, p, func() (T, error) {
 		if tries++; tries == 2 && p.turns != nil {
 			hasTurn = p.turns.Acquire(ctx, 1) == nil // or else the get fails with its context
 		}
@@ -70,7 +93,7 @@ func (p patient) Verify(ctx context.Context, keys []blob.Key) ([]blob.Key, error
 }
 
 func (p patient) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
-	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (bool, error) { return p.store.TakenDown(ctx, key) })
+	return read(ctx, p, func() (bool, error) { return p.store.TakenDown(ctx, key) })
 }
 
 func (p patient) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {

@@ -32,6 +32,7 @@ type Reader struct {
 	part   *transfer   // the one last read
 	sum    hash.Cloner // of all before that, or nil
 	run    *run        // those that follow it
+	rested int64       // the offset at which Rest was called, to which sum then belongs; or zero
 	err    error
 }
 
@@ -70,6 +71,8 @@ func (r *Reader) read(p []byte) (int, error) {
 	case r.part != nil && r.offset == r.part.to && r.offset == r.part.End() && r.run.hasEnded(r.part):
 		r.part.release()
 		r.sum = r.part.sum
+	case r.run == nil && r.rested == r.offset && r.rested > 0:
+		r.restart(r.sum)
 	case r.part != nil || r.run == nil || r.run.from != r.offset:
 		r.restart(r.sumAt(r.offset))
 	}
@@ -106,7 +109,7 @@ func (r *Reader) sumAt(offset int64) hash.Cloner {
 
 func (r *Reader) restart(sum hash.Cloner) {
 	r.Close()
-	r.run, r.sum = newRun(r, sum), sum
+	r.run, r.sum, r.rested = newRun(r, sum), sum, 0
 }
 
 // Seek moves the offset. It costs nothing until the next Read.
@@ -126,6 +129,16 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 
 // Err returns the failure that ended reading, for callers whose copying loop hides it.
 func (r *Reader) Err() error { return r.err }
+
+// Rest gives up the parts that the reader holds. Its next Read gets them again, and still checks the file's sum.
+func (r *Reader) Rest() {
+	if r.part != nil && r.part.from <= r.offset && r.offset <= r.part.to {
+		if r.rested = r.offset; r.offset == r.part.End() && r.run.hasEnded(r.part) {
+			r.sum = r.part.sum
+		}
+	}
+	r.Close()
+}
 
 // Close gives up the parts that were being read ahead, which ends their transfers.
 func (r *Reader) Close() {

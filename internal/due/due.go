@@ -45,6 +45,12 @@ func Met(ctx context.Context) {
 	with(ctx, func(c *call) { c.deadline, c.isSpent = time.Time{}, false })
 }
 
+// IsMet reports whether ctx is that of a call whose answer has begun.
+func IsMet(ctx context.Context) (isMet bool) {
+	with(ctx, func(c *call) { isMet = c.deadline.IsZero() })
+	return isMet
+}
+
 // Moved notes that bytes of the call have just crossed the wire. If it has a deadline, that is now at least so far off.
 func Moved(ctx context.Context, left time.Duration) {
 	with(ctx, func(c *call) {

@@ -114,8 +114,9 @@ type Node struct {
 	accounting  accounting
 	bannedStubs map[blob.Key]bool
 	heard       peer.Time // when gossip last came, if ever
-	drains      bool      // at its operator's word
-	resting     string    // why
+	silence     silence
+	drains      bool   // at its operator's word
+	resting     string // why
 	started     peer.Time
 }
 
@@ -282,7 +283,7 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 			return err
 		}
 	}
-	n.loop.layers, n.started = n.core, now
+	n.loop.layers, n.started, n.silence.heardAt = n.core, now, now
 	return nil
 }
 
@@ -326,6 +327,7 @@ func (n *Node) tryReceive(from netip.AddrPort, waited time.Duration, datagram []
 }
 
 func (n *Node) deliver(now peer.Time, from netip.AddrPort, waited time.Duration, datagram []byte) {
+	n.silence.hear(now)
 	n.core.NoteWait(now, datagram, waited)
 	n.core.Receive(now, from, datagram)
 }

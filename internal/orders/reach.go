@@ -17,6 +17,8 @@ const (
 	reachTime = 6 * time.Second
 	// firstHello is how late a node's first hello may leave, since those that start together spread theirs out. Its reachTime runs from then.
 	firstHello = 2 * time.Second
+	// promptTrip is the longest round trip of a link that works well.
+	promptTrip = time.Second
 	// longestFreeze is the longest sleep of a node that keeps freezing, and its longest time awake.
 	longestFreeze = 10 * time.Second
 )
@@ -132,6 +134,20 @@ func (g *Gossip) SeemsAlone(now peer.Time) bool {
 func (g *Gossip) Offline(now peer.Time) bool {
 	return g.hearsNobody(now) && (g.pongs() == g.oldPongs || now-g.awakeSince > staleAfter)
 }
+
+// Unanswered reports that the node is Offline, or may well be: it has called since it started or woke, and has had no sign of anybody
+// for longer than a good link takes. Its user's followed courses wait no longer, though a very slow answer may yet bring a takedown.
+func (g *Gossip) Unanswered(now peer.Time) bool {
+	if isOffline := g.Offline(now); isOffline || g.Informed(now) {
+		return isOffline
+	}
+	_, challenged := g.config.Calling(now)
+	hasSign := challenged || max(g.spokenAt, g.heardAt) > g.awakeSince || g.pongs() != g.oldPongs
+	return !hasSign && (g.hasCalled && now-g.calledAt > promptTrip || now-g.awakeSince > firstHello+promptTrip)
+}
+
+// IsAlone reports whether the node has founded a network, and has never had a partner.
+func (g *Gossip) IsAlone() bool { return g.alone }
 
 func (g *Gossip) pongs() int64 {
 	if g.config.Pongs == nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -122,13 +121,27 @@ func TestALeadThatHasBecomeSlowIsAwaited(t *testing.T) {
 }
 
 func TestANodeWithNoNetworkServesItsUserWithinTwoSeconds(t *testing.T) {
-	known.Issue(t, "its user waits")
 	f := newFleet(6)
 	n, began := f.add(), f.now
 	n.delay, n.calling = time.Hour, true
-	f.await(t, time.Minute, func(m *node) bool { return m != n || m.Offline(f.now) })
+	f.await(t, time.Minute, func(m *node) bool { return m != n || m.Unanswered(f.now) })
 	if f.now-began > 2*time.Second {
 		t.Error("its user waits", f.now-began)
+	}
+}
+
+func TestOnALinkThatWorksAFollowedCourseWaitsForTakedowns(t *testing.T) {
+	order := takedowns(0, 1)[0]
+	for delay := time.Duration(0); delay <= 400*time.Millisecond; delay += 50 * time.Millisecond {
+		f := newFleet(6)
+		f.nodes[1].Submit(f.now, f.sign(order))
+		f.run(20 * time.Second)
+		n := f.add()
+		n.delay = delay
+		f.await(t, time.Minute, func(m *node) bool { return m != n || m.Unanswered(f.now) || m.Len() == 1 })
+		if n.Len() == 0 {
+			t.Error("it would serve the file at a delay of", delay)
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ Until T the node sees the same in both, so it serves the file in both. A longer 
 T is the six seconds after which the link gives a hello up, so this node could not open a session over a slower link either.
 
 The kernel does tell of one case: with no route, a send fails at once. That cannot lengthen the wait where there is a route, since both runs above have one. It could shorten it where there is none, to the two seconds that a followed file is promised.
-But a laptop that wakes has no route until its Wi-Fi is back, seconds later, and would then serve taken-down files on the best of networks. So that was not built, and `TestANodeWithNoNetworkServesItsUserWithinTwoSeconds` is marked.
+But a laptop that wakes has no route until its Wi-Fi is back, seconds later, and would then serve taken-down files on the best of networks. So that was not built.
 
 ## What need not be served
 
@@ -52,3 +52,14 @@ So it also covers folders that the gateways remember. A node that keeps freezing
 A node with no cache on disk can list a folder that it read in the minute before its sleep. A network of one node takes no puts, so it has nothing cached, and its founder never waits.
 
 **Tests.** `TestANodeServesNoCachedCopyThatWasTakenDownAtAnyDelay` (82 delays, after a start and after a sleep), `TestANodeThatIsCutOffKeepsServingItsCacheUntilItSleeps`, and `TestANodeThatStartsWithNoNetworkServesOnlyWhatItFollowsOrStores` in `internal/node`.
+
+## Followed courses wait one second
+
+Since followed courses are served offline in any case, the six seconds bought them only the links whose round trips take one to six seconds, and every offline student paid for that.
+A followed key now waits for one second after the first call (`Gossip.Unanswered`). Any sign of a member in that second, even a challenge, brings the full wait back. Durable and cached copies wait as before.
+A file's sum is no blob's key, so the question about it carries its manifest's key. Shortening the wait for every key that the node lacks would have let a taken-down file through on a slow link.
+The name's lookup took another 1.5 s for every file. It is now skipped for a followed course while nobody is in reach.
+
+**The price.** A laptop whose Wi-Fi returns over a second after it wakes serves a followed file that was taken down meanwhile, until then. It did so before if that took six seconds.
+
+**Tests.** `TestANodeWithNoNetworkServesItsUserWithinTwoSeconds`, no longer marked, `TestOnALinkThatWorksAFollowedCourseWaitsForTakedowns` and `TestAFollowedCourseOpensBeforeItsNodeCanTellThatItIsOffline`.

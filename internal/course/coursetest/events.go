@@ -75,6 +75,15 @@ func (n *network) RevokedAt(id ring.ID) (at time.Time) {
 // NetworkTime implements names.Node.
 func (n *network) NetworkTime() time.Time { return time.Now() }
 
+// CutOff says whether nodes know that they hear nobody. It fails no call by itself.
+func (n *network) CutOff(is bool) { n.change(func() { n.isCutOff = is }) }
+
+// WasCutOff implements names.Node.
+func (n *network) WasCutOff(time.Time) (is bool) {
+	n.change(func() { is = n.isCutOff })
+	return is
+}
+
 // RevokeAsOf is Revoke by an authority whose clock says that.
 func (n *network) RevokeAsOf(id ring.ID, date time.Time) { n.change(func() { n.revoked[id] = date }) }
 

@@ -38,6 +38,7 @@ type network struct {
 	away     map[blob.Key]int    // the copies of those that are recorded only on absent machines
 	noQuorum bool
 	isBehind bool // with the takedowns
+	isCutOff bool
 	gap      error
 	served   int64
 

@@ -212,6 +212,12 @@ func (f *Follower) Open(ctx context.Context, key blob.Key) (io.ReadSeekCloser, e
 	return nil, nil
 }
 
+// Keeps reports whether a followed course has this blob, or is the file with this sha256sum.
+func (f *Follower) Keeps(key blob.Key) bool {
+	root := f.RootOf(key)
+	return slices.ContainsFunc(f.all(), func(c *followed) bool { return c.shelf.Has(root) })
+}
+
 // RootOf returns the key of the file that is followed by this sha256sum, and any other key as it is.
 func (f *Follower) RootOf(key blob.Key) blob.Key {
 	if c := f.named(key.String()); c != nil {

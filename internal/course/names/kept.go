@@ -89,12 +89,20 @@ func (g *Registry) kept(ctx context.Context, name Name) record {
 	return r
 }
 
-// patienceFor is how long a reader of files should wait to have a name confirmed.
-func (g *Registry) patienceFor(ctx context.Context, asked Name) time.Duration {
+// patienceFor is how long a reader should wait to have a name confirmed, given how long it would if the course is kept here.
+func (g *Registry) patienceFor(ctx context.Context, asked Name, ifKept time.Duration) time.Duration {
 	if g.Follower.Kept(g.lastMeant(ctx, asked)).Record == nil {
 		return due.Limit
 	}
-	return keptPatience
+	return g.unlessCutOff(ifKept)
+}
+
+// unlessCutOff is a wait for other nodes, or none if nobody is in reach.
+func (g *Registry) unlessCutOff(wait time.Duration) time.Duration {
+	if g.Node.WasCutOff(time.Now()) {
+		return 0
+	}
+	return wait
 }
 
 // lastMeant returns the full name that a name has last led to on this node, or the zero Name.

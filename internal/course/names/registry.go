@@ -31,6 +31,8 @@ type Node interface {
 	HasTakedownOf(stub blob.Key) (has, isSure bool)
 	// NetworkTime is the time by most other members' clocks.
 	NetworkTime() time.Time
+	// WasCutOff reports whether nobody has been in reach at some moment since then. Given the present, it says whether that is so now.
+	WasCutOff(since time.Time) bool
 }
 
 // Config joins a Registry to its node.
@@ -134,7 +136,7 @@ func (g *Registry) Own(ctx context.Context) ([]Resolved, error) {
 
 // isTakenDown goes by the orders that this node has. In doubt, a note stands.
 func (g *Registry) isTakenDown(ctx context.Context, key blob.Key) bool {
-	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
+	ctx, cancel := context.WithTimeout(ctx, g.unlessCutOff(ordersLimit))
 	defer cancel()
 	gone, _ := g.Store.TakenDown(ctx, key)
 	return gone

@@ -44,7 +44,7 @@ type Resolved struct {
 
 // Resolve looks a name up.
 func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
-	return g.resolve(ctx, asked, due.Limit)
+	return g.resolve(ctx, asked, g.patienceFor(ctx, asked, due.Limit))
 }
 
 func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Duration) (Resolved, error) {
@@ -221,7 +221,7 @@ func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
 		result, err, _ := g.lookups.Do(asked.String(), func() (any, error) {
 			own = true
 			ctx := context.WithoutCancel(ctx)
-			return g.resolve(ctx, asked, g.patienceFor(ctx, asked))
+			return g.resolve(ctx, asked, g.patienceFor(ctx, asked, keptPatience))
 		})
 		found := result.(Resolved)
 		isSure := found.Confirmed || errors.Is(err, client.ErrNotFound) || errors.Is(err, ErrWithdrawn)

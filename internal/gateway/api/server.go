@@ -204,7 +204,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) { conn.(*impatientConn).enter(state) }
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(impatientListener{listener, &s.crowd}) }()
+	go func() { failed <- server.Serve(impatientListener{listener, &s.crowd, !s.isPublic()}) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("the API stopped: %w", err)

@@ -13,8 +13,10 @@ import (
 
 const (
 	// downloadSilence is how long a client may take nothing of an answer, which pins a body's room in the
-	// spool. A limit on the whole answer would cut off slow readers. A paused player comes back with a Range.
+	// spool. A limit on the whole answer would cut off slow readers.
 	downloadSilence = time.Minute
+	// longestPause takes its place once an answer has let go of its bodies. Not every paused player comes back with a Range.
+	longestPause = 24 * time.Hour
 	// secondLook follows a deadline that has passed. If it was this process that stood still, the client's bytes are waiting.
 	secondLook = time.Second
 )
@@ -22,7 +24,8 @@ const (
 // impatientListener drops the clients of every gateway when they fall silent.
 type impatientListener struct {
 	net.Listener
-	crowd *crowd
+	crowd    *crowd
+	mayPause bool
 }
 
 func (l impatientListener) Accept() (net.Conn, error) {
@@ -30,7 +33,7 @@ func (l impatientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &impatientConn{Conn: conn, seat: l.crowd.seat(conn)}, nil
+	return &impatientConn{Conn: conn, seat: l.crowd.seat(conn), mayPause: l.mayPause}, nil
 }
 
 type impatientConn struct {
@@ -44,12 +47,24 @@ type impatientConn struct {
 	lines    int // of that header, so far
 
 	reason atomic.Pointer[string] // see SetReason
+
+	mayPause bool
+	onPause  atomic.Pointer[func()] // of the present request
+}
+
+// AllowPause lets r's client take nothing for hours. When it has been silent for a minute, release is called from within the
+// handler's Write, and must give up the answer's bodies. A public server's visitors are dropped all the same.
+func AllowPause(r *http.Request, release func()) {
+	if conn, _ := r.Context().Value(connectionKey{}).(*connection); conn != nil && conn.Conn.(*impatientConn).mayPause {
+		conn.Conn.(*impatientConn).onPause.Store(&release)
+	}
 }
 
 // enter is told of each http.ConnState.
 func (c *impatientConn) enter(state http.ConnState) {
 	if state == http.StateNew || state == http.StateIdle {
 		c.lines = 0
+		c.onPause.Store(nil)
 	}
 	c.inHeader.Store(state == http.StateNew || state == http.StateIdle)
 }
@@ -102,9 +117,13 @@ func (c *impatientConn) write(p []byte) (written int, err error) {
 			return written, err
 		}
 		n, err := c.Conn.Write(p[written:])
+		release := c.onPause.Load()
 		switch written += n; {
 		case !errors.Is(err, os.ErrDeadlineExceeded), n == 0 && wait == secondLook:
 			return written, err
+		case n == 0 && release != nil && wait == downloadSilence:
+			(*release)()
+			wait = longestPause
 		case n == 0:
 			wait = secondLook
 		default:

@@ -2,16 +2,20 @@ package api_test
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
@@ -72,6 +76,55 @@ func TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot(t *testing.T) {
 			t.Error("the answer still waits for a client that reads nothing")
 		}
 	})
+}
+
+// lender counts the bodies that are out on loan.
+type lender struct {
+	*coursetest.Store
+	lent atomic.Int64
+}
+
+type loan struct {
+	*bytes.Reader
+	lent *atomic.Int64
+}
+
+func (l loan) Close() error { l.lent.Add(-1); return nil }
+
+func (s *lender) Lend(ctx context.Context, key blob.Key, limit int64) (course.Body, error) {
+	body, err := s.Get(ctx, key, limit)
+	if err != nil {
+		return course.Body{}, err
+	}
+	s.lent.Add(1)
+	return course.Body{ReadSeekCloser: loan{bytes.NewReader(body), &s.lent}, Size: int64(len(body))}, nil
+}
+
+func TestAPausedPlayerHoldsNoPartAndGetsTheRestHoursLater(t *testing.T) {
+	content := coursetest.Random(1, 3<<20)
+	for _, claimed := range [][]byte{content, coursetest.Random(2, 3<<20)} {
+		for _, pauseAt := range []int{100, 1<<20 - 100, 1<<20 + 100, 5 << 19} {
+			synctest.Test(t, func(t *testing.T) {
+				store, server := &lender{Store: coursetest.NewStore()}, api.New(nil, "")
+				files.Register(server, files.NewCourses(names.Config{Store: store}))
+				file := store.AddFile(claimed, content[:1<<20], content[1<<20:2<<20], content[2<<20:])
+				player := connect(t, server)
+				fmt.Fprint(player, "GET /files/", file.Key, " HTTP/1.1\r\nHost: localhost\r\n\r\n")
+				answer, err := http.ReadResponse(bufio.NewReader(player), nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				start, _ := io.ReadAll(io.LimitReader(answer.Body, int64(pauseAt)))
+				if time.Sleep(8 * time.Hour); store.lent.Load() != 0 {
+					t.Errorf("a pause at %d holds %d parts", pauseAt, store.lent.Load())
+				}
+				rest, err := io.ReadAll(answer.Body)
+				if isTrue := bytes.Equal(claimed, content); isTrue != bytes.Equal(append(start, rest...), content) {
+					t.Errorf("the file's sum is true: %v; after a pause at %d came %d bytes, and %v", isTrue, pauseAt, len(rest), err)
+				}
+			})
+		}
+	}
 }
 
 func TestAnUploadThatStallsIsRefusedByEveryGateway(t *testing.T) {

@@ -54,6 +54,9 @@ type Courses struct {
 // NewCourses reads from the store of config, and signs editions as its member.
 func NewCourses(config names.Config) *Courses {
 	store := course.Patient(config.Store, patience)
+	if config.Node != nil {
+		store = course.Outlasting(config.Store, patience, config.Node.WasCutOff)
+	}
 	return &Courses{
 		Store: store, Library: course.NewLibrary(store), MayPublish: config.Self.MayPublish, registry: names.New(config),
 		uploads: semaphore.NewWeighted(uploadRoom), renders: semaphore.NewWeighted(rendersAtOnce), window: course.NewSharedWindow(),

@@ -91,6 +91,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		r = r.Clone(r.Context())
 		r.Header.Del("Range")
 	}
+	api.AllowPause(r, reader.Rest)
 	api.ServeContent(held, r, reader)
 	held.finish(reader.Err())
 }

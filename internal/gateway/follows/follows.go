@@ -24,6 +24,8 @@ type Host interface {
 	Follows(folder *pinned.Folder, ban func([]blob.Key), proofs func(blob.Label) map[blob.Key][]byte)
 	// Prove asks a note's keepers for its countersignatures.
 	Prove(ctx context.Context, note blob.Key) ([]byte, error)
+	// FollowedIsTakenDown is TakenDown for a key of theirs, and waits only briefly where nobody answers.
+	FollowedIsTakenDown(ctx context.Context, key blob.Key) (bool, error)
 	// ReadFollowed counts a get that they have answered.
 	ReadFollowed(bytes int64)
 }
@@ -63,6 +65,13 @@ func (n followingNode) Get(ctx context.Context, key blob.Key) (api.Fetched, erro
 		n.ReadFollowed(sized.Size())
 	}
 	return api.Fetched{Body: body}, err
+}
+
+func (n followingNode) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
+	if n.follower.Keeps(course.BlobAskedAbout(ctx, key)) {
+		return n.FollowedIsTakenDown(ctx, key)
+	}
+	return n.Host.TakenDown(ctx, key)
 }
 
 // Register adds /v1/follows to server. What somebody follows is private, so even reading it is for the node's own user.

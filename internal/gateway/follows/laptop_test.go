@@ -167,4 +167,8 @@ func (memoryNode) Follows(*pinned.Folder, func([]blob.Key), func(blob.Label) map
 
 func (memoryNode) Prove(context.Context, blob.Key) ([]byte, error) { return []byte("proof"), nil }
 
+func (n memoryNode) FollowedIsTakenDown(ctx context.Context, key blob.Key) (bool, error) {
+	return n.network.TakenDown(ctx, key)
+}
+
 func (memoryNode) ReadFollowed(int64) {}
