@@ -327,6 +327,14 @@ func (o *Overlay) SetRole(now peer.Time, role peer.Role) {
 	o.settle(now)
 }
 
+// SetCard declares what the node tells the keepers in its view. Unless that is urgent, each hears of it at their next exchange.
+func (o *Overlay) SetCard(now peer.Time, card peer.Card, urgent bool) {
+	o.noteTime(now)
+	if o.port.Card = card; urgent {
+		o.keepers.Announce(now)
+	}
+}
+
 func (o *Overlay) applyRole(now peer.Time) {
 	role := o.role
 	role.Keeper = role.Keeper && !o.Guest()

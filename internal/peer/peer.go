@@ -110,6 +110,8 @@ type Keepers struct {
 	Copied bool
 	// Drained are lab machines that have left List by their own word.
 	Drained []ring.ID
+	// Cards has those that other keepers of List have shown to this node, and perhaps some more.
+	Cards map[ring.ID]Card
 }
 
 // Count estimates the keepers of the whole ring.

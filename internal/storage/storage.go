@@ -189,7 +189,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 // beat is the upkeep. It only compares what is with what should be, so that no lost message or odd order of
 // events can leave work undone.
 func (n *Node) beat(now peer.Time) {
-	n.Role.IndexFill = n.Index.Fill()
+	n.Role.IndexFill, n.Role.Run = n.Index.Fill(), n.Index.Member
 	if n.Role.Review(now, n.log.Healthy()) {
 		n.directory.Follow(now)
 		n.reconfig.Follow(now)

@@ -85,11 +85,13 @@ type Header struct {
 	SentTo uint8
 	// Advertised, if valid, is where to dial the sender instead of the message's source.
 	Advertised netip.AddrPort
+	// HasCard says that the message ends in its sender's peer.Card.
+	HasCard bool
 }
 
 func (h *Header) write(w *wire.Writer) {
 	w.U8(uint8(h.Kind))
-	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Crowded, h.Young, h.Restarting, h.Advertised.IsValid())
+	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Crowded, h.Young, h.Restarting, h.Advertised.IsValid(), h.HasCard)
 	h.Role.Write(w)
 	w.U16(h.Stamp)
 	w.U8(h.SentTo)
@@ -101,7 +103,7 @@ func (h *Header) write(w *wire.Writer) {
 func (h *Header) read(r *wire.Reader) {
 	var member, guest, advertised bool
 	h.Kind = Kind(r.U8())
-	r.Flags(&member, &guest, &h.Crowded, &h.Young, &h.Restarting, &advertised)
+	r.Flags(&member, &guest, &h.Crowded, &h.Young, &h.Restarting, &advertised, &h.HasCard)
 	h.Role, h.Stamp, h.SentTo = peer.ReadRole(r), r.U16(), r.U8()
 	if advertised {
 		h.Advertised = r.Addr()
@@ -125,7 +127,19 @@ type Message struct {
 	ReplyTo  peer.Contact // where the message came from
 	MayStore bool         // by its certificate
 	Refused  bool         // it is a request for which the node's ceiling has no room
+	Card     peer.Card    // if HasCard
 	Body     wire.Reader
+}
+
+// detachCard takes the card off the end of the body.
+func (m *Message) detachCard() {
+	rest := m.Body.Rest()
+	if len(rest) < peer.CardSize {
+		m.Body.Fail()
+		return
+	}
+	end := len(rest) - peer.CardSize
+	m.Body, m.Card = *wire.NewReader(rest[:end]), peer.ReadCard(wire.NewReader(rest[end:]))
 }
 
 // Answers reports whether the message shows that its sender can hear us. A request does not:

@@ -42,6 +42,10 @@ type Port struct {
 	Peers     *rpc.Peers
 	Ceiling   *upkeep.Ceiling
 
+	// Card ends every reply of the keepers' view, and each request to a peer of which TakesCard holds.
+	Card      peer.Card
+	TakesCard func(ring.ID) bool
+
 	// Fingered is the finger requests that the node takes gladly. Without it the first nodes of a fleet become everybody's fingers.
 	Fingered peer.Allowance
 	Credit   Credit
@@ -129,10 +133,14 @@ func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wi
 	if p.SetAside {
 		header.Standing = Clone
 	}
+	header.HasCard = header.Kind == KeeperReply || header.Kind == Keeper && p.TakesCard != nil && p.TakesCard(to.ID)
 	p.buffer = p.buffer[:0]
 	header.write(&p.buffer)
 	if body != nil {
 		body(&p.buffer)
+	}
+	if header.HasCard {
+		p.Card.Write(&p.buffer)
 	}
 	return p.Sender.Send(now, to, p.buffer)
 }
@@ -141,7 +149,9 @@ func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wi
 // It reports false for a message that is malformed, or not its sender's to send.
 func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Message) bool {
 	*m = Message{ReplyTo: from.Contact, MayStore: from.MayStore, Body: *wire.NewReader(message)}
-	m.Header.read(&m.Body)
+	if m.Header.read(&m.Body); m.HasCard {
+		m.detachCard()
+	}
 	if !m.Body.OK() || !m.Kind.mayComeFrom(from.ID == p.Self.ID) {
 		return false
 	}

@@ -55,6 +55,9 @@ type Keepers struct {
 	othersRanOn bool        // some keeper has not restarted with this one
 	remembered  []peer.Info // the keepers of an earlier run, until the node has a view
 
+	cards       map[ring.ID]peer.Card // see cards.go
+	cardChanges uint64
+
 	copier    copier
 	followers line
 	resting   resting
@@ -71,13 +74,16 @@ type ingredients struct {
 	keeping, changing bool
 	viewChanges       uint64
 	copies            uint64
+	cardChanges       uint64
 }
 
 // New makes the picture of a node that knows no keeper, and does not act as one until Keep.
 // It finds its first keeper through a neighbour on the ring.
 func New(port *gossip.Port, host Host, neighbour func(keeper bool) (peer.Info, bool), remembered []peer.Info) *Keepers {
 	c := copier{port: port, neighbour: neighbour, relay: relay{pick: host.Relay}, pollAt: port.Started, pause: minPause, search: firstSearch}
-	return &Keepers{port: port, host: host, copier: c, remembered: remembered}
+	k := &Keepers{port: port, host: host, copier: c, remembered: remembered, cards: map[ring.ID]peer.Card{}}
+	port.TakesCard = k.takesCard
+	return k
 }
 
 // Keep starts or stops the node's own view, to follow its role. A new view starts from the keepers that the node knows.
@@ -133,13 +139,14 @@ func (k *Keepers) Busy() bool {
 
 // Current is the picture. Each change makes a new list, so the caller may keep this one.
 func (k *Keepers) Current() peer.Keepers {
-	now := ingredients{self: k.port.Self, view: k.view, keeping: k.keeping, changing: k.changing, copies: k.copier.copies}
+	now := ingredients{self: k.port.Self, view: k.view, keeping: k.keeping, changing: k.changing, copies: k.copier.copies, cardChanges: k.cardChanges}
 	if k.view != nil {
 		now.viewChanges = k.view.Changes()
 	}
 	if now != k.madeOf {
+		hasOtherCards := now.cardChanges != k.madeOf.cardChanges
 		k.madeOf = now
-		if fresh := k.compose(); fresh.Arc != k.current.Arc || fresh.Copied != k.current.Copied || !slices.Equal(fresh.List, k.current.List) {
+		if fresh := k.compose(); hasOtherCards || fresh.Arc != k.current.Arc || fresh.Copied != k.current.Copied || !slices.Equal(fresh.List, k.current.List) {
 			k.current = fresh
 			k.version++
 		}
@@ -162,7 +169,7 @@ func (k *Keepers) compose() peer.Keepers {
 	if k.keeping {
 		picture.List = append(picture.List, self)
 	}
-	picture.Drained = k.copier.drained.ids()
+	picture.Drained, picture.Cards = k.copier.drained.ids(), k.cards
 	sortFrom(picture.Arc.First, picture.List)
 	return picture
 }
@@ -204,6 +211,7 @@ func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
 	}
 	if k.noteDrain(m); k.view != nil {
 		k.view.Heard(now, m)
+		k.noteCard(now, m)
 	}
 	if !k.keeping && m.Standing == gossip.Member && m.From.Keeper {
 		k.copier.met(now, m.From.ID)

@@ -56,6 +56,7 @@ type Overlay interface {
 	Ready() bool
 	Guest() bool
 	SetRole(now peer.Time, role peer.Role)
+	SetCard(now peer.Time, card peer.Card, urgent bool)
 	Keepers() peer.Keepers
 	KeepersVersion() uint64
 	Homes(position ring.ID) []peer.Info

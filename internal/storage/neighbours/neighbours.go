@@ -32,7 +32,8 @@ type Table struct {
 	StartedAt, ReadyAt peer.Time
 	Growth             Growth
 
-	met map[ring.ID]quorum.Member
+	met   map[ring.ID]quorum.Member
+	cards map[ring.ID]peer.Card // as last read
 }
 
 // New returns a table of a node that has met nobody.
@@ -48,6 +49,22 @@ func (t *Table) Meet(m quorum.Member) (changed bool) {
 	before, known := t.met[m.ID]
 	t.met[m.ID] = m
 	return known && before != m
+}
+
+// ReadCards meets each keeper that has shown a new card, and returns those that were another run before.
+// A card that has not changed may be older than that keeper's last report.
+func (t *Table) ReadCards() (renewed []quorum.Member) {
+	view := t.Overlay.Keepers()
+	cards := make(map[ring.ID]peer.Card, len(view.List))
+	for _, k := range view.List {
+		card := view.Cards[k.ID]
+		m := quorum.Member{ID: k.ID, Campus: k.Campus, Disk: card.Disk, Incarnation: card.Incarnation}
+		if cards[k.ID] = card; card.NamesRun() && card != t.cards[k.ID] && t.Meet(m) {
+			renewed = append(renewed, m)
+		}
+	}
+	t.cards = cards
+	return renewed
 }
 
 // Met returns the run that a keeper last said it was, or the zero Member.

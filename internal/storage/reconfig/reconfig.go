@@ -65,6 +65,9 @@ func (r *Reconfigurer) Follow(now peer.Time) {
 			r.NoteFellow(k.ID)
 		}
 	}
+	for _, m := range r.ReadCards() {
+		listener{r}.Renewed(now, m)
+	}
 	r.Growth.Note(now, r.Overlay.Keepers(), r.Self.ID, r.IsBack)
 	r.member.follow(now)
 	r.deputy.lookAt = 0

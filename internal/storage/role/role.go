@@ -27,9 +27,12 @@ type Role struct {
 	Unreadable bool
 	// IndexFill is the share of its room for key records that is in use.
 	IndexFill float64
+	// Run is which member it is.
+	Run quorum.Member
 
 	env                *env.Env
 	current            peer.Role
+	card               peer.Card
 	draft              draft
 	nights             nights
 	turn               turn
@@ -132,6 +135,7 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 			next.Weight = r.weigh(now)
 		}
 	}
+	r.showCard(now)
 	if next != r.current {
 		r.current, changed = next, true
 		overlay.SetRole(now, next)
@@ -142,6 +146,14 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 		}
 	}
 	return changed
+}
+
+// showCard has the keepers in view told if this node has become another run.
+func (r *Role) showCard(now peer.Time) {
+	if card := (peer.Card{Disk: r.Run.Disk, Incarnation: r.Run.Incarnation, Grain: peer.FinestGrain}); card.NamesRun() && card != r.card {
+		r.card = card
+		r.env.Overlay.SetCard(now, card, true)
+	}
 }
 
 // lastResort reports whether a resting node must still be a keeper, since readers would find no other. It then only serves.
