@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -23,6 +24,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
@@ -165,22 +167,15 @@ func (c *caller) forged(keeper *localnet.Node, size int, members ...quorum.Membe
 	return h
 }
 
-// ledBy returns the partitions that a keeper leads, up to its own id.
-func (n *network) ledBy(id ring.ID) partition.Span {
-	span := partition.Span{Last: partition.At(id)}
-	for _, node := range n.keepers {
-		if other := contactOf(node).ID; other < id {
-			span.First = max(span.First, min(partition.At(other)+1, span.Last))
-		}
-	}
-	return span
-}
-
-// widest returns the keeper that leads the most partitions, and those.
+// widest returns the keeper that leads the widest range, and that.
 func (n *network) widest() (*localnet.Node, partition.Span) {
-	width := func(node *localnet.Node) int { return n.ledBy(contactOf(node).ID).Len() }
-	leader := slices.MaxFunc(n.keepers, func(a, b *localnet.Node) int { return width(a) - width(b) })
-	return leader, n.ledBy(contactOf(leader).ID)
+	view := peer.Keepers{Arc: ring.Whole}
+	for _, node := range n.keepers {
+		view.List = append(view.List, peer.Info{Contact: contactOf(node)})
+	}
+	slices.SortFunc(view.List, func(a, b peer.Info) int { return cmp.Compare(a.ID, b.ID) })
+	r := slices.MaxFunc(placement.RangesIn(view), func(a, b placement.Range) int { return a.Len() - b.Len() })
+	return n.keepers[slices.IndexFunc(n.keepers, func(node *localnet.Node) bool { return contactOf(node).ID == r.Keepers[0].ID })], r.Span
 }
 
 // bodyIn finds a body that no test has put, and whose key lies in a span.

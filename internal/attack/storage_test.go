@@ -117,16 +117,17 @@ func TestAKeeperCannotBloatOrWedgeHistories(t *testing.T) {
 }
 
 // The members are real, so the history would do no harm, but the attacker has nothing to do with the whole ring.
+// That takes more keepers than one list holds, or the ring would be one block.
 func TestAKeeperIsNotHeardOnTheWholeRing(t *testing.T) {
-	n := start(t, 4)
+	n := start(t, peer.WindowSize+2)
 	attacker := n.addCaller(storer)
-	n.settle(attacker)
-	var members []quorum.Member
-	for _, node := range n.keepers {
-		members = append(members, attacker.read(node, blob.Key{}).Member)
-	}
 	victim, span := n.widest()
-	attacker.insist(victim, rpc.Report, histories(partition.Everything, 0, attacker.forged(n.keepers[0], 0, members...)))
+	var members []quorum.Member
+	eventually(t, "the victim's configuration is full", func() bool {
+		members = attacker.read(victim, keyset.FirstAt(span.First.Start())).History.Current().Members
+		return len(members) == peer.WindowSize
+	})
+	attacker.insist(victim, rpc.Report, histories(partition.Everything, 0, attacker.forged(victim, 0, members...)))
 	n.expectUnharmed(attacker, span, hasForgedEpoch)
 }
 

@@ -160,10 +160,11 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if stats.Repair.Stranded > 0 {
 		add("away", "%d of this node's blobs have too few copies in reach, while the other labs are cut off or starting: `driftwood health` says more", stats.Repair.Stranded)
 	}
-	if !isShunned && stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 && len(n.core.Storage.Missing()) > 0 && now-n.started > joinPatience {
+	inDoubt, awaitsVouch := n.core.Storage.Troubles()
+	if !isShunned && inDoubt && len(n.core.Storage.Missing()) > 0 && now-n.started > joinPatience {
 		add("doubt", "so many machines are missing that absent keys get 503, and puts may too: bring them back, or %s", env.WriteOffAdvice)
 	}
-	if !isShunned && stats.Reconfig.AwaitingVouch > 0 {
+	if !isShunned && awaitsVouch {
 		add("vouch", "so many keepers have rebooted at once that absent keys get 503, and puts may too: %s", env.VouchAdvice)
 	}
 	if err := n.run.failure(); err != nil && n.core.Overlay.Self().Keeper {

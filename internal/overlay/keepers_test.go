@@ -129,3 +129,19 @@ func TestGuestsWhoseFingersHaveAllDiedGoBackToTheirSeeds(t *testing.T) {
 		t.Errorf("at most %d may be", mostLate)
 	}
 }
+
+func TestEveryKeeperHasTheCardsOfItsView(t *testing.T) {
+	w := grown(t, 120, 0.7, 0)
+	haveCards := func() bool {
+		return !slices.ContainsFunc(w.Running(), func(n *fleet.Node) bool {
+			view := n.Overlay.Keepers()
+			return n.Role.Keeper && slices.ContainsFunc(view.List, func(k peer.Info) bool { return view.Cards[k.ID].Disk != uint32(k.ID) })
+		})
+	}
+	for _, n := range w.Running() {
+		n.Overlay.SetCard(w.Now(), peer.Card{Disk: uint32(n.ID), Incarnation: 1}, true)
+	}
+	w.within(4*time.Second, "new cards are known", haveCards)
+	w.SetRole(w.Pick(func(n *fleet.Node) bool { return !n.Role.Keeper }), peer.Role{Keeper: true})
+	w.within(6*time.Second, "a new keeper has swapped cards", func() bool { return w.keepersOwnViewsRight() && haveCards() })
+}

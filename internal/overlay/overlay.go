@@ -330,9 +330,7 @@ func (o *Overlay) SetRole(now peer.Time, role peer.Role) {
 // SetCard declares what the node tells the keepers in its view. Unless that is urgent, each hears of it at their next exchange.
 func (o *Overlay) SetCard(now peer.Time, card peer.Card, urgent bool) {
 	o.noteTime(now)
-	if o.port.Card = card; urgent {
-		o.keepers.Announce(now)
-	}
+	o.keepers.Show(now, card, urgent)
 }
 
 func (o *Overlay) applyRole(now peer.Time) {

@@ -110,7 +110,7 @@ type Keepers struct {
 	Copied bool
 	// Drained are lab machines that have left List by their own word.
 	Drained []ring.ID
-	// Cards has those that other keepers of List have shown to this node, and perhaps some more.
+	// Cards has those that the keepers of List have shown to this node, its own, and perhaps some more.
 	Cards map[ring.ID]Card
 }
 

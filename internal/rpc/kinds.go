@@ -26,7 +26,7 @@ const (
 	Compare               // the digests of what we share on this arc
 	Share                 // I hold these, or no longer do: do you?
 	Vouch                 // are your copies sound, and staying?
-	Greet                 // are you there?
+	Greet                 // are you there, and who keeps this block?
 	Attest                // sign that I file this note
 	Query                 // pass this lookup on, or answer it
 	Answer                // here is the answer to your lookup

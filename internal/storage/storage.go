@@ -13,7 +13,8 @@
 //	antientropy  fetch      partners  spreads key records; moves a body; watches the other holders
 //	rollcall                          judges whether a write-off may replace a lost quorum
 //	inventory    keyindex             this node's copies; its records and histories
-//	role         directory  wal       its place among the keepers; finding others; its log
+//	role                              its place among the keepers
+//	directory    wal                  finding others; its log
 //	presence                          whether a peer is alive, late, away, resting or gone
 //	env                               the host's interfaces
 //	placement    quorum               the pure rules on where copies go, and when a key is recorded or absent
@@ -113,6 +114,7 @@ func New(c Config) *Node {
 	})
 	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e), directory: directory.New(e)}
 	dir := n.directory
+	n.Role.Open(n.log)
 	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
 	n.Index.Banned = n.Inventory.Banned
 	n.puller, n.relay = antientropy.NewPuller(e, n.Index), antientropy.NewRelay(e, n.Index, n.Role, dir)
@@ -142,7 +144,6 @@ func New(c Config) *Node {
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Role: n.Role, Health: n.Health, Reconfig: n.reconfig,
 		Blobs: n.Blobs, Intake: n.intake, Repair: n.repair,
 	})
-	rpc.Handle(e.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	rpc.Handle(e.Calls, rpc.Witness, n.Role.ServeWitness)
 	process := max(1, c.Rand.Uint32())
 	e.Calls.Process = func() uint32 {
@@ -177,6 +178,9 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 	isNew := n.log.Appended() == 0
 	n.Inventory.Open()
 	n.partners.Open(now)
+	if !n.Index.Empty() {
+		n.Role.Resume()
+	}
 	n.Index.Open(boot.Note, boot.Founding)
 	if boot.Founding != keyindex.NoFounder {
 		n.Role.Volunteer(now)
@@ -400,6 +404,9 @@ func (n *Node) Secured(now peer.Time, key blob.Key, done func(peer.Time, bool)) 
 		n.repair.Vouched(now, key, others, done)
 	})
 }
+
+// Troubles reports whether partitions that this node keeps wait for missing machines, or for a vouch.
+func (n *Node) Troubles() (inDoubt, awaitsVouch bool) { return n.reconfig.Troubles() }
 
 // Posts describes the spans that this node leads.
 func (n *Node) Posts() []reconfig.Post { return n.reconfig.Posts() }

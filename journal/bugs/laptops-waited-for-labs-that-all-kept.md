@@ -1,4 +1,4 @@
-# Laptops waited for labs that all kept (open in part)
+# Laptops waited for labs that all kept (fixed)
 
 **Who found it.** An independent test of [the waves](../decisions/keepers-come-in-waves.md), on real processes. With 24 labs on one campus, 110 laptops started on three. None was drafted, so all copies of new blobs lay on one campus.
 
@@ -26,6 +26,6 @@ The same test then cut the labs' campus off after a minute, and 0 to 6 puts of 3
 
 On real processes the same test now has 31 puts of 32 taken, where it had none (one run each).
 
-**Still open.** The rest of the wait is for room: meeting sixty keepers and changing every list do not fit into one minute's upkeep. The limit is a promise and that speed is none, so the last row was dropped.
+**Mended by [blocks](../decisions/blocks-of-keepers.md), with which no change waits.** The rest of the wait was for room: meeting sixty keepers and changing every list do not fit into one minute's upkeep. The limit is a promise and that speed is none, so the last row was dropped.
 
-**Tests.** `TestPutsOutlastTheLabsCampusSoonAfterACrowdOfLaptops`. `TestPutsOutlastTheLabsCampusAMinuteAfterACrowdOfLaptops` is marked.
+**Tests.** `TestPutsOutlastTheLabsCampusSoonAfterACrowdOfLaptops`. `TestPutsOutlastTheLabsCampusAMinuteAfterACrowdOfLaptops` passes too.

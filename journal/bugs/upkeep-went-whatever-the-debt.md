@@ -8,7 +8,7 @@
 `TestOverdueWorkTakesNoMinutePastTheLimit` passed. But overdue work could wait for up to a minute in a full account, and had only its floor while other work kept the account full.
 That commit also held the ring's fix, and [two trials and two storms failed with it](the-ring-behind-busy-uplinks.md#taken-back-once). Only the ring's fix has returned. The bound was never tried alone, so it is not shown to have caused them.
 
-**Mended in part.** Every report now [needs room](../../internal/storage/reconfig/room.go), `Vital` ones too, and a change is priced whole before it begins. A leader gathers a campus's reboots for three seconds, where each power cut made 1.7 changes of every list.
+**Mended in part.** Every report now needs room (until [blocks](../decisions/blocks-of-keepers.md)), `Vital` ones too, and a change is priced whole before it begins. A leader gathers a campus's reboots for three seconds, where each power cut made 1.7 changes of every list.
 The tests are `TestNoReportsTakeAMinutePastTheLimitBesideACalm` and `TestOtherWorkCannotKeepAChangeAwayForItsFortyRounds`. Simulated, flapping cuts fell from 5,212 B/s to between 4,066 and 4,616, and a power cut every 11 s from 11,036 to 6,314.
 
 | Tried | Outcome |

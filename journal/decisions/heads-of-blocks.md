@@ -1,5 +1,7 @@
 # While a fleet grows, heads change lists a block at a time
 
+Heads have since been deleted: [a block of keepers now shares one list](blocks-of-keepers.md) at all times.
+
 **The problem.** In a boot every leader changed its list again and again, and each old member was called by every leader that had come since. The worst minute was 22,599 B/s among 6,000 real nodes, and 75,237 among 60,000 (measured).
 Other figures are simulated, on one seed, while the gossip was being changed too.
 
@@ -12,7 +14,7 @@ When the fleet grows by *g* between changes, a member answers 24*g* leaders. Tha
 | Split the founder's one vote among ever more keepers | Cheapest, but any of them that reboots costs a vouch, and it does nothing for a pilot that grows. |
 | Blocks for good | [Built before](blocks.md), and it broke storms. Failures need only one change anyway. |
 | Old members appoint the heads | A new message, and two triggers that must agree. |
-| **Blocks only while keepers multiply, with heads that appoint themselves** | Chosen. No message and no rule of quorums changed. [The rules](../../internal/storage/reconfig/heads.go) are four. |
+| **Blocks only while keepers multiply, with heads that appoint themselves** | Chosen. No message and no rule of quorums changed. The rules were four. |
 
 ## What it gains
 

@@ -32,19 +32,25 @@ func (k *Keepers) noteCard(now peer.Time, m *gossip.Message) {
 		return
 	}
 	if !known || card != was {
-		k.cards = maps.Clone(k.cards) // a picture has the old one
-		maps.DeleteFunc(k.cards, func(id ring.ID, _ peer.Card) bool { return k.Members().Find(k.port.Self.ID, id) == nil })
-		k.cards[id] = card
-		k.cardChanges++
+		k.setCard(id, card)
 	}
+}
+
+func (k *Keepers) setCard(id ring.ID, card peer.Card) {
+	self := k.port.Self.ID
+	k.cards = maps.Clone(k.cards) // a picture has the old one
+	maps.DeleteFunc(k.cards, func(id ring.ID, _ peer.Card) bool { return id != self && k.Members().Find(self, id) == nil })
+	k.cards[id] = card
+	k.cardChanges++
 }
 
 // takesCard is false of a keeper that would read a card as part of the request's filter.
 func (k *Keepers) takesCard(id ring.ID) bool { return k.cards[id] != noCard }
 
-// Announce shows the node's card to its whole view, since it has changed.
-func (k *Keepers) Announce(now peer.Time) {
-	if k.view != nil {
+// Show takes the node's own card. Unless that is urgent, each keeper in view sees it at their next exchange.
+func (k *Keepers) Show(now peer.Time, card peer.Card, urgent bool) {
+	k.port.Card = card
+	if k.setCard(k.port.Self.ID, card); urgent && k.view != nil {
 		k.view.Refresh(now)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/upkeep"
 )
@@ -36,7 +35,6 @@ func TestPutsOutlastTheLabsCampusSoonAfterACrowdOfLaptops(t *testing.T) {
 }
 
 func TestPutsOutlastTheLabsCampusAMinuteAfterACrowdOfLaptops(t *testing.T) {
-	known.Issue(t, "puts were acknowledged")
 	loseLabsAfterCrowd(t, 50*time.Second) // the crowd takes 11 s to come
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -249,15 +248,15 @@ func (s *storm) checkGets() func() error {
 	}
 }
 
-// checkRecords demands that a key is known to all of its preference list or to none. A merge that drops one shows
+// checkRecords demands that a key is known to all of its block's list or to none. A merge that drops one shows
 // here at once, whereas a false 404 also needs just the right keepers to fail.
 // Each call begins with the blob at which the last one stopped, and goes once round.
 func (s *storm) checkRecords() func() error {
 	next := 0
 	return func() error {
-		keepers := s.Keepers()
+		keepers, view := s.Keepers(), s.TrueView()
 		for range s.Blobs {
-			complaint := checkRecordsOf(s.Blobs[next], keepers)
+			complaint := checkRecordsOf(s.Blobs[next], keepers, view)
 			if complaint != nil {
 				return complaint
 			}
@@ -267,9 +266,10 @@ func (s *storm) checkRecords() func() error {
 	}
 }
 
-func checkRecordsOf(b *whole.Blob, keepers []*whole.Machine) error {
+func checkRecordsOf(b *whole.Blob, keepers []*whole.Machine, view peer.Keepers) error {
 	for _, key := range []blob.Key{b.Key, partition.Fallback(b.Key)} {
-		first, _ := slices.BinarySearchFunc(keepers, partition.Of(key).Start(), func(m *whole.Machine, start ring.ID) int { return cmp.Compare(m.ID, start) })
+		r, _ := placement.RangeFrom(view, partition.Of(key))
+		first := view.Index(r.Anchor)
 		var unaware []*whole.Machine
 		listed := min(len(keepers), peer.WindowSize)
 		for i := range listed {

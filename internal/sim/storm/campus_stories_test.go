@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/placement"
@@ -140,9 +139,6 @@ func (s *storm) stocked(count int) []*whole.Blob {
 }
 
 func TestRepairKeepsUpStraightAfterGrowth(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 31, Of: 40, Symptom: `leads \d+ partitions in doubt, and 0 that refuse puts`, Issue: true}) {
-		return
-	}
 	university(t, 8, 3, func(t *testing.T, s *storm) {
 		blobs := s.stocked(catalogue)
 		s.enrol(24, whole.Spec{AlwaysOn: true})

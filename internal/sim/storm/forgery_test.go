@@ -38,9 +38,6 @@ func TestAForgedHistoryDoesNoHarm(t *testing.T) {
 		"members that do not exist":    func(s *storm) quorum.History { return s.Ghosts(uint32(s.Calendar().Unix())) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "members that do not exist" && luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 7, Of: 20, Symptom: `puts and 404s work again`, Issue: true}) {
-				return
-			}
 			s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
 			s.forge(s.Machines[39], forged(s))
 			s.demand(PutsWork, s.checkService())
@@ -91,7 +88,7 @@ func TestAConfigurationThatNeedsItsForgerHarmsOnlyWhatThatLeads(t *testing.T) {
 func TestAProposalThatNobodyConfirmsIsOutbid(t *testing.T) {
 	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
 	absent := s.NewBlob(1 << 10)
-	p, teller := partition.Of(absent.Key), s.keepersFrom(absent.Key)[3].Process
+	p, teller := partition.Of(absent.Key), s.recordersFrom(absent.Key)[3].Process
 	teller.Do(func(peer.Time) {
 		teller.Storage.Index.Amend(partition.Span{First: p, Last: p}, func(h quorum.History) quorum.History {
 			proposal := s.Ghosts(h.Newest().Epoch + 3).Newest()
@@ -219,7 +216,7 @@ func TestALeaderThatNobodyBelievesIsOutbidByItsDeputy(t *testing.T) {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
 				absent := s.NewBlob(1 << 10)
-				p, leader := partition.Of(absent.Key), s.keepersFrom(absent.Key)[0].Process
+				p, leader := partition.Of(absent.Key), s.recordersFrom(absent.Key)[0].Process
 				leader.Do(func(peer.Time) {
 					leader.Storage.Index.Amend(partition.Span{First: p, Last: p}, func(h quorum.History) quorum.History {
 						proposal := s.Ghosts(h.Newest().Epoch + 1).Newest()

@@ -120,7 +120,7 @@ func TestARecorderAnswersUnderEitherName(t *testing.T) {
 			if aliased {
 				recorded, asked = asked, recorded
 			}
-			recorder := s.keepersFrom(asked)[0].Process
+			recorder := s.recordersFrom(asked)[0].Process
 			recorder.Do(func(now peer.Time) {
 				recorder.Storage.Index.Learn(now, 0, budget.Writes, keyindex.Record{Key: recorded})
 			})

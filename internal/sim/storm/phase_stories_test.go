@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/reconfig"
 )
@@ -20,8 +21,8 @@ func (s *storm) phasesOf(m *whole.Machine, d time.Duration) (phases []reconfig.P
 func TestALeaderGoesThroughItsPhasesAsLabsDie(t *testing.T) {
 	university(t, 12, 1, func(t *testing.T, s *storm) {
 		s.Run(time.Minute)
-		keepers := s.Keepers()
-		leader := keepers[1]
+		keepers := s.recordersFrom(blob.Key{})
+		leader := keepers[0]
 		keepers[5].Destroy()
 		phases := s.phasesOf(leader, time.Minute)
 		inOrder := slices.Index(phases, reconfig.Proposed) < slices.Index(phases, reconfig.Retiring)

@@ -43,7 +43,7 @@ func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
 		} else if atAck == list {
 			overtaken++
 		}
-		for _, m := range s.Select(func(m *whole.Machine) bool { return !slices.Contains(listed, m) && knows(m, b) }) {
+		for _, m := range s.Select(func(m *whole.Machine) bool { return !slices.Contains(listed, m) && knows(m, b) && !m.Has(b) }) {
 			// One that a newcomer has pushed off the list is a member until the next change, and still compares records.
 			if index := m.Process.Storage.Index; !index.Vote(partition.Of(b.Key)).History.Current().Includes(index.Member) {
 				t.Errorf("%v knows a key that it does not keep", m)

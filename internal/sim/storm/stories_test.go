@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/sim/shift"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
 var (
@@ -75,15 +76,25 @@ func (s *storm) addMachines(count int) {
 	}
 }
 
-// keepersFrom lists all the keepers in ring order, beginning with a key's leader.
+// keepersFrom lists all the keepers in ring order, beginning with a key's preference list.
 func (s *storm) keepersFrom(key blob.Key) []*whole.Machine {
 	keepers := s.Keepers()
 	first := max(0, slices.IndexFunc(keepers, func(m *whole.Machine) bool { return m.ID >= partition.Of(key).Start() }))
 	return slices.Concat(keepers[first:], keepers[:first])
 }
 
-// listOf is a blob's preference list, in a fleet with that many keepers.
-func (s *storm) listOf(b *whole.Blob) []*whole.Machine { return s.keepersFrom(b.Key)[:peer.WindowSize] }
+// recordersFrom is keepersFrom, beginning with the list of the key's block. The first is its leader.
+func (s *storm) recordersFrom(key blob.Key) []*whole.Machine {
+	keepers, view := s.Keepers(), s.TrueView()
+	r, _ := placement.RangeFrom(view, partition.Of(key))
+	first := view.Index(r.Anchor)
+	return slices.Concat(keepers[first:], keepers[:first])
+}
+
+// listOf is the keepers of a blob's record, in a fleet with a full list of them.
+func (s *storm) listOf(b *whole.Blob) []*whole.Machine {
+	return s.recordersFrom(b.Key)[:peer.WindowSize]
+}
 
 func (s *storm) answerOf(call func(*whole.Blob, func(whole.Answer)), b *whole.Blob) (err error) {
 	waiting := 1

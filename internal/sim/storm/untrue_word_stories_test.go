@@ -274,7 +274,7 @@ func TestFormerKeepersBringTheirRecordsAtASummonsOrAPlainVouch(t *testing.T) {
 				s.Run(rollcall.GuestsTime)
 				s.denyNothing(t, s.Machines[:9], blobs)
 				for _, b := range blobs {
-					if _, known := s.keepersFrom(b.Key)[0].Process.Storage.Index.Locate(b.Key); !known {
+					if _, known := s.recordersFrom(b.Key)[0].Process.Storage.Index.Locate(b.Key); !known {
 						t.Fatalf("its leader lacks the record of %v", b)
 					}
 				}

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
 
@@ -125,17 +125,17 @@ func (f *fleet) awaitKeepers() {
 // countPartitions adds up what the leaders say. A first keeper may not know that it leads, so it also counts
 // the partitions of which neither that one nor the next knows a configuration that could record a key.
 func (f *fleet) countPartitions() (unborn, refusing, doubting int) {
-	keepers := f.Keepers()
-	for i, before := range keepers {
-		first, second := keepers[(i+1)%len(keepers)], keepers[(i+2)%len(keepers)]
-		for _, span := range partition.StartingOn(ring.Arc{First: before.ID + 1, Last: first.ID}) {
-			for _, lacking := range unbornAt(first, span) {
-				for _, both := range unbornAt(second, lacking) {
-					unborn += both.Len()
-				}
+	keepers, view := f.Keepers(), f.TrueView()
+	for _, r := range placement.RangesIn(view) {
+		at := view.Index(r.Anchor)
+		for _, lacking := range unbornAt(keepers[at%len(keepers)], r.Span) {
+			for _, both := range unbornAt(keepers[(at+1)%len(keepers)], lacking) {
+				unborn += both.Len()
 			}
 		}
-		stats := first.Process.Storage.Stats().Reconfig
+	}
+	for _, m := range keepers {
+		stats := m.Process.Storage.Stats().Reconfig
 		refusing, doubting = refusing+stats.RefusingPuts, doubting+stats.InDoubt
 	}
 	return unborn, refusing, doubting

@@ -3,8 +3,6 @@ package trial
 import (
 	"slices"
 	"testing"
-
-	"driftwood/internal/known"
 )
 
 // See journal/bugs/heads-spend-without-a-bound.md.
@@ -13,9 +11,6 @@ func TestUpkeepStaysUnderItsLimitAsManyLabsStart(t *testing.T) {
 	for _, name := range []string{"rush", "roll-out"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "rush" {
-				known.Issue(t, `a node takes \d+ B/s`)
-			}
 			trial := All[slices.IndexFunc(All, func(trial Trial) bool { return trial.Name == name })]
 			for seed := uint64(1); seed <= 8; seed++ {
 				for _, v := range missedOn(t, trial, seed) {

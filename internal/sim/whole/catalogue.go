@@ -56,20 +56,31 @@ func (m *Machine) Lacks(c Catalogue) (count int) {
 	return count
 }
 
-// eachList visits every partition's true preference list.
-func (w *World) eachList(visit func(partition.ID, []peer.Info, []*Machine)) {
-	view, byID := peer.Keepers{Arc: ring.Whole}, map[ring.ID]*Machine{}
+// TrueView is the picture of the running keepers that one would have who saw them all.
+func (w *World) TrueView() peer.Keepers {
+	view := peer.Keepers{Arc: ring.Whole, Cards: map[ring.ID]peer.Card{}}
 	for _, m := range w.Keepers() {
-		view.List, byID[m.ID] = append(view.List, m.Process.Overlay.Self()), m
+		view.List, view.Cards[m.ID] = append(view.List, m.Process.Overlay.Self()), m.Process.Overlay.Keepers().Cards[m.ID]
 	}
-	for next := 0; next < partition.Everything.Len(); {
-		list, _ := placement.PreferenceList(view, partition.ID(next))
+	return view
+}
+
+// eachList visits every partition's true preference list, and the keepers of its records.
+func (w *World) eachList(visit func(partition.ID, []peer.Info, []*Machine)) {
+	view, byID := w.TrueView(), map[ring.ID]*Machine{}
+	for _, m := range w.Keepers() {
+		byID[m.ID] = m
+	}
+	for _, r := range placement.RangesIn(view) {
 		var keepers []*Machine
-		for _, k := range list {
+		for _, k := range r.Keepers {
 			keepers = append(keepers, byID[k.ID])
 		}
-		for last := int(partition.LedFrom(partition.ID(next), list[0].ID).Last); next <= last; next++ {
-			visit(partition.ID(next), list, keepers)
+		for next := int(r.First); next <= int(r.Last); {
+			list, _ := placement.PreferenceList(view, partition.ID(next))
+			for last := int(min(r.Last, partition.LedFrom(partition.ID(next), list[0].ID).Last)); next <= last; next++ {
+				visit(partition.ID(next), list, keepers)
+			}
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
 
@@ -89,7 +90,8 @@ func (d denial) silent(m *Machine) bool {
 func (d denial) unnamed(m *Machine) bool {
 	near := func(p partition.ID) bool {
 		before := slices.DeleteFunc(d.Keepers(), func(k *Machine) bool { return p.Start().DistanceTo(k.ID) >= p.Start().DistanceTo(m.ID) })
-		return len(before) < peer.WindowSize || slices.ContainsFunc(d.answerers, func(a *Machine) bool { return a.listed(m, p, d.began) })
+		list, _ := placement.BlockList(d.TrueView(), p)
+		return len(before) < peer.WindowSize || placement.Includes(list, m.ID) || slices.ContainsFunc(d.answerers, func(a *Machine) bool { return a.listed(m, p, d.began) })
 	}
 	inTouch := slices.DeleteFunc(slices.Clone(d.answerers), func(a *Machine) bool { return d.severedSince(d.began-RingTime, m, a) })
 	return 2*len(inTouch) < len(d.answerers) && !near(partition.Of(d.blob.Key)) && !near(partition.Of(partition.Fallback(d.blob.Key)))

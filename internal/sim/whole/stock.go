@@ -22,7 +22,7 @@ func (w *World) Stock(count int, size int64) []*Blob {
 	for range count {
 		b := w.NewBlob(size)
 		list, _ := placement.PreferenceList(s.all, partition.Of(b.Key))
-		s.place(b, list, placement.Rank(b.Key, s.withRoom(b, list), nil, placement.Copies))
+		s.place(b, placement.Rank(b.Key, s.withRoom(b, list), nil, placement.Copies))
 	}
 	return s.restart()
 }
@@ -37,7 +37,7 @@ func (w *World) StockAsRepaired(count int, size int64) []*Blob {
 		b := w.NewBlob(size)
 		list, _ := placement.PreferenceList(s.all, partition.Of(b.Key))
 		holders := s.withFourth(b, list, placement.Rank(b.Key, s.withRoom(b, list), nil, placement.SafeCopies))
-		if !s.place(b, list, holders) {
+		if !s.place(b, holders) {
 			continue
 		}
 		for _, holder := range holders {
@@ -65,11 +65,11 @@ type stocking struct {
 
 func (w *World) stopKeepers() *stocking {
 	s := &stocking{
-		w: w, keepers: w.Keepers(), all: peer.Keepers{Arc: ring.Whole},
+		w: w, keepers: w.Keepers(), all: w.TrueView(),
 		byID: map[ring.ID]*Machine{}, views: map[ring.ID][]peer.Info{}, records: map[ring.ID]keyindex.Records{},
 	}
 	for _, m := range s.keepers {
-		s.all.List, s.byID[m.ID], s.views[m.ID] = append(s.all.List, m.Process.Overlay.Self()), m, m.Process.Overlay.Keepers().List
+		s.byID[m.ID], s.views[m.ID] = m, m.Process.Overlay.Keepers().List
 		m.Process.journal.crash(1)
 		m.Kill()
 	}
@@ -93,11 +93,12 @@ func (s *stocking) withFourth(b *Blob, list, holders []peer.Info) []peer.Info {
 	return append(holders, placement.Rank(b.Key, s.withRoom(b, placement.Widen(list, view, copies)), holders, 1)...)
 }
 
-// place gives the holders their copies, unless they are too few. They and the key's list get its record.
-func (s *stocking) place(b *Blob, list, holders []peer.Info) bool {
+// place gives the holders their copies, unless they are too few. They and the list of the key's block get its record.
+func (s *stocking) place(b *Blob, holders []peer.Info) bool {
 	if len(holders) < placement.SafeCopies {
 		return false
 	}
+	list, _ := placement.BlockList(s.all, partition.Of(b.Key))
 	var ids []ring.ID
 	for _, k := range holders {
 		ids = append(ids, k.ID)

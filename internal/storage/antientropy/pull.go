@@ -332,7 +332,7 @@ func (p *Puller) seekSecond(began peer.Time, next *pull) (calling bool) {
 	if p.Budget.Left(began, next.ID, budget.Hearsay) > lowQuota {
 		return false
 	}
-	list, _ := placement.PreferenceList(p.Overlay.Keepers(), next.Span.First)
+	list, _ := placement.BlockList(p.Overlay.Keepers(), next.Span.First)
 	list = slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { return k.ID == p.Self.ID || k.ID == next.ID })
 	if next.seconds >= len(list) {
 		return false

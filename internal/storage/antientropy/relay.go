@@ -71,13 +71,14 @@ func (r *Relay) Announce(record keyindex.Record, voters int) {
 		return
 	}
 	r.Send(record)
-	own := r.role.Ranges().At(partition.Of(record.Key))
-	if own == nil || len(r.told) >= maxWaiting {
+	list, _ := placement.PreferenceList(r.Overlay.Keepers(), partition.Of(record.Key))
+	if r.role.Ranges().At(partition.Of(record.Key)) == nil || len(r.told) >= maxWaiting {
 		return
 	}
-	holders := slices.DeleteFunc(slices.Clone(own.Keepers), func(k peer.Info) bool { return !slices.Contains(record.Holders(), k.ID) })
+	holders := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { return !slices.Contains(record.Holders(), k.ID) })
 	if len(holders) == len(record.Holders()) { // else the publisher had another list
-		r.told[record.Key] = append(holders, placement.Rank(record.Key, own.Keepers, holders, voters-len(holders))...)
+		told := placement.Voters(record.Key, list, holders)
+		r.told[record.Key] = told[:min(len(told), voters)]
 	}
 }
 
@@ -163,7 +164,8 @@ func (r *Relay) publish(now peer.Time) {
 			r.take(span.Arc(), false)
 			return
 		}
-		to := keepers[r.Rand.IntN((len(keepers)+1)/2)] // after a loss, the later ones are new to the list
+		core := placement.Core(keepers)
+		to := core[r.Rand.IntN((len(core)+1)/2)] // after a loss, the later ones are new to the list
 		batch := r.take(partition.LedFrom(span.First, keepers[0].ID).Arc(), false)
 		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, func(now peer.Time, theirs keyindex.Records, reply rpc.Reply) {
 			r.calling--

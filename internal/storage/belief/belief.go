@@ -4,7 +4,6 @@
 // for it might have been lost. So a node ignores those that would put it at the mercy of their sender, the teller:
 //
 //  1. A report must be about partitions that one of the two nodes may lead, and come from near them.
-//     While the node sees keepers multiply, that may be a whole block whose head it is.
 //  2. A history is sound if the keepers of the list, as this node has met them, could retire all of it without
 //     the teller, or meet every quorum of it. A sound one takes no configuration that they could not retire,
 //     unless two keepers of the list have that too.
@@ -20,7 +19,6 @@ package belief
 import (
 	"slices"
 
-	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/operator"
@@ -39,19 +37,23 @@ type Judge struct {
 }
 
 // HasSay is the first rule.
-func (j *Judge) HasSay(now peer.Time, theirs *report.Report) bool {
+func (j *Judge) HasSay(theirs *report.Report) bool {
 	span, teller, view := theirs.Span, theirs.Member, j.Overlay.Keepers()
-	if !view.Arc.Contains(span.First.Start()) {
+	first, _ := placement.RangeFrom(view, span.First)
+	if !view.Arc.Contains(first.Anchor) {
 		return j.hasSayBeyondView(theirs)
 	}
-	list, _ := placement.PreferenceList(view, span.First)
 	leads := func(id ring.ID) bool {
-		return neighbours.IsAmongFirst(id, span.First, list) && span.Last <= partition.LedFrom(span.First, id).Last
+		r := first
+		for neighbours.IsAmongFirst(id, r) && r.Last < span.Last && view.Arc.Contains(r.Anchor) {
+			r, _ = placement.RangeFrom(view, r.Last+1)
+		}
+		return neighbours.IsAmongFirst(id, r) && view.Arc.Contains(r.Anchor)
 	}
 	needsIt := func(mine report.Run) bool {
 		return mine.Value.History.Includes(teller) || !mine.Value.History.SoundAmong(j.present(mine.First, teller.ID))
 	}
-	return leads(teller.ID) || j.isFromHead(now, theirs) || leads(j.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(j.Index.In(span), needsIt))
+	return leads(teller.ID) || leads(j.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(j.Index.In(span), needsIt))
 }
 
 // hasSayBeyondView is for partitions whose leader this node cannot know. It hears anybody on the histories that it has, or that wait for it.
@@ -65,14 +67,10 @@ func (j *Judge) hasSayBeyondView(theirs *report.Report) bool {
 	return mayFollow || slices.ContainsFunc(theirs.Runs, awaitsSelf) || !j.AnyHistory(theirs.Span, quorum.History.Empty)
 }
 
-func (j *Judge) isFromHead(now peer.Time, theirs *report.Report) bool {
-	return theirs.AsLeader && j.IsHeadOf(now, theirs.Member.ID, theirs.Span)
-}
-
 // present lists the keepers of a partition as this node has met them, all but one. Those that give its leader
 // no report that it believes are no help. Else two of them could each be refused for the sake of the other.
 func (j *Judge) present(p partition.ID, but ring.ID) (members []quorum.Member) {
-	list, _ := placement.PreferenceList(j.Overlay.Keepers(), p)
+	list, _ := placement.BlockList(j.Overlay.Keepers(), p)
 	for _, k := range list {
 		if m, met := j.Met(k.ID); k.ID == j.Self.ID {
 			members = append(members, j.Index.Member)

@@ -20,7 +20,7 @@ import (
 	"driftwood/internal/wire"
 )
 
-// Node 1 judges, among twelve keepers whose ids are their numbers. They all come after the partition in question, so node 1 is first in its list.
+// Node 1 judges, among twelve keepers whose ids are their numbers. Each has a block of its own. They all come after the partition in question, so node 1 is first in its list.
 const self, keepers = 1, 12
 
 func memberOf(id ring.ID) quorum.Member {
@@ -44,9 +44,10 @@ func (o fixedView) Keepers() peer.Keepers { return o.view }
 
 // judgeWith has a history on its disk, and has met the keepers up to some number.
 func judgeWith(h quorum.History, met ring.ID) *Judge {
-	view := peer.Keepers{Arc: ring.Whole}
+	view := peer.Keepers{Arc: ring.Whole, Cards: map[ring.ID]peer.Card{}}
 	for id := ring.ID(1); id <= keepers; id++ {
 		view.List = append(view.List, peer.Info{Contact: peer.Contact{ID: memberOf(id).ID}})
+		view.Cards[memberOf(id).ID] = peer.Card{Grain: peer.FinestGrain}
 	}
 	e := &env.Env{Self: peer.Identity{Contact: view.List[0].Contact}, Overlay: fixedView{view: view}, Alarms: new(rpc.Alarms)}
 	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
@@ -134,8 +135,19 @@ func TestWhoHasASayOnAPartition(t *testing.T) {
 		"that keeper, where this node leads":  {11, ledBy(self), true},
 		"a leader, beyond its own partitions": {3, partition.Span{First: ledBy(3).First, Last: ledBy(4).Last}, false},
 	} {
-		if got := judgeWith(sound, keepers).HasSay(time.Hour, reportOf(c.teller, c.span, sound)); got != c.want {
+		if got := judgeWith(sound, keepers).HasSay(reportOf(c.teller, c.span, sound)); got != c.want {
 			t.Errorf("%s: %t", name, got)
+		}
+	}
+}
+
+func TestWhoHasASayOnABlock(t *testing.T) {
+	for teller, want := range map[ring.ID]bool{2: true, 6: true, 7: false, 12: false} {
+		j := judgeWith(sound, keepers)
+		clear(j.Overlay.Keepers().Cards) // so the ring is one block, whose list begins with node 1
+		j.Self.ID = memberOf(9).ID
+		if got := j.HasSay(reportOf(teller, partition.Everything, sound)); got != want {
+			t.Errorf("keeper %d of its list: %t", teller, got)
 		}
 	}
 }

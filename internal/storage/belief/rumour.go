@@ -49,12 +49,11 @@ type Witness struct {
 
 // RumourIn returns the first that a report has, or nil if all of it may be merged.
 func (j *Judge) RumourIn(now peer.Time, theirs *report.Report) *Rumour {
-	fromHead := j.isFromHead(now, theirs)
-	presumes := j.Growth.Lately(now, budget.Refresh) && !fromHead
+	presumes := j.Growth.Lately(now, budget.Refresh)
 	for _, told := range theirs.Runs {
 		for _, mine := range j.Index.In(told.Span) {
 			hasGap := told.Value.History.WrittenOff || told.Value.History.Rivals(mine.Value.History)
-			if (fromHead || theirs.IsReply) && j.isAtBirth(now, mine.Value.History) && !hasGap {
+			if theirs.IsReply && j.isAtBirth(now, mine.Value.History) && !hasGap {
 				continue
 			}
 			if r := j.weigh(now, mine.Value.History, report.Run{Span: mine.Span, Value: told.Value}, theirs.Member, presumes); r != nil {
@@ -69,7 +68,7 @@ func (j *Judge) RumourIn(now peer.Time, theirs *report.Report) *Rumour {
 // Only they know what has been proposed to them, so nobody could confirm it.
 func (j *Judge) isAtBirth(now peer.Time, h quorum.History) bool {
 	size := len(neighbours.Oldest(h).Members)
-	return j.Growth.Lately(now, neighbours.HeadTime) && size > 0 && size < neighbours.SmallestConfig
+	return j.Growth.Lately(now, neighbours.GrowthTime) && size > 0 && size < neighbours.SmallestConfig
 }
 
 // weigh returns the rumour that a run is to a node with some history, or nil if it needs no witness.
@@ -78,7 +77,7 @@ func (j *Judge) weigh(now peer.Time, had quorum.History, told report.Run, teller
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
-	list, complete := placement.PreferenceList(j.Overlay.Keepers(), told.First)
+	list, complete := placement.BlockList(j.Overlay.Keepers(), told.First)
 	// Far from a partition, the members in view are those that have left its list, and know no more.
 	r := &Rumour{Run: told, Teller: teller.ID, had: had, presumes: presumes && complete, inFullList: len(list) == peer.WindowSize}
 	r.present = j.helpers(r, had.Current())

@@ -121,7 +121,9 @@ func (m ballot) vote(from peer.Identity) quorum.Vote {
 // cast adds this node's vote to a ballot, as it is at the same instant as the ballot's records.
 func (s *Service) cast(now peer.Time, key blob.Key, b ballot, respond rpc.Respond) {
 	v := s.Index.Vote(partition.Of(key))
-	b.lost = s.Directory.Lost(now, partition.Of(key), b.leads)
+	if len(b.leads) > 0 {
+		b.lost = s.Directory.Lost(now, placement.AnchorOf(s.Overlay.Keepers(), partition.Of(key)), b.leads)
+	}
 	s.Log.Durably(now, func(now peer.Time, synced bool) {
 		if synced { // else its disk is failing: it may still offer a body, but has no vote
 			b.disk, b.incarnation, b.state = v.Disk, v.Incarnation, keyindex.State{History: v.History, MinEpoch: v.MinEpoch}
@@ -130,13 +132,13 @@ func (s *Service) cast(now peer.Time, key blob.Key, b ballot, respond rpc.Respon
 	})
 }
 
-// leads is the preference list, if this node has verified it. One that it copied may be a rogue's.
+// leads is the list of the key's block, if this node has verified it. One that it copied may be a rogue's.
 func (s *Service) leads(key blob.Key) rpc.Contacts {
 	view := s.Overlay.Keepers()
 	if view.Copied {
 		return nil
 	}
-	list, _ := placement.PreferenceList(view, partition.Of(key))
+	list, _ := placement.BlockList(view, partition.Of(key))
 	return rpc.ContactsOf(list)
 }
 
@@ -202,7 +204,7 @@ func (s *Service) serveNotes(now peer.Time, _ peer.Identity, m listing, respond 
 // write asks a keeper to record a key.
 type write struct {
 	record keyindex.Record
-	relay  bool // the callee is to tell the rest of the preference list
+	relay  bool // the callee is to tell the rest of its list
 }
 
 func (m write) Write(w *wire.Writer) { keyindex.Records{m.record}.Write(w); w.Flags(m.relay) }
@@ -236,5 +238,9 @@ func (s *Service) serveWrite(now peer.Time, from peer.Identity, m write, respond
 		s.Relay.Announce(record, firstVoters)
 	}
 	s.Intake.Written(now, from.ID, m.record)
-	s.cast(now, key, ballot{}, respond)
+	var b ballot
+	if key.IsNote() { // no relay carries its proof, so its author tells the whole list
+		b.leads = s.leads(key)
+	}
+	s.cast(now, key, b, respond)
 }

@@ -14,7 +14,7 @@ import (
 //
 // The tally guards against crashes, cuts and old disks, but believes every history. A rogue keeper can have
 // strangers to the partition take one of its own making, and name only those. So three voters must also be on
-// the preference list as they themselves see it, and everybody on their lists must have been asked. Two of the
+// the list of the key's block as they themselves see it, and everybody on their lists must have been asked. Two of the
 // three are then honest, and any keeper that has the key overrules all who have not.
 type census struct {
 	tally   quorum.Tally

@@ -386,7 +386,9 @@ func (p *put) storeRequest(to peer.Contact) rpc.Message {
 func (p *put) record(now peer.Time) {
 	retry := p.own != nil
 	list := p.candidates[:min(len(p.candidates), peer.WindowSize)]
-	voters := rpc.ContactsOf(slices.Concat(p.holders, p.Peers.SilentLast(now, placement.Rank(p.key, list, p.holders, len(list)))))
+	ranked := placement.Voters(p.key, list, p.holders)
+	p.Peers.SilentLast(now, ranked[len(p.holders):])
+	voters := rpc.ContactsOf(ranked)
 	first := min(len(voters), firstVoters)
 	if p.note && p.proof == "" {
 		p.attest(now, voters[:first], voters[first:])
@@ -403,7 +405,7 @@ func (p *put) record(now peer.Time) {
 		p.own.start(now, nil)
 		return
 	}
-	if i := slices.IndexFunc(voters, func(c peer.Contact) bool { return placement.Includes(list, c.ID) }); i >= 0 {
+	if i := slices.IndexFunc(voters, func(c peer.Contact) bool { return placement.Includes(placement.Core(list), c.ID) }); i >= 0 {
 		request := p.own.calls.Request
 		p.own.calls.Request = func(to peer.Contact) rpc.Message {
 			w := request(to).(write)

@@ -8,7 +8,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 )
@@ -76,13 +75,13 @@ func (p *put) askLeader(now peer.Time, name blob.Key, done func(peer.Time, env.O
 			done(now, outlook)
 		}
 	}
-	p.Directory.Leader(now, partition.Of(name), func(now peer.Time, found directory.Located) {
-		first := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return !k.Failing })
+	p.Directory.Range(now, partition.Of(name), func(now peer.Time, _ partition.Span, keepers []peer.Info) {
+		first := slices.IndexFunc(keepers, func(k peer.Info) bool { return !k.Failing })
 		if first < 0 {
 			answer(now, env.Outlook{})
 			return
 		}
-		leader, wary := found.Keepers[first], &p.wary
+		leader, wary := keepers[first], &p.wary
 		if i := slices.IndexFunc(wary.noes, func(n no) bool { return n.leader == leader.ID && now < n.until }); i >= 0 {
 			answer(now, env.Outlook{Obstacle: wary.noes[i].obstacle})
 			return

@@ -120,7 +120,7 @@ func (v *verification) lookups() (steps []step) {
 	for _, b := range v.blobs {
 		steps = append(steps, func(now peer.Time, ended func(peer.Time)) {
 			v.Directory.Fresh(now, partition.Of(b.key), func(now peer.Time, list []peer.Info) {
-				b.keepers = v.Peers.SilentLast(now, placement.Rank(b.key, list, nil, len(list)))
+				b.keepers = v.Peers.SilentLast(now, placement.Voters(b.key, list, placement.Rank(b.key, list, nil, placement.SafeCopies)))
 				ended(now)
 			})
 		})

@@ -23,6 +23,8 @@ const (
 	Returns
 	// Searches is the bytes that this node spends on finding the records that it lacks, room or not, because a keeper says that a vote waits for them.
 	Searches
+	// Reports is those that this node itself sends to leaders unasked, room or not.
+	Reports
 	// CallUps is the times that a member has this node ask the ring for old records, or asks whether that is done.
 	CallUps
 	// Introductions is the holders that a member is the first to name. They may be dead or made up, and nothing tells which.
@@ -68,6 +70,7 @@ var quotaRules = [quotas]struct {
 	Rumours:       {peer.Allowance{Rate: 0.1, Burst: 32}, "it reports configurations that nobody confirms"},
 	Returns:       {peer.Allowance{Rate: 0.05, Burst: 16}, ""},
 	Searches:      {peer.Allowance{Rate: 500, Burst: 1 << 20}, ""},
+	Reports:       {peer.Allowance{Rate: 0.5, Burst: 24}, ""},
 	CallUps:       {peer.Allowance{Rate: 0.5, Burst: 32}, ""},
 	Introductions: {peer.Allowance{Rate: 0.05, Burst: 256}, ""},
 	Suspicions:    {peer.Allowance{Rate: 0.1, Burst: 16}, "it says that sound copies are bad"},

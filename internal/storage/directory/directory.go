@@ -22,7 +22,8 @@ type Directory struct {
 	whereabouts map[ring.ID]*whereabouts
 	queue       []ring.ID // searches that wait for one of the running to end
 	running     int
-	board       []notice // the latest last
+	told        []toldRange // the latest last
+	board       []notice    // the latest last
 }
 
 const (
@@ -36,6 +37,7 @@ const (
 func New(e *env.Env) *Directory {
 	d := &Directory{Env: e, whereabouts: map[ring.ID]*whereabouts{}}
 	rpc.Handle(e.Calls, rpc.Locate, d.serveLocate)
+	rpc.Handle(e.Calls, rpc.Greet, d.serveGreeting)
 	rpc.Handle(e.Calls, rpc.Post, d.servePost)
 	rpc.Handle(e.Calls, rpc.Poster, d.servePoster)
 	return d

@@ -52,6 +52,10 @@ func (d *Directory) confirm(now peer.Time, p partition.ID, named []peer.Info, do
 // serveLocate answers from this node's own view, or else looks the list up if it is asked to. That lookup aims
 // a little before the partition, so that it ends at another node than the asker's did.
 func (d *Directory) serveLocate(now peer.Time, from peer.Identity, m locate, respond rpc.Respond) {
+	if m.how == ofBlock {
+		d.serveRange(now, m.partition, respond)
+		return
+	}
 	view := d.Overlay.Keepers()
 	if list, complete := placement.PreferenceList(view, m.partition); !view.Copied && (complete || m.how == fromView) {
 		respond(now, opinion(list))
@@ -84,6 +88,7 @@ const (
 	fromView means = iota
 	byLookup
 	fromMemory
+	ofBlock // it is the block's list that is wanted: see block.go
 )
 
 func (m locate) Write(w *wire.Writer) { w.U16(uint16(m.partition)); w.U8(uint8(m.how)) }

@@ -46,10 +46,9 @@ type Exchanger struct {
 	judge     belief.Judge
 	listener  Listener
 
-	fellows   map[ring.ID]bool         // see fellows.go
-	outbox    map[peer.Contact]*letter // see pair.go
-	inquiries []*inquiry               // under way
-	meeting   bool                     // see meetAnother
+	fellows   map[ring.ID]bool // see fellows.go
+	inquiries []*inquiry       // under way
+	meeting   bool             // see meetAnother
 }
 
 // A Done ends a call, with the report that came back, or with nil.
@@ -63,7 +62,7 @@ func New(table *neighbours.Table, log *wal.Log, puller *antientropy.Puller, writ
 	x := &Exchanger{
 		Table: table, Puller: puller, log: log, writeOffs: writeOffs, listener: listener,
 		judge:   belief.Judge{Table: table, WriteOffs: writeOffs, Silent: listener.Silent},
-		fellows: map[ring.ID]bool{}, outbox: map[peer.Contact]*letter{},
+		fellows: map[ring.ID]bool{},
 	}
 	puller.MayList = x.mayList
 	rpc.Handle(x.Calls, rpc.Report, x.serve)
@@ -130,7 +129,7 @@ func (x *Exchanger) Call(now peer.Time, to peer.Contact, mine report.Report, don
 
 // send sends a brief report again in full, but for the members of the known configurations, if either end is puzzled by it.
 func (x *Exchanger) send(now peer.Time, to peer.Contact, mine report.Report, known []quorum.History, done Done) {
-	x.post(now, to, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
+	rpc.Call(x.Calls, now, to, rpc.Report, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 		switch theirs, ok := x.read(now, reply.From, body, &mine); {
 		case theirs.Puzzled && mine.Brief:
 			mine.Brief, mine.Known = false, known
@@ -200,7 +199,7 @@ func (x *Exchanger) mergeAndAnswer(now peer.Time, from peer.Contact, theirs *rep
 	x.Puller.Hasten(theirs.Source(from))
 	// An old pull may still be searching, on its budget, for a difference that is gone.
 	differs := theirs.Keys != x.Index.Digest(theirs.Span.Arc(), keyset.KeysAlone)
-	if differs && x.Puller.Pulling(from, theirs.Span) || !x.judge.HasSay(now, theirs) {
+	if differs && x.Puller.Pulling(from, theirs.Span) || !x.judge.HasSay(theirs) {
 		answer(now, true)
 		return
 	}

@@ -25,8 +25,8 @@ func (x *Exchanger) NoteFellow(id ring.ID) {
 	x.fellows[id] = true
 }
 
-func (x *Exchanger) mayList(now peer.Time, id ring.ID, p partition.ID) bool {
-	if x.InView(id) || x.fellows[id] || x.MayHead(now, id, p) {
+func (x *Exchanger) mayList(_ peer.Time, id ring.ID, p partition.ID) bool {
+	if x.InView(id) || x.fellows[id] {
 		return true
 	}
 	// Where its view does not reach, the partition's keepers are nearer to it than this node is.

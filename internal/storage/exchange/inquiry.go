@@ -31,7 +31,7 @@ func (x *Exchanger) rumourIn(now peer.Time, theirs *report.Report) *belief.Rumou
 
 // meetAnother calls a keeper of a partition that this node has yet to meet, once most have called by themselves. In a calm the rest may not.
 func (x *Exchanger) meetAnother(now peer.Time, p partition.ID) {
-	list, _ := placement.PreferenceList(x.Overlay.Keepers(), p)
+	list, _ := placement.BlockList(x.Overlay.Keepers(), p)
 	unmet := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { _, met := x.Met(k.ID); return met })
 	if now-x.StartedAt < belief.MeetingTime/2 || len(unmet) == 0 || x.meeting {
 		return

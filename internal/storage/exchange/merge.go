@@ -31,7 +31,7 @@ func (x *Exchanger) merge(now peer.Time, from peer.Contact, theirs *report.Repor
 	}
 	source := theirs.Source(from)
 	if own := x.Role.Ranges().At(theirs.Span.Last); own == nil || !placement.Includes(own.Keepers, from.ID) {
-		source.Located = keyset.Digest{} // only the preference list is asked where a blob is, and is told when that changes
+		source.Located = keyset.Digest{} // only the list is asked where a blob is, and is told when that changes
 	}
 	source.Refused = func() { x.withdraw(now, m.theirs) }
 	x.Puller.Pull(now, source, urgent, m.proceed)

@@ -64,8 +64,15 @@ func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
 	a := &audit{Service: s, seats: seats, until: now + auditTime, rounds: maxRounds, holds: map[ring.ID]bool{}, named: map[ring.ID]bool{}}
 	a.awaited, a.spoken, a.words = map[ring.ID]bool{}, map[ring.ID]statement{}, map[ring.ID]Word{}
 	a.noteMissed(s.missedOn(now, ring.Whole))
-	for _, k := range s.Overlay.Keepers().From(s.Self.ID, peer.WindowSize) {
+	view := s.Overlay.Keepers()
+	for _, k := range view.From(s.Self.ID, peer.WindowSize) {
 		a.invite(k.Contact)
+	}
+	for _, span := range placement.Audited(view, s.Self.ID) {
+		list, _ := placement.PreferenceList(view, span.First)
+		for _, k := range list {
+			a.invite(k.Contact)
+		}
 	}
 	for _, holder := range s.holders {
 		a.invite(holder)

@@ -16,8 +16,8 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
-	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/presence"
 	"driftwood/internal/storage/reconfig"
 	"driftwood/internal/storage/role"
@@ -76,7 +76,7 @@ func (s *Service) shelfLife() time.Duration {
 	return min(max(time.Duration(work)*budget.Answer, budget.Call), longestLife)
 }
 
-// sumSelf describes this keeper, the partitions that it leads, and the machines that are missing between it and the keeper before.
+// sumSelf describes this keeper, the partitions that it audits, and the machines that are missing between it and the keeper before.
 func (s *Service) sumSelf(now peer.Time, done func(peer.Time, Sum)) {
 	view := s.Overlay.Keepers()
 	i := view.Index(s.Self.ID)
@@ -90,7 +90,7 @@ func (s *Service) sumSelf(now peer.Time, done func(peer.Time, Sum)) {
 	}
 	var arcs []ring.Arc
 	led := 0
-	for _, span := range partition.StartingOn(own) {
+	for _, span := range placement.Audited(view, s.Self.ID) {
 		arcs, led = append(arcs, span.Arc()), led+span.Len()
 	}
 	s.newAudit(now, own).run(now, arcs, func(now peer.Time, a *audit) {

@@ -8,7 +8,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
@@ -80,12 +79,12 @@ func (a *audit) callRoll(now peer.Time, done func(peer.Time, *audit)) {
 }
 
 func (s *Service) askLeader(now peer.Time, q lossQuery, done func(peer.Time, Losses)) {
-	s.Directory.Locate(now, partition.At(q.arc.First), func(now peer.Time, found directory.Located) {
-		if len(found.Keepers) == 0 {
+	s.Directory.Range(now, partition.At(q.arc.First), func(now peer.Time, _ partition.Span, keepers []peer.Info) {
+		if len(keepers) == 0 {
 			done(now, Losses{})
 			return
 		}
-		rpc.Call(s.Calls, now, found.Keepers[0].Contact, rpc.Losses, q, func(now peer.Time, m Losses, reply rpc.Reply) {
+		rpc.Call(s.Calls, now, keepers[0].Contact, rpc.Losses, q, func(now peer.Time, m Losses, reply rpc.Reply) {
 			m.OK = m.OK && reply.OK && q.arc.Contains(m.Last)
 			done(now, m)
 		})
@@ -99,14 +98,16 @@ func (s *Service) serveLosses(now peer.Time, from peer.Identity, q lossQuery, re
 	}
 	first := partition.At(q.arc.First)
 	keepers, _ := placement.PreferenceList(s.Overlay.Keepers(), first)
-	leads := len(keepers) > 0 && keepers[0].ID == s.Self.ID
-	led := partition.LedFrom(first, s.Self.ID)
+	own, _ := placement.RangeFrom(s.Overlay.Keepers(), first)
+	leads := len(keepers) > 0 && len(own.Keepers) > 0 && own.Keepers[0].ID == s.Self.ID
+	led := partition.Span{First: first, Last: own.Last}
 	if !leads || !s.hasRecordsOf(led) || !s.Budget.Grant(now, from.ID, budget.Scans, budget.ScansPerCall) || !(q.own && from.MayStore || s.Warranted(now, from.ID, q.warrant)) {
 		respond(now, Losses{})
 		return
 	}
 	q.arc.Last = min(q.arc.Last, led.Arc().Last)
 	if q.own {
+		q.arc.Last = min(q.arc.Last, partition.LedFrom(first, keepers[0].ID).Arc().Last) // as far as they are the preference list
 		s.serveOwn(now, from, keepers, q.arc, respond)
 		return
 	}

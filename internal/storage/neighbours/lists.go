@@ -5,7 +5,6 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
@@ -13,7 +12,7 @@ import (
 const (
 	// MayLead is how many of a list's first keepers are believed as its leader, since views differ for a while.
 	MayLead = peer.WindowSize / 4
-	// SmallestConfig is filled up with old members if the preference list is shorter, which may be an error of the view.
+	// SmallestConfig is filled up with old members if the list is shorter, which may be an error of the view.
 	SmallestConfig = 12
 	// A configuration of LargeConfig members can do without two of them for a while.
 	LargeConfig = 16
@@ -29,12 +28,14 @@ func WithSoundDisks(keepers []peer.Info) []peer.Info {
 	return slices.DeleteFunc(slices.Clone(keepers), func(k peer.Info) bool { return k.Failing })
 }
 
-// IsAmongFirst reports whether a keeper, on a partition's list or not, is near enough to its start to lead it.
-func IsAmongFirst(id ring.ID, p partition.ID, list []peer.Info) bool {
-	return len(list) < MayLead || p.Start().DistanceTo(id) <= p.Start().DistanceTo(list[MayLead-1].ID)
+// IsAmongFirst reports whether a keeper is near enough to the start of a range's list to lead it. One that lies in the range
+// before the list would lead if its blocks were smaller.
+func IsAmongFirst(id ring.ID, r placement.Range) bool {
+	isBefore := ring.Arc{First: r.First.Start(), Last: r.Anchor}.Contains(id) && !placement.Includes(r.Keepers, id)
+	return len(r.Keepers) < MayLead || isBefore || ring.Arc{First: r.Anchor, Last: r.Keepers[MayLead-1].ID}.Contains(id)
 }
 
-// Listed returns the members of a configuration that are on a preference list.
+// Listed returns the members of a configuration that are on a block's list.
 func Listed(c quorum.Config, list []peer.Info) []quorum.Member {
 	return slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return !placement.Includes(list, m.ID) })
 }

@@ -1,5 +1,5 @@
 // Package neighbours is what a keeper knows of the keepers around it: which run each was when they last spoke, who has left
-// its view, who leads a preference list, and whether they are multiplying. It sends nothing. All of it is hints,
+// its view, who leads a block's list, and whether they are multiplying. It sends nothing. All of it is hints,
 // which decide who acts when, and whom to believe. No proof of absence rests on them.
 package neighbours
 
@@ -114,7 +114,7 @@ func (t *Table) CountGone(members []quorum.Member) int {
 // IsBack reports whether a keeper in the view has been out of it, as in a split.
 func (t *Table) IsBack(k peer.Info) bool { return t.Directory.WasLost(k.ID) }
 
-// Keeps reports whether this node is on a partition's preference list.
+// Keeps reports whether this node is on a partition's list.
 func (t *Table) Keeps(p partition.ID) bool { return t.Role.Ranges().At(p) != nil }
 
 // AnyHistory reports whether this node's history of some partition of a span passes a test.

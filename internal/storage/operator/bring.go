@@ -7,7 +7,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/partition"
@@ -68,27 +67,27 @@ func (o *Operator) bringFrom(now peer.Time, from partition.ID, tries int, done f
 			o.bringFrom(now, span.Last+1, 0, done)
 		}
 	}
-	take := func(now peer.Time, found directory.Located) {
-		if len(found.Keepers) == 0 { // its lookups may all end behind a cut
-			found.Keepers = o.membersInReach(now, first)
+	take := func(now peer.Time, led partition.Span, keepers []peer.Info) {
+		if len(keepers) == 0 { // its lookups may all end behind a cut
+			keepers, led = o.membersInReach(now, first), o.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Span
 		}
-		if len(found.Keepers) == 0 {
+		if len(keepers) == 0 {
 			next(now, receipt{}, rpc.Reply{})
 			return
 		}
-		to = neighbours.LeaderOf(found.Keepers[tries%len(found.Keepers):]) // any will do, since it passes them on
-		if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return k.ID == o.lastTaker }); i >= 0 && tries == 0 {
-			to = found.Keepers[i]
+		to = neighbours.LeaderOf(keepers[tries%len(keepers):]) // any will do, since it passes them on
+		if i := slices.IndexFunc(keepers, func(k peer.Info) bool { return k.ID == o.lastTaker }); i >= 0 && tries == 0 {
+			to = keepers[i]
 		}
 		priority := upkeep.Absence
 		if o.bringing.ended < o.vitalRound {
 			priority = upkeep.Vital
 		}
-		mine := o.offerOf(partition.LedFrom(first, found.Keepers[0].ID), priority)
+		mine := o.offerOf(led, priority)
 		span = mine.Span
 		rpc.Call(o.Calls, now, to.Contact, rpc.Bring, mine, next)
 	}
-	o.Ceiling.Bill(func() { o.Directory.Leader(now, first, take) })
+	o.Ceiling.Bill(func() { o.Directory.Range(now, first, take) })
 }
 
 // offerOf is a report of keys alone.

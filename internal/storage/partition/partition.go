@@ -189,7 +189,7 @@ func ReadSpan(r *wire.Reader) Span {
 	return s
 }
 
-// LedFrom is the partitions, from first on, that have the same leader as it has, as far as they go without wrapping.
+// LedFrom is the partitions, from first on, whose preference lists begin with the same keeper, as far as they go without wrapping.
 func LedFrom(first ID, leader ring.ID) Span {
 	if last := At(leader); leader >= first.Start() {
 		return Span{first, last}

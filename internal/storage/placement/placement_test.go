@@ -63,7 +63,7 @@ func TestAKeepersRangesAreThePartitionsThatListIt(t *testing.T) {
 	id := known.List[5].ID
 	ranges := RangesOf(known, id)
 	for n := range partition.Everything.Len() {
-		list, _ := PreferenceList(known, partition.ID(n))
+		list, _ := BlockList(known, partition.ID(n))
 		if r := ranges.At(partition.ID(n)); (r != nil) != Includes(list, id) || r != nil && !slices.Equal(r.Keepers, list) {
 			t.Fatalf("partition %d is in range %v", n, r)
 		}

@@ -6,7 +6,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"driftwood/internal/peer"
@@ -14,8 +13,8 @@ import (
 	"driftwood/internal/storage/partition"
 )
 
-// PreferenceList returns the first keepers from a partition's start, as far as they are known. The first of
-// them is the partition's leader. It is complete if no better-informed node could add to it.
+// PreferenceList returns the first keepers from a partition's start, as far as they are known. They take its copies, and
+// readers ask them. Its records are on its BlockList, which is nearly the same. It is complete if no better-informed node could add to it.
 func PreferenceList(known peer.Keepers, p partition.ID) (list []peer.Info, complete bool) {
 	if !known.Arc.Contains(p.Start()) {
 		return nil, false
@@ -40,47 +39,6 @@ func WithStayers(keepers, more []peer.Info) []peer.Info {
 		}
 	}
 	return keepers
-}
-
-// Range is partitions that have the same preference list.
-type Range struct {
-	partition.Span
-	Keepers []peer.Info
-}
-
-// Ranges is those of one keeper, in ring order from zero.
-type Ranges []Range
-
-// At returns the range that a partition is in, or nil.
-func (list Ranges) At(p partition.ID) *Range {
-	for i := range list {
-		if list[i].Contains(p) {
-			return &list[i]
-		}
-	}
-	return nil
-}
-
-// Equal reports whether both give the same partitions the same preference lists.
-func (list Ranges) Equal(other Ranges) bool {
-	return slices.EqualFunc(list, other, func(a, b Range) bool { return a.Span == b.Span && slices.Equal(a.Keepers, b.Keepers) })
-}
-
-// RangesOf returns the ranges whose preference list has the keeper id.
-func RangesOf(known peer.Keepers, id ring.ID) (ranges Ranges) {
-	for i, leader := range known.List {
-		arc := ring.Arc{First: known.Arc.First, Last: leader.ID}
-		if i > 0 || known.Arc.IsWhole() {
-			arc.First = known.List[(i+len(known.List)-1)%len(known.List)].ID + 1
-		}
-		for _, span := range partition.StartingOn(arc) {
-			if list, _ := PreferenceList(known, span.First); Includes(list, id) {
-				ranges = append(ranges, Range{span, list})
-			}
-		}
-	}
-	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
-	return ranges
 }
 
 // Includes reports whether id is one of the keepers.

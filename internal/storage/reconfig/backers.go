@@ -13,7 +13,6 @@ import (
 
 // chooseBackers spares the members of large configurations that a quorum can do without. They hear of a proposal
 // once it is open, and of a retirement at the next call. No read is covered without a backer, who knows of both.
-// A head makes no next call.
 func (l *leader) chooseBackers() {
 	voters := []quorum.Member{l.Index.Member}
 	for _, f := range l.followers {
@@ -21,18 +20,17 @@ func (l *leader) chooseBackers() {
 			voters = append(voters, f.report.Member)
 		}
 	}
-	maySpare := l.change.canvassing || !l.isHead()
 	for _, run := range l.Index.In(l.span) {
 		c := run.Value.History.Current()
 		backers, _ := c.Backers(l.AsMembers(c, voters))
 		for _, f := range l.followers {
-			f.spared = f.spared && maySpare && len(c.Members) >= neighbours.SmallestConfig && c.Includes(f.report.Member) && !neighbours.HasID(backers, f.ID)
+			f.spared = f.spared && len(c.Members) >= neighbours.SmallestConfig && c.Includes(f.report.Member) && !neighbours.HasID(backers, f.ID)
 		}
 	}
 }
 
 // chooseCanvass marks those who must see a proposal before it opens: a quorum of each run, with members that have left the list
-// only if the rest are too few. While a fleet grows those are many, and a head's runs have few members in common.
+// only if the rest are too few. While a fleet grows those are many.
 func (l *leader) chooseCanvass() {
 	var able []*follower
 	voters := []quorum.Member{l.Index.Member}

@@ -42,9 +42,6 @@ var causes = []struct {
 	{"newcomers have outrun it", func(c comparison) bool {
 		return c.added > 0 && (len(c.old.Members) < neighbours.SmallestConfig/2 || c.outrun)
 	}},
-	{"a head chose its members", func(c comparison) bool {
-		return c.added > 0 && !neighbours.HasID(c.next.Members, neighbours.ProposerOf(c.old)) && c.afterGrowth && c.sinceMove >= budget.Settle
-	}},
 	// All the newcomers get some time to catch up.
 	{"it has vacancies", func(c comparison) bool {
 		return c.fillsUp() && (len(c.next.Members) >= c.listed || c.sinceMove >= c.waits.Stir)
@@ -63,9 +60,9 @@ type comparison struct {
 	refused     bool // the leader has refused a configuration that is as new as the old one
 	outrun      bool // newcomers have pushed too many of the old one off the list
 
-	listed                   int  // the length of the preference list
+	listed                   int  // the length of the list
 	amongLabs, standsIn      bool // the leader is a lab machine; it is only a deputy
-	inBoom, afterGrowth      bool
+	inBoom                   bool
 	sinceProposal, sinceMove time.Duration // the leader's last, and the list's
 	waits                    Waits
 }
@@ -99,7 +96,7 @@ func (l *leader) causeOf(now peer.Time, p proposal) cause {
 func (l *leader) compare(now peer.Time, old, next quorum.Config) comparison {
 	c := comparison{
 		old: old, next: next, writtenOff: l.Index.Orders.Gone.Among(old) != 0, refused: old.Epoch <= l.refusedEpoch,
-		listed: len(l.list), amongLabs: l.Role.Stable, standsIn: !l.isFirstInList(), inBoom: l.boom.Lately, afterGrowth: l.Growth.Lately(now, budget.Refresh),
+		listed: len(l.list), amongLabs: l.Role.Stable, standsIn: !l.isFirstInList(), inBoom: l.boom.Lately,
 		sinceProposal: now - l.change.proposedAt, sinceMove: now - l.movedAt, waits: l.Waits,
 	}
 	for _, m := range old.Members {
@@ -117,6 +114,6 @@ func (l *leader) compare(now peer.Time, old, next quorum.Config) comparison {
 			c.awaited = c.awaited || neighbours.HasID(old.Members, m.ID)
 		}
 	}
-	c.outrun = c.added > 0 && (l.hasOutrun(old) || l.isSparse(old))
+	c.outrun = c.added > 0 && l.hasOutrun(old)
 	return c
 }

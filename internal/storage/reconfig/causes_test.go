@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/quorum"
 )
 
@@ -33,7 +32,6 @@ func TestEachCauseOfAChangeAndWhatFallsJustShortOfIt(t *testing.T) {
 		"the same, at a deputy":          {comparison{old: full, next: full, refused: true, standsIn: true}, "a rumour must be outbid"},
 		"a newcomer to three":            {comparison{old: config(1, true, all[:3]), next: config(2, false, all[:4]), added: 1}, "newcomers have outrun it"},
 		"many newcomers":                 {comparison{old: full, next: shifted, added: 1, outrun: true}, "newcomers have outrun it"},
-		"a head's, once growth is over":  {comparison{old: full, next: shifted, added: 1, afterGrowth: true, sinceMove: budget.Settle}, "a head chose its members"},
 		"all the newcomers are ready":    {comparison{old: short, next: full, added: 4, listed: 24, sinceMove: waits.Still}, "it has vacancies"},
 		"some are still catching up":     {comparison{old: short, next: config(2, false, all[:22]), added: 2, listed: 24, sinceMove: waits.Still, sinceProposal: time.Hour}, noCause},
 		"and have had their time":        {comparison{old: short, next: config(2, false, all[:22]), added: 2, listed: 24, sinceMove: waits.Stir}, "it has vacancies"},

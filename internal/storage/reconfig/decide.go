@@ -17,7 +17,7 @@ import (
 func (l *leader) decide(now peer.Time) {
 	l.fold()
 	l.writeOff()
-	pieces := slices.DeleteFunc(l.pieces(), l.skips)
+	pieces := l.pieces()
 	l.count(pieces)
 	l.callUpFor(now, pieces)
 	next := l.nextConfig(pieces)
@@ -42,7 +42,7 @@ func (l *leader) decide(now peer.Time) {
 		return
 	}
 	switch p := l.spareDistant(replaceable, next); {
-	case l.isDue(now, p, pieces):
+	case l.isDue(now, p):
 		if l.isConfirmed(now, p, pieces) {
 			l.propose(now, p)
 		}
@@ -52,15 +52,11 @@ func (l *leader) decide(now peer.Time) {
 	}
 }
 
-// isDue reports whether a proposal has a cause and no hold, and notes which. all are the span's pieces.
-func (l *leader) isDue(now peer.Time, p proposal, all []piece) bool {
+// isDue reports whether a proposal has a cause and no hold, and notes which.
+func (l *leader) isDue(now peer.Time, p proposal) bool {
 	c := &l.change
-	switch c.hold = noHold; {
-	case l.shrinksTooFar(p):
+	if c.hold = noHold; l.shrinksTooFar(p) {
 		c.hold = wouldShrink
-		return false
-	case l.gathers(now, p.pieces, all):
-		c.hold = gathering
 		return false
 	}
 	switch c.cause = l.causeOf(now, p); c.cause {
@@ -185,7 +181,7 @@ func (l *leader) count(pieces []piece) {
 		return
 	}
 	l.counts = counts{}
-	l.counted = l.counted || l.isFirstInList() && !l.isHead()
+	l.counted = l.counted || l.isFirstInList()
 	for _, p := range pieces {
 		if p.refuses() {
 			l.counts.refusing += p.span.Len()

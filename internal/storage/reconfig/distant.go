@@ -102,7 +102,7 @@ func (l *leader) spareDistant(pieces []piece, next quorum.Config) proposal {
 		rest = append(rest, p)
 		all = append(all, slices.DeleteFunc(distant, func(m quorum.Member) bool { return neighbours.HasID(all, m.ID) })...)
 	}
-	start := l.span.First.Start()
+	start := l.anchor
 	slices.SortFunc(all, func(a, b quorum.Member) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
 	both := next
 	both.Members = all[:min(len(all), peer.WindowSize)]

@@ -14,7 +14,7 @@ import (
 // A follower is a node that a leader exchanges reports with: a keeper of its list, or a member that one of its configurations waits for.
 type follower struct {
 	peer.Contact
-	listed bool // on the preference list
+	listed bool // on the list
 
 	link   link
 	report *report.Report // its last, merged. It is nil unless the link is reported
@@ -94,7 +94,7 @@ func find(followers []*follower, id ring.ID) *follower {
 	return nil
 }
 
-// enrol brings the followers in line with the preference list and the history.
+// enrol brings the followers in line with the list and the history.
 func (l *leader) enrol(now peer.Time) {
 	old, healed := l.followers, false
 	l.followers = nil
@@ -137,9 +137,6 @@ func (l *leader) renew(f *follower, contact peer.Contact, listed bool) *follower
 // awaitedMembers lists those whose word the leader's configurations need. One may be named many times.
 func (l *leader) awaitedMembers() (members []quorum.Member) {
 	for _, run := range l.Index.In(l.span) {
-		if l.isAnothers(run.Value.History, run.First) {
-			continue
-		}
 		members = append(members, run.Value.History.Pending()...)
 		if l.counts.doubting > 0 { // an heir may have been a clone, and the word of the member that still runs counts for more
 			members = append(members, run.Value.History.Succeeded()...)
@@ -172,9 +169,6 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report.R
 
 // overhear takes a follower's call as a leader for a sign of life, which spares asking it before a proposal.
 func (l *leader) overhear(now peer.Time, from peer.Contact, theirs *report.Report) {
-	if theirs.Span.Overlaps(l.span) {
-		l.turn.headedAt = now
-	}
 	if f := find(l.followers, from.ID); f != nil && f.listed && f.report != nil && f.report.Member == theirs.Member && f.report.Keeper == theirs.Keeper {
 		f.overheardAt = now
 	}

@@ -8,7 +8,6 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/upkeep"
 )
 
 // A hold is why a change that has a cause waits all the same. Each wave of changes costs a keeper as much whatever it changes,
@@ -17,12 +16,11 @@ type hold string
 
 const (
 	noHold hold = ""
-	// These two come before any cause is looked for.
+	// This comes before any cause is looked for.
 	wouldShrink hold = "keepers that are alive do not answer"
-	gathering   hold = "a head cannot change all of its block yet"
 )
 
-// holds are tried in this order. The last two have effects, and so are reached only if no other applies.
+// holds are tried in this order. The last has effects, and so is reached only if no other applies.
 var holds = []struct {
 	hold    hold
 	applies func(l *leader, now peer.Time, p proposal) bool
@@ -32,7 +30,6 @@ var holds = []struct {
 	{"the list is still moving", func(l *leader, now peer.Time, _ proposal) bool { return l.waitsForList(now) }},
 	{"a split may heal", (*leader).awaitsHeal},
 	{"the rest of a campus may be booting", (*leader).awaitsCampus},
-	{"upkeep has no room", (*leader).awaitsRoom},
 }
 
 func (l *leader) holdOn(now peer.Time, p proposal) hold {
@@ -99,7 +96,12 @@ func (l *leader) awaitsHeal(now peer.Time, p proposal) bool {
 		c := p.history().Newest()
 		return len(c.Members) < peer.WindowSize || c.RetirableBy(quorum.Voters(p.votes)) // a small network's changes are cheap
 	}
-	return l.Role.Stable && !l.pressed && l.urgency() == upkeep.Routine && now-l.change.wantedAt < l.Waits.Drift && !slices.ContainsFunc(p.pieces, gains)
+	needsChange := func(h quorum.History) bool {
+		c := h.Current()
+		return h.Unsettled() > 1 || l.hasOutrun(c) || l.Index.Orders.Gone.Among(c) != 0 || slices.ContainsFunc(c.Members, l.mayHaveResigned)
+	}
+	mayWait := l.Role.Stable && !l.pressed && l.counts.refusing == 0 && now-l.change.wantedAt < l.Waits.Drift
+	return mayWait && !l.AnyHistory(l.span, needsChange) && !slices.ContainsFunc(p.pieces, gains)
 }
 
 // awaitsCampus reports whether a member has rebooted, and others of its campus may be about to come back too. It has them asked.
@@ -116,12 +118,6 @@ func (l *leader) awaitsCampus(now peer.Time, p proposal) (awaits bool) {
 		awaits = awaits || f.isSilent() || f.stale
 	}
 	return awaits
-}
-
-// awaitsRoom reports whether the ceiling on upkeep holds a change up. If not, the change has claimed its bytes.
-func (l *leader) awaitsRoom(now peer.Time, _ proposal) bool {
-	begun := l.change.stage() == confirming && now < l.change.busyUntil // or its fresh reports would be wasted
-	return !begun && !l.mayChange(now)
 }
 
 // shrinksTooFar reports whether a proposal would bear fewer crashes, only for want of keepers that are alive and

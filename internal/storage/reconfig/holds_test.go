@@ -24,7 +24,7 @@ func leaderOf24(now peer.Time) (*leader, quorum.History) {
 	h, view := quorum.Found(config(1, true, all)), peer.Keepers{Arc: ring.Whole}
 	e := &env.Env{Self: peer.Identity{Contact: peer.Contact{ID: all[0].ID}}, Alarms: new(rpc.Alarms), Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)}
 	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: e.Peers, Ceiling: e.Ceiling})
-	l := &leader{Reconfigurer: bare(e), span: partition.Everything, priority: upkeep.Routine, change: change{wantedAt: now}}
+	l := &leader{Reconfigurer: bare(e), span: partition.Everything, change: change{wantedAt: now}}
 	l.Index.Restore(wal.History, wire.NewReader(keyindex.StateEntry(wal.History, partition.Everything, keyindex.State{History: h})[1:]))
 	l.Index.Member, l.Role.Stable = all[0], true
 	for _, m := range all {
@@ -64,8 +64,6 @@ func TestEachHoldOnAChangeAndWhatEndsIt(t *testing.T) {
 		crashLoop   scene = func(l *leader, _ *quorum.Config) { l.restless, l.restlessFor, l.change.proposedAt = all[1].ID, 2, now }
 		moving      scene = func(l *leader, _ *quorum.Config) { l.move(now, l.Waits) }
 		putsWait    scene = func(l *leader, _ *quorum.Config) { l.counts.refusing = 1 }
-		noRoom      scene = func(l *leader, _ *quorum.Config) { l.Ceiling.Charge(now, 1<<30) }
-		vital       scene = func(l *leader, _ *quorum.Config) { l.priority = upkeep.Vital }
 		twoCampuses       = silence(func(m quorum.Member) bool { return m.Campus > 1 })
 		most              = silence(func(m quorum.Member) bool { return m.ID > 10 })
 		three             = silence(func(m quorum.Member) bool { return m.ID > 21 })
@@ -87,8 +85,7 @@ func TestEachHoldOnAChangeAndWhatEndsIt(t *testing.T) {
 		"and stay so":                      {[]scene{most, wantedFor(DefaultWaits().Drift)}, noHold},
 		"a reboot beside a silent machine": {[]scene{reboot, aNeighbour}, "the rest of a campus may be booting"},
 		"which has had a second to follow": {[]scene{reboot, aNeighbour, wantedFor(time.Second)}, noHold},
-		"the ceiling is full":              {[]scene{noRoom}, "upkeep has no room"},
-		"and a vote waits":                 {[]scene{noRoom, vital}, noHold},
+		"the ceiling is full":              {[]scene{func(l *leader, _ *quorum.Config) { l.Ceiling.Charge(now, 1<<30) }}, noHold},
 	} {
 		l, h := leaderOf24(now)
 		next := config(2, false, slices.Clone(all))

@@ -1,20 +1,23 @@
 package reconfig
 
 import (
+	"slices"
+
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/upkeep"
 )
 
-// A leader looks after one span of partitions that share a preference list. A node has one for each list in which it is first or stands in.
+// A leader looks after one span of partitions that share a list. A node has one for each list in which it is first or stands in.
 type leader struct {
 	*Reconfigurer
 	span      partition.Span
-	list      []peer.Info // the preference list
+	list      []peer.Info // of its blocks
+	anchor    ring.ID     // where that begins
+	heldOver  bool        // the span is no longer its own: see holdsOn
 	stir                  // of the list
 	followers []*follower // the list in order, then the members outside it
 
@@ -27,9 +30,7 @@ type leader struct {
 	revision          uint64    // of the index, at its last step
 	boom              peer.Boom // as of that step
 
-	priority  upkeep.Priority // of its calls
-	pressed   bool            // it does not wait for its list to be still
-	shortfall shortfall
+	pressed bool // it does not wait for its list to be still
 
 	freshFrom    peer.Time // calls that began before then must be made again
 	lostAt       peer.Time // since when some partition has had no history at all, or zero
@@ -39,9 +40,6 @@ type leader struct {
 
 	restless    ring.ID // the one node for which its last proposals were made
 	restlessFor int     // how many
-
-	turn  turn // see heads.go
-	share int  // if it is a head: the ShareOf the configuration that it replaces
 }
 
 // counts are how many of a leader's partitions refuse puts, cannot prove a key absent, and wait for a vouch.
@@ -64,7 +62,7 @@ func (l *leader) step(now peer.Time) {
 	}
 	l.boom = l.Overlay.Boom(now)
 	l.enrol(now)
-	l.judgeUrgency(now)
+	l.pressed = l.AnyHistory(l.span, l.isPressed)
 	switch l.pause = l.choosePause(now); {
 	case l.pause == working:
 		l.advance(now)
@@ -95,9 +93,7 @@ func (l *leader) advance(now peer.Time) {
 	if l.heardEnough(now) {
 		l.change.step(now, heardAll)
 		l.decide(now)
-		l.judgeUrgency(now)
-	} else if l.counts.doubting > 0 && l.seemsCovered() { // its followers may wait for room
-		l.counts.doubting = 0
+		l.pressed = l.AnyHistory(l.span, l.isPressed)
 	}
 	l.revision = l.Index.Revision
 	l.fetchHistory(now)
@@ -106,12 +102,15 @@ func (l *leader) advance(now peer.Time) {
 		l.chooseCanvass()
 	}
 	l.holdRound(now)
+	if l.change.canvassing && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.calling }) {
+		l.reviewAt = now // the founder is a quorum by itself, so no answer will come
+	}
 }
 
 // checkInvariants holds after each step, whatever other nodes have sent.
 func (l *leader) checkInvariants() {
 	env.Assert(len(l.list) > 0 && l.span.First <= l.span.Last, "a leader has a list and a span")
-	env.Assert(l.pause != standingBy || l.counts.guessed && !l.isHead(), "a leader that stands by has polled nobody, and is no head")
+	env.Assert(l.pause != standingBy || l.counts.guessed, "a leader that stands by has polled nobody")
 	env.Assert(l.counts.refusing <= partition.Everything.Len() && l.counts.doubting <= partition.Everything.Len(), "no partition is counted twice")
 	for i, f := range l.followers {
 		env.Assert(f.ID != l.Self.ID, "a leader does not follow itself")

@@ -7,7 +7,6 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/exchange"
 	"driftwood/internal/storage/neighbours"
@@ -18,7 +17,7 @@ import (
 )
 
 // member makes sure that a partition's leader hears of this node when it might not think to ask: the node
-// has restarted, or the preference list has moved on while it is still in a configuration. schedule.go says when.
+// has restarted, or the list has moved on while it is still in a configuration. schedule.go says when.
 type member struct {
 	*Reconfigurer
 	spoken    partition.Map[spoken]
@@ -28,14 +27,13 @@ type member struct {
 	lookAt    peer.Time
 	locating  bool // a leader
 	reporting int  // exchanges under way
-	shortfall shortfall
 
 	advertiseAt   peer.Time
 	advertiseFrom uint64 // it has nothing to post before this revision of the index
 	posting       wait   // for leaders that it has to be found by
 
 	leaving  bool          // it drains, and has resigned
-	kept     partition.Set // its preference list has had this node, since forgetAt was set
+	kept     partition.Set // its list has had this node, since forgetAt was set
 	forgetAt peer.Time
 }
 
@@ -61,7 +59,7 @@ const (
 	maxReported = 4
 	// afterGrowth is how long leaders have to call, once lists are still.
 	afterGrowth = 2 * budget.Settle
-	// forgetAfter outlasts a night, in which preference lists reach twice as far.
+	// forgetAfter outlasts a night, in which lists reach twice as far.
 	forgetAfter = 24 * time.Hour
 )
 
@@ -136,28 +134,32 @@ func (m *member) report(now peer.Time) {
 		return // its own view is about to name the leaders, each of whom would now take a lookup
 	}
 	first, dueAt, priority := m.next(now)
-	if priority == upkeep.Puts && m.spoken.At(first).at <= m.Operator.OrderedAt { // its first word in this run, or since an order
-		priority = urgent
-	}
-	if dueAt > now || !m.mayReport(now, priority) {
+	if dueAt > now || !m.mayReport(now, dueAt, priority) {
 		m.lookAt = min(max(dueAt, now+budget.Answer), now+budget.Call)
 		return
 	}
 	m.locating = true
-	take := func(now peer.Time, found directory.Located) {
-		if m.locating = false; len(found.Keepers) == 0 {
+	take := func(now peer.Time, span partition.Span, list []peer.Info) {
+		if m.locating = false; len(list) == 0 {
 			m.lookAt = now + budget.Call
 			return
 		}
-		m.reportTo(now, found.Keepers, first, priority)
+		m.reportTo(now, list, span, priority)
 		m.Alarms.Set(now, m.report)
 	}
-	m.Ceiling.Bill(func() { m.Directory.Leader(now, first, take) })
+	m.Ceiling.Bill(func() { m.Directory.Range(now, first, take) })
 }
 
-// reportTo tells the leader of a preference list what this node knows, from one of its partitions on.
-func (m *member) reportTo(now peer.Time, list []peer.Info, first partition.ID, priority upkeep.Priority) {
-	leader, span, last := neighbours.LeaderOf(list), partition.LedFrom(first, list[0].ID), m.spoken.At(first)
+// mayReport lets a report go that has room, or gives this node its vote back. A quota lets a few dozen more go at once, and then one in
+// two seconds: an early keeper can owe one to every leader of the ring. A routine report first waits for a minute.
+func (m *member) mayReport(now, dueAt peer.Time, p upkeep.Priority) bool {
+	mayDraw := p != upkeep.Routine || now >= dueAt+budget.Refresh
+	return mayDraw && m.Budget.Grant(now, m.Self.ID, budget.Reports, 1) || m.Ceiling.Fits(now, p, exchangeBytes+budget.LookupBytes)
+}
+
+// reportTo tells the leader of a list what this node knows of its span, or of the first few runs.
+func (m *member) reportTo(now peer.Time, list []peer.Info, span partition.Span, priority upkeep.Priority) {
+	leader, last := neighbours.LeaderOf(list), m.spoken.At(span.First)
 	runs := m.Index.In(span)
 	span.Last = runs[min(len(runs), maxReported)-1].Last
 	if last.missed && len(list) > 1 && m.Role.Draining {
@@ -196,10 +198,10 @@ func (m *member) reported(now peer.Time, span partition.Span, missedBefore bool,
 	m.Alarms.Set(now, m.report)
 }
 
-// onlyRemembers reports whether this node keeps none of some far partitions, and nobody there waits for it.
+// onlyRemembers reports whether this node keeps none of some partitions, and nobody there waits for it.
 func (m *member) onlyRemembers(runs []report.Run) bool {
 	return !m.isAboutToGo() && !slices.ContainsFunc(runs, func(mine report.Run) bool {
-		return mine.Value.History.Awaits(m.Index.Member) || m.Untold.Overlaps(mine.Span) || m.Overlay.Keepers().Arc.Contains(mine.First.Start())
+		return mine.Value.History.Awaits(m.Index.Member) || m.Untold.Overlaps(mine.Span) || m.Keeps(mine.First)
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/report"
-	"driftwood/internal/upkeep"
 )
 
 // This file says whether a leader and a follower have anything to tell each other.
@@ -86,7 +85,7 @@ func (l *leader) countsOtherKeys(theirs *report.Report, keys uint32) bool {
 // refreshAt is when to compare records with a follower although no history has changed.
 func (l *leader) refreshAt(f *follower) peer.Time {
 	switch soon := f.heardAt + budget.Refresh; {
-	case l.priority != upkeep.Routine:
+	case l.pressed, l.counts.any():
 		return soon
 	case f.changedAt != 0: // a relay has its chance first
 		return max(soon, f.changedAt+budget.Settle)

@@ -18,7 +18,7 @@ import (
 	"driftwood/internal/upkeep"
 )
 
-// When keepers multiply faster than configurations change, whole preference lists are new, and nobody on them has a history.
+// When keepers multiply faster than configurations change, whole lists are new, and nobody on them has a history.
 // The few members that have it are then owed to thousands of leaders, and cannot call them all. So each posts a notice
 // (directory/board.go), and a leader that lacks a history fetches it from one of them, by an ordinary exchange.
 // The work that either side starts does not grow with the fleet.
@@ -63,7 +63,7 @@ func (m *member) advertise(now peer.Time) {
 		listed := slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool { return !placement.Includes(found.Keepers, m.ID) })
 		if len(listed) < quorum.MinMembers {
 			m.Directory.Post(now, spans)
-		} else { // that leader can ask its own list, and only waits for room, which these lookups take from it
+		} else { // that leader can ask its own list
 			m.advertiseAt = now + budget.Refresh/time.Duration(len(starts))
 		}
 	}
@@ -77,7 +77,7 @@ func (m *member) leftBehind() (spans []partition.Span, starts []partition.ID) {
 	for _, mine := range m.Index.In(partition.Everything) {
 		h, far := mine.Value.History, mine.First
 		if h.Awaits(m.Index.Member) && !m.isLeftBehind(far, h.Current()) {
-			far = mine.Last // a head's list is at the start of its block
+			far = mine.Last
 		}
 		switch {
 		case h.Empty():
@@ -92,7 +92,7 @@ func (m *member) leftBehind() (spans []partition.Span, starts []partition.ID) {
 	return spans, starts
 }
 
-// isLeftBehind reports whether a partition's preference list may have no member of its configuration.
+// isLeftBehind reports whether a partition's list may have no member of its configuration.
 // How far a list reaches is judged by the keepers around this node.
 func (m *member) isLeftBehind(p partition.ID, c quorum.Config) bool {
 	view := m.Overlay.Keepers()
@@ -108,12 +108,8 @@ func (m *member) isLeftBehind(p partition.ID, c quorum.Config) bool {
 }
 
 // fetchHistory asks a member that has posted a notice, once the followers have begun to answer and have none.
-// One that waits for a head asks too, since the head's list may be far away, and would not tell it.
 func (l *leader) fetchHistory(now peer.Time) {
-	lacks := func(h quorum.History) bool {
-		return h.Empty() || l.pause == standingBy && !l.headsBlock() && len(neighbours.Listed(h.Current(), l.list)) < quorum.MinMembers
-	}
-	runs := slices.DeleteFunc(l.Index.In(l.span), func(mine report.Run) bool { return !lacks(mine.Value.History) })
+	runs := slices.DeleteFunc(l.Index.In(l.span), func(mine report.Run) bool { return !mine.Value.History.Empty() })
 	if len(runs) == 0 {
 		l.fetching = wait{}
 		return
@@ -129,7 +125,7 @@ func (l *leader) fetchHistory(now peer.Time) {
 	fetch := func(now peer.Time, poster peer.Contact) {
 		if poster.ID != l.Self.ID && l.Index.Vote(lacking).History.Equal(had) {
 			mine := l.Compose(l.span, nil)
-			mine.AsLeader, mine.Priority = true, urgent
+			mine.AsLeader, mine.Priority = true, upkeep.Vital
 			l.Exchange(now, poster, mine, func(peer.Time, *report.Report) {})
 		}
 	}
@@ -166,16 +162,9 @@ func (l *leader) isScouting() bool {
 	return l.AnyHistory(l.span, quorum.History.Empty) && (heard == 0 || heard < min(few, len(l.followers)))
 }
 
-// claim is the size of the block for which the leader may ask at a board. As in heads.go, heads go first, and then ever more of the rest.
+// claim is the size of the block for which the leader may ask at a board. Those at the start of large ones go first, and then ever more of the rest.
 func (l *leader) claim(now peer.Time, p partition.ID) int {
-	turns := int((now - l.fetching.since) / neighbours.TurnTime)
-	switch {
-	case l.isHead():
-		return max(l.share, l.span.Len())
-	case turns == 0 && p.Roundness() < neighbours.LeastBlock(l.Overlay.Keepers().List, p) && len(l.list) == peer.WindowSize:
-		return 0
-	}
-	return p.Roundness() << min(turns, 12)
+	return p.Roundness() << min(int((now-l.fetching.since)/neighbours.GrowthStep), 12)
 }
 
 // hasOutrun reports whether the list lacks a quorum of a configuration, with one to spare. Each put or 404 must then
@@ -184,23 +173,6 @@ func (l *leader) hasOutrun(c quorum.Config) bool {
 	listed := neighbours.Listed(c, l.list)
 	_, enough := c.Backers(listed[min(1, len(listed)):])
 	return !c.Settled() && !enough
-}
-
-// priorityFor is that of a call to one follower. All puts wait for a member that its lists have left behind.
-func (l *leader) priorityFor(f *follower) upkeep.Priority {
-	if f.awaitsVote() {
-		return upkeep.Vital
-	}
-	leftBehind := func(c quorum.Config) bool {
-		return neighbours.HasID(c.Pending(), f.ID) && len(neighbours.Listed(c, l.list)) < quorum.MinMembers
-	}
-	if !f.listed && l.mayBeThronged(f) && l.AnyHistory(l.span, func(h quorum.History) bool { return slices.ContainsFunc(h.Active, leftBehind) }) {
-		return min(l.priority, urgent)
-	}
-	if !f.listed && f.isSilent() && f.tries > 2 { // it reports by itself if it returns
-		return upkeep.Routine
-	}
-	return l.priority
 }
 
 func (l *leader) hasOutrunSome(h quorum.History) bool {
@@ -225,12 +197,11 @@ func (l *leader) isFounding() bool {
 // holdsOn reports whether a founding leader keeps the partitions that are now a newcomer's, who leads nothing until it has a view.
 // It must still be near enough to their start to be believed.
 func (l *leader) holdsOn(now peer.Time) bool {
-	list, _ := placement.PreferenceList(l.Overlay.Keepers(), l.span.First)
+	list, _ := placement.BlockList(l.Overlay.Keepers(), l.span.First)
 	return now < l.startAt+budget.Settle && len(list) < peer.WindowSize && l.isFounding() && placement.Includes(list[:min(len(list), neighbours.MayLead)], l.Self.ID)
 }
 
 // hasOverstayed reports whether it has such partitions, and no more reason to.
 func (l *leader) hasOverstayed(now peer.Time) bool {
-	own := l.Role.Ranges().At(l.span.Last)
-	return !l.isHead() && own != nil && own.Span != l.span && !l.holdsOn(now)
+	return l.heldOver && !l.holdsOn(now)
 }

@@ -7,13 +7,19 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/report"
 )
 
 // MayRecord guesses whether a partition can record a key, and asks nobody: every member that is in this node's view
 // is taken to answer, as the run in which it was last met.
-func (r *Reconfigurer) MayRecord(p partition.ID) bool { return !r.presumed(p).refuses() }
+// A keeper that is only on the partition's preference list goes by the nearest partition that it keeps, which has most of the same members.
+func (r *Reconfigurer) MayRecord(p partition.ID) bool {
+	if list, _ := placement.PreferenceList(r.Overlay.Keepers(), p); placement.Includes(list, r.Self.ID) {
+		p = r.Role.Ranges().Nearest(p)
+	}
+	return !r.presumed(p).refuses()
+}
 
 func (r *Reconfigurer) presumed(p partition.ID) piece {
 	mine := r.Index.Vote(p)
@@ -29,18 +35,13 @@ func (r *Reconfigurer) presumed(p partition.ID) piece {
 	return piece{span: partition.Span{First: p, Last: p}, votes: votes, orders: r.Index.OrdersOn(p)}
 }
 
-// seemsCovered guesses in the same way that all the leader's partitions can prove a key absent.
-func (l *leader) seemsCovered() bool {
-	return !slices.ContainsFunc(l.Index.In(l.span), func(mine report.Run) bool { return !l.presumed(mine.First).tally().Covered() })
-}
-
 // Outlook is MayRecord, corrected by what the partition's leader has heard from the members. Any other node's word is only passing.
 func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
 	guess := r.presumed(p).obstacle()
 	if guess == env.NoObstacle {
 		return env.Outlook{}
 	}
-	i := slices.IndexFunc(r.leaders, func(l *leader) bool { return l.span.Contains(p) && !l.isHead() })
+	i := slices.IndexFunc(r.leaders, func(l *leader) bool { return l.span.Contains(p) })
 	if i < 0 {
 		return env.Outlook{Obstacle: guess, Passing: true}
 	}

@@ -13,7 +13,7 @@ import (
 // which other leaders change too, and in which one configuration may be retiring while the next is proposed. Its Phase follows from those:
 //
 //	Phase       It                                               And leaves for
-//	StandingBy  leaves the span to a head, or waits for a wave   any, once the keepers stop multiplying
+//	StandingBy  waits for a wave, or for its own view to fill    any, once the keepers stop multiplying
 //	Seeking     fetches a history, or waits for a write-off      Surveying, or by that order a fresh start
 //	Surveying   polls followers that are new, or asks all again  Steady, Settling, Proposed or Blocked
 //	Steady      compares records ever more rarely                Settling or Surveying, when the list or a member changes
@@ -53,7 +53,7 @@ type change struct {
 	canvassing bool
 
 	proposedAt peer.Time // the last one, or when the leader began
-	busyUntil  peer.Time // one that has begun is seen through until then, whatever the ceiling on upkeep, since half of one refuses puts
+	busyUntil  peer.Time // one that has begun is seen through until then, since half of one refuses puts
 
 	cause cause // as last found
 	hold  hold

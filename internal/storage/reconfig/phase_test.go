@@ -22,7 +22,7 @@ func TestEveryEventInEveryStageOfAChange(t *testing.T) {
 		want []stage // after each of those
 	}{
 		"idle":                {change{}, []stage{idle, wanted, idle, confirming, idle, illegal}},
-		"held":                {change{wantedAt: 1, cause: fragmented, hold: gathering}, []stage{wanted, wanted, idle, confirming, wanted, illegal}},
+		"held":                {change{wantedAt: 1, cause: fragmented, hold: wouldShrink}, []stage{wanted, wanted, idle, confirming, wanted, illegal}},
 		"wanted":              {change{wantedAt: 1, cause: fragmented}, []stage{wanted, wanted, idle, confirming, wanted, canvassing}},
 		"confirming":          {change{wantedAt: 1, dueAt: 2, cause: fragmented}, []stage{confirming, confirming, confirming, confirming, wanted, canvassing}},
 		"about to start anew": {change{dueAt: 2}, []stage{confirming, confirming, confirming, confirming, idle, illegal}},

@@ -52,9 +52,7 @@ func (l *leader) mayBeMember(f *follower, pieces []piece) bool {
 		return false
 	}
 	isCurrent := func(p piece) bool { return p.history().Current().Includes(f.report.Member) }
-	// Among many newcomers some have no view yet, and each that was left out would bring about another change.
-	isSparse := func(h quorum.History) bool { return l.isSparse(h.Current()) }
-	return !f.report.CatchingUp || slices.ContainsFunc(pieces, isCurrent) || l.lacksFewKeys(f.report) && l.AnyHistory(l.span, isSparse)
+	return !f.report.CatchingUp || slices.ContainsFunc(pieces, isCurrent)
 }
 
 // isAboutToResign reports whether a follower is written off, and did not know it when it reported. It then draws a new Disk.
@@ -93,6 +91,7 @@ func (p proposal) differsLittle() bool {
 // isConfirmed reports whether the reports on which a proposal rests are recent enough, and else has them renewed. all are the span's pieces.
 func (l *leader) isConfirmed(now peer.Time, p proposal, all []piece) bool {
 	mayBeCut := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.listed && f.isSilent() }) // and its view has yet to show it
+	mayBeCut = mayBeCut || now < l.stillAt(l.Waits) && l.AnyHistory(l.span, l.isEndangered)                  // or has shown only the first few
 	sought := l.hasSought(now)
 	return (p.differsLittle() && !mayBeCut || l.reportsFresh(now, l.oldestReport(all, p.next))) && sought
 }

@@ -1,12 +1,12 @@
-// Package reconfig runs the quorum rule: it keeps each partition's configuration close to its preference list,
+// Package reconfig runs the quorum rule: it keeps each partition's configuration close to its block's list,
 // and its members' histories merged. It decides who calls whom, and when. Package exchange makes the calls.
 //
-// The first keeper of a preference list is its leader, and the others are its followers. A leader is a state machine (leader.go, phase.go):
+// The first keeper of a list is its leader, and the others are its followers. A leader is a state machine (leader.go, phase.go):
 // it polls its followers (round.go), and on their votes proposes and opens configurations (decide.go), once there is a cause (causes.go)
 // and no hold (holds.go). Any other node reports when its leader might not think to ask (member.go).
 //
 // Leadership is only a habit, so a late leader or a second one costs time, and never an answer. A deputy stands in for one that is unfit (deputy.go).
-// While a fleet grows, a few leaders act for all (heads.go, notices.go).
+// While a fleet grows, leaders stand by, and fetch the histories that they lack (standby.go, notices.go).
 package reconfig
 
 import (
@@ -77,23 +77,22 @@ func (r *Reconfigurer) Follow(now peer.Time) {
 // takePosts has a leader for each range that this node leads.
 func (r *Reconfigurer) takePosts(now peer.Time) {
 	old := r.leaders
-	r.leaders = slices.DeleteFunc(slices.Clone(old), func(l *leader) bool { return !l.isHead() })
-	old = slices.DeleteFunc(old, (*leader).isHead)
+	r.leaders = nil
 	for _, own := range r.Role.Ranges() {
-		if !r.leads(own) {
+		i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Contains(own.First) && l.span.Contains(own.Last) })
+		holdsOn := i >= 0 && old[i].holdsOn(now)
+		if !r.leads(own) && !holdsOn {
 			continue
 		}
 		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, change: change{proposedAt: now}}
-		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Last == own.Last && l.span.First <= own.First }); i >= 0 {
+		if i >= 0 {
 			l = old[i] // its votes cover what is left of its partitions
+			old = slices.Delete(slices.Clone(old), i, i+1)
 		}
 		if !slices.EqualFunc(l.list, own.Keepers, func(a, b peer.Info) bool { return a.Contact == b.Contact }) {
 			l.move(now, r.Waits)
 		}
-		if l.list == nil || !l.holdsOn(now) {
-			l.span = own.Span
-		}
-		l.list, l.reviewAt = own.Keepers, 0
+		l.span, l.anchor, l.list, l.heldOver, l.reviewAt = own.Span, own.Anchor, own.Keepers, !r.leads(own), 0
 		r.leaders = append(r.leaders, l)
 	}
 }
@@ -108,9 +107,8 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 	if changed || slices.ContainsFunc(r.leaders, func(l *leader) bool { return l.hasOverstayed(now) }) {
 		r.takePosts(now)
 	}
-	r.reviewHead(now)
-	for i := 0; i < len(r.leaders); i++ { // one may add a head
-		r.leaders[i].step(now)
+	for _, l := range r.leaders {
+		l.step(now)
 	}
 	r.member.work(now)
 }

@@ -17,6 +17,9 @@ import (
 // A round is a leader's calls to its followers. It keeps each one's last report, since a vote stays true once it is given,
 // and calls only those that have something to learn.
 
+// exchangeBytes is about what one exchange of reports takes.
+const exchangeBytes = 300
+
 // holdRound calls every follower that has something to learn, or has not been heard for too long.
 func (l *leader) holdRound(now peer.Time) {
 	mine, keys := l.Index.In(l.span), l.Index.Count(l.span.Arc())
@@ -43,8 +46,18 @@ func (l *leader) hasBusinessWith(now peer.Time, f *follower, mine []report.Run) 
 	if l.change.canvassing && (f.spared || l.isFreshNewcomer(now, f) || l.isBystander(now, f)) {
 		return false
 	}
-	isUpToDate := !l.wantsFreshReport(f) && now < l.refreshAt(f) && l.agreesWith(f, mine)
-	return !isUpToDate && !l.tellsLater(f, mine)
+	return l.isNeeded(f, mine) || l.mayCompare(now, f)
+}
+
+// isNeeded reports whether a follower has something to learn, or a step waits for it. Such a call never waits for the ceiling on upkeep.
+func (l *leader) isNeeded(f *follower, mine []report.Run) bool {
+	return l.wantsFreshReport(f) || !l.agreesWith(f, mine)
+}
+
+// mayCompare reports whether to compare records with a follower that agrees. That waits for room at both ends, but only for a minute.
+func (l *leader) mayCompare(now peer.Time, f *follower) bool {
+	dueAt := l.refreshAt(f)
+	return now >= dueAt+budget.Refresh || now >= dueAt && l.Ceiling.Fits(now, upkeep.Routine, exchangeBytes) && l.Ceiling.Welcomes(now, f.ID, upkeep.Routine)
 }
 
 // approach contacts a follower, unless it is too soon after the last try, or that would very likely be in vain.
@@ -82,10 +95,6 @@ func (l *leader) maySearch(now peer.Time, f *follower) bool {
 
 // contact exchanges reports with a follower, and first looks for it if its address is in doubt.
 func (l *leader) contact(now peer.Time, f *follower) {
-	if !l.mayCall(now, f) {
-		l.reviewAt = min(l.reviewAt, now+budget.Call/2)
-		return
-	}
 	f.calling, f.calledAt = true, now
 	if !f.Addr.IsValid() && !f.isSilent() {
 		f.Addr, _ = l.Directory.Address(now, f.ID)
@@ -114,8 +123,10 @@ func (l *leader) call(now peer.Time, f *follower) {
 		known = report.ConfigsWhere(f.report.Runs, func(c quorum.Config) bool { return c.Members != nil })
 	}
 	mine := l.Compose(l.span, known)
-	mine.AsLeader, mine.Priority, mine.Sought = true, l.priorityFor(f), l.sought(now)
-	mine.AmongStrangers = l.Growth.Lately(now, neighbours.HeadTime)
+	if mine.AsLeader, mine.Sought = true, l.sought(now); l.isNeeded(f, mine.Runs) {
+		mine.Priority = upkeep.Vital
+	}
+	mine.AmongStrangers = l.Growth.Lately(now, neighbours.GrowthTime)
 	l.Exchange(now, f.Contact, mine, func(now peer.Time, theirs *report.Report) { l.heard(now, f, theirs) })
 }
 

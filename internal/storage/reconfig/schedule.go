@@ -63,7 +63,7 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 	return m.formerKeepersReportTime(p, h, last)
 }
 
-// keepersReportTime is for a node on the preference list, whose leader should call by itself.
+// keepersReportTime is for a node on the list, whose leader should call by itself.
 func (m *member) keepersReportTime(h quorum.History, last spoken) peer.Time {
 	switch lacksVote := m.lacksVote(h, true); {
 	case m.mayMissRetirement(h, last):
@@ -72,7 +72,7 @@ func (m *member) keepersReportTime(h quorum.History, last spoken) peer.Time {
 		return m.calledBy(h, m.movedAt)
 	case last.at < m.ReadyAt+budget.Refresh && lacksVote && m.seemsOutdated(h): // the leader may have been away as long
 		return last.at + budget.Settle
-	case last.gap == 0 && !m.Growth.Small: // its leader may be waiting for room
+	case last.gap == 0 && !m.Growth.Small: // its leader may be standing by
 		return m.calledBy(h, m.movedAt) + afterGrowth
 	case last.gap == 0: // a newcomer: the leader is about to call
 		return m.calledBy(h, m.movedAt)
@@ -95,7 +95,7 @@ func (m *member) leaversReportTime(p partition.ID, h quorum.History, last spoken
 	return 0, false
 }
 
-// formerKeepersReportTime is for any other node that is off the preference list.
+// formerKeepersReportTime is for any other node that is off the list.
 func (m *member) formerKeepersReportTime(p partition.ID, h quorum.History, last spoken) peer.Time {
 	switch isAwaited := h.Awaits(m.Index.Member); {
 	case isAwaited && m.isOnlyPushedOut(h, last):
@@ -169,4 +169,22 @@ func (m *member) hasOutlivedKeepers(h quorum.History) bool {
 	members := h.Current().Members
 	left := slices.DeleteFunc(slices.Clone(members), func(k quorum.Member) bool { return k.ID == m.Self.ID || m.Directory.IsLost(k.ID) })
 	return len(members) > 2*len(left)+1
+}
+
+// lacksVote reports whether this node has rebooted, and by a history does not count as voting yet. listed says that it keeps that partition.
+func (r *Reconfigurer) lacksVote(h quorum.History, listed bool) bool {
+	members := h.Current().Members
+	isNeeded := listed && r.Index.HasRebooted() && len(members) < peer.WindowSize && !slices.Contains(members, r.Index.Member)
+	return isNeeded || hasFormerRun(h, r.Index.Member)
+}
+
+// seemsOutdated reports whether most members of the current configuration have left the view.
+func (r *Reconfigurer) seemsOutdated(h quorum.History) bool {
+	return 2*r.CountGone(h.Current().Members) > len(h.Current().Members)
+}
+
+// hasFormerRun reports whether a configuration that still waits for some machine has a member to which m is heir.
+// Until none has, m does not count as voting.
+func hasFormerRun(h quorum.History, m quorum.Member) bool {
+	return slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return !c.Settled() && slices.ContainsFunc(c.Members, m.HeirOf) })
 }

@@ -28,7 +28,7 @@ type Stats struct {
 func (r *Reconfigurer) Stats() Stats {
 	s := r.stats
 	for _, l := range r.leaders {
-		if !l.isFirstInList() || l.isHead() { // it only stands in
+		if !l.isFirstInList() { // it only stands in
 			continue
 		}
 		s.Partitions += l.span.Len()
@@ -37,6 +37,34 @@ func (r *Reconfigurer) Stats() Stats {
 		s.AwaitingVouch += l.counts.unvouched
 	}
 	return s
+}
+
+// Troubles reports whether some partitions that this node keeps wait for missing machines, or for a vouch.
+// Few keepers lead, and the others go by their view.
+func (r *Reconfigurer) Troubles() (inDoubt, awaitsVouch bool) {
+	stats := r.Stats()
+	inDoubt, awaitsVouch = stats.InDoubt+stats.RefusingPuts > 0, stats.AwaitingVouch > 0
+	for _, own := range r.Role.Ranges() {
+		if neighbours.LeaderOf(own.Keepers).ID == r.Self.ID {
+			continue
+		}
+		for _, mine := range r.Index.In(own.Span) {
+			h := mine.Value.History
+			inDoubt = inDoubt || h.Empty() || !h.SoundAmong(slices.DeleteFunc(h.Pending(), r.isKnownGone))
+			awaitsVouch = awaitsVouch || r.presumed(mine.First).awaitsVouch()
+		}
+	}
+	return inDoubt, awaitsVouch
+}
+
+// isKnownGone reports whether a member has left the view, or has lost its disk.
+func (r *Reconfigurer) isKnownGone(m quorum.Member) bool {
+	return m.ID != r.Self.ID && r.HasLeftView(m.ID) || r.hasLostDisk(m)
+}
+
+func (r *Reconfigurer) hasLostDisk(m quorum.Member) bool {
+	latest, met := r.Met(m.ID)
+	return met && !latest.ActsFor(m)
 }
 
 // Starting reports whether a keeper has yet to hear from the members of what it leads, for the first time since its start.
@@ -112,6 +140,9 @@ func (r *Reconfigurer) Missing(hasDrained func(ring.ID) bool) []ring.ID {
 		}
 		missing = append(missing, slices.DeleteFunc(r.missingFrom(run.Value.History), mayHaveHandedOff)...)
 	}
+	for _, own := range r.Role.Ranges() {
+		missing = append(missing, r.emptiedIn(own.Span)...)
+	}
 	for _, l := range r.leaders {
 		missing = append(missing, l.absentees()...)
 	}
@@ -129,6 +160,21 @@ func (r *Reconfigurer) missingFrom(h quorum.History) (missing []ring.ID) {
 		}
 	}
 	return missing
+}
+
+// emptiedIn lists the members that run with another disk, where a history cannot do without them.
+func (r *Reconfigurer) emptiedIn(span partition.Span) (ids []ring.ID) {
+	for _, mine := range r.Index.In(span) {
+		for _, c := range mine.Value.History.Active {
+			isStuck := !c.RetirableBy(slices.DeleteFunc(c.Pending(), r.isKnownGone))
+			for _, m := range c.Pending() {
+				if isStuck && r.hasLostDisk(m) && r.Index.Orders.Gone[m.ID] <= c.AsOf {
+					ids = append(ids, m.ID)
+				}
+			}
+		}
+	}
+	return ids
 }
 
 // absentees are the members that the leader waits for in vain, where that causes doubt or stops puts.

@@ -33,6 +33,7 @@ type Role struct {
 	env                *env.Env
 	current            peer.Role
 	card               peer.Card
+	grain              grain
 	draft              draft
 	nights             nights
 	turn               turn
@@ -95,7 +96,7 @@ func (r *Role) TakesCopies() bool { return r.current.Keeper && !r.Resting && r.C
 // TakesNoMore reports whether it will neither take a copy nor vouch for one again, until the node is restarted.
 func (r *Role) TakesNoMore() bool { return !r.env.Self.MayStore || r.Draining && !r.Recovering }
 
-// Ranges are the partitions whose preference lists have this node. The caller must not change them.
+// Ranges are the partitions whose records this node keeps. The caller must not change them.
 func (r *Role) Ranges() placement.Ranges { return r.ranges }
 
 // KeptLately reports whether a leader may still put this node into a configuration, on its word that it is a keeper.
@@ -135,7 +136,10 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 			next.Weight = r.weigh(now)
 		}
 	}
-	r.showCard(now)
+	if next.Keeper {
+		r.reviewCard(now, changed || !r.current.Keeper)
+		changed = changed || !r.Reviewed()
+	}
 	if next != r.current {
 		r.current, changed = next, true
 		overlay.SetRole(now, next)
@@ -146,14 +150,6 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 		}
 	}
 	return changed
-}
-
-// showCard has the keepers in view told if this node has become another run.
-func (r *Role) showCard(now peer.Time) {
-	if card := (peer.Card{Disk: r.Run.Disk, Incarnation: r.Run.Incarnation, Grain: peer.FinestGrain}); card.NamesRun() && card != r.card {
-		r.card = card
-		r.env.Overlay.SetCard(now, card, true)
-	}
 }
 
 // lastResort reports whether a resting node must still be a keeper, since readers would find no other. It then only serves.

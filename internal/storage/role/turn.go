@@ -33,7 +33,12 @@ func (r *Role) AwaitsTurn() bool {
 
 // nextWave goes by the calendar, so that all lots are drawn together, and each list changes once. A wrong clock only costs more changes.
 func (r *Role) nextWave(now peer.Time, after time.Duration) peer.Time {
-	return now + after + waveGap - time.Duration(r.env.Wall(now).Add(after).UnixNano())%waveGap
+	return r.onCalendar(now, after, waveGap)
+}
+
+// onCalendar is the first multiple of a step on the calendar, after some time from now.
+func (r *Role) onCalendar(now peer.Time, after, step time.Duration) peer.Time {
+	return now + after + step - time.Duration(r.env.Wall(now).Add(after).UnixNano())%step
 }
 
 // labsAwaitTurns reports whether stable keepers are scarce only until their waves have come.

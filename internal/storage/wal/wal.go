@@ -29,9 +29,10 @@ const (
 	Forgotten Kind = 13 // of package keyindex
 	Partner   Kind = 14 // of package partners
 	Survivor  Kind = 15 // of package keyindex
+	Grain     Kind = 24 // of package role
 )
 
-var kinds = []Kind{position, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor}
+var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor}
 
 const (
 	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.

@@ -1,0 +1,59 @@
+# A block of keepers shares one list
+
+Figures are simulated unless they say otherwise, and upkeep is B/s in the worst node's worst minute, where 5,000 is promised.
+
+## The problem
+
+Every keeper led a list of its own, so it was a member of 24, and any failure changed all 24. Among 60,000 real nodes one lab spent 56,000 on configurations after a restart of all labs.
+We had answered that with waits: an account, floors, five priorities, and heads that led whole blocks while a fleet grew. The waits then [cost votes](votes-before-the-ceiling.md), and taking them away cost bytes again.
+A review proposed to have less to say: let about eight keepers share one list.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Blocks drawn from the live keepers | The review tried it. A failure moves the borders, and a leader inherits several lists at once: 8,735 in a heal, against 6,062. |
+| The review's design: a block's list begins at its start, takes its copies too, and the grain is a third byte of each keeper's role | Not built. A v0.3.1 laptop cannot parse a longer role, and nobody can know when the last of 54,000 has been upgraded. It drops the three spare bits when it passes a role on, and its fingerprints cover them. Laptops' copies, lookups' windows and the atlas would all have had to begin at a mark. And 18% of old copies would have left their lists for good, each costing its gets a round trip (modelled). |
+| Readers look up a block's start | Not built. All lookups of a block would end at one laptop. |
+| **Only the key records are shared, by the 24 keepers from a block's middle** | Chosen. Copies, gets, lookups, laptops' copies and the atlas are as they were, and no laptop knows that blocks exist. |
+
+The middle is what makes that work. The ring is halved until no block has over six keepers in either half, so a key's preference list lacks at most six of its block's list, and places 7 to 18 are always on both.
+A put takes its six other voters from those places.
+
+Among 6,000 keepers with random ids (modelled, three seeds):
+
+| | A list for each keeper | Blocks |
+|---|---|---|
+| Lists | 6,000 | 876 to 905 |
+| Lists that a keeper is in | 24 | 3.5, and 7 at most |
+| The fullest index, against the mean | 1.76 to 1.83 | 1.95, which is 1.6 million of 200 million blobs |
+| Of a preference list, those off the block's list | | 1.8 of 24 |
+| Records that are fetched once, at the upgrade | | 7.6% |
+
+Copies lie where they did, so `driftwood-capacity`, which models only those, gives the same figures as before.
+
+## How keepers agree on a block
+
+Each keeper's **card** trails the requests and replies of the keepers' view: its run, and its **grain**, which is how often the ring is halved to make its block. Nobody passes a card on.
+A partition's block is the finest that the count of keepers in view demands, or that any card implies. So the cards are only a memory, which keeps borders in place when keepers die. The grain is on disk, in a record of the log.
+
+**The old rule is the finest grain.** With blocks of one partition, and neighbours joined that have the same first keeper, the lists are exactly v0.3.1's. So there is one rule, and no second path for old fleets.
+A keeper that answers without a card counts as having that grain, and all who see it declare the same. One to two minutes after the last has gone they leave it together, by the calendar. A disk with histories and no grain begins with the finest too.
+We chose that over an operator's switch, which somebody would forget, or throw while an old lab is off. If such a lab comes back, its neighbours go back to their own lists until it is upgraded.
+
+v0.3.1 ignores a card in a reply. In a request it would read it as part of the Bloom filter, so it gets one such request, and then none.
+
+A liar can make the blocks around it finer, which costs the upkeep of v0.3.1 there. It cannot make them coarser.
+
+## What was deleted
+
+Heads, with their turns, shares and sparse configurations. The pairing of reports on the ring's two ends, which is only served now. The leaders' five priorities, their floors, and the hold "upkeep has no room".
+Only a routine comparison waits for room, for a minute at most, and a former keeper's reports have a quota.
+
+## Wrong guesses
+
+- **That a 404 could go by the preference list alone,** since the six that it lacks are no quorum. That is safe against crashes, and we had built a second round for when it was not enough. But the contract excuses a 404 after an untrue vouch only if every recorder is silent or rolled back, and a live one off the list was never asked.
+  Ballots now name the block's list, which a 404 has always had to hear out. Those calls leave at the first answer, and the second round was deleted. `TestNoKeyIsDeniedThatAKeeperOffItsPreferenceListKnows` holds it.
+- **That a leader would be woken.** The founder's proposal needs no backer, so no answer came, and the leader slept for two seconds. With seven leaders, another's call had always woken it.
+- **That old reports would do for a small change.** In a split a leader saw the first three deaths, took its list for endangered, and proposed on the word of members that were already beyond the cut. A change that does not wait for a still list now asks everybody first.
+- **That every lab knows what its partitions wait for.** `status` and a write-off's list of machines came from the node's own leaders, and now most have none. They go by the view and its cards there.
