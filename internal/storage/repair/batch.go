@@ -162,7 +162,10 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	}
 	var targets []peer.Info
 	view := b.Overlay.Keepers().List
-	for _, keepers := range [][]peer.Info{placement.Widen(b.list, view, counted), view} {
+	// A view that lags still has the dead, and a blob at risk cannot spend its tries on them.
+	near := placement.Widen(b.list, view, counted)
+	answering := slices.DeleteFunc(slices.Clone(near), func(k peer.Info) bool { return a.need.Reason >= placement.Urgent && b.Peers.Misses(k.ID) > 1 })
+	for _, keepers := range [][]peer.Info{answering, near, view} {
 		if len(targets) == 0 {
 			targets = placement.Targets(key, a.need, counted, slices.DeleteFunc(slices.Clone(keepers), unfit), choices)
 		}
