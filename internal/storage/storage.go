@@ -408,6 +408,9 @@ func (n *Node) Secured(now peer.Time, key blob.Key, done func(peer.Time, bool)) 
 // Troubles reports whether partitions that this node keeps wait for missing machines, or for a vouch.
 func (n *Node) Troubles() (inDoubt, awaitsVouch bool) { return n.reconfig.Troubles() }
 
+// Share counts the partitions that this node answers for in its metrics.
+func (n *Node) Share() reconfig.Stats { return n.reconfig.Share() }
+
 // Posts describes the spans that this node leads.
 func (n *Node) Posts() []reconfig.Post { return n.reconfig.Posts() }
 

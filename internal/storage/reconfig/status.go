@@ -39,22 +39,49 @@ func (r *Reconfigurer) Stats() Stats {
 	return s
 }
 
+// Share is Stats for a keeper's own share of the ring, so that each has figures though few lead. The shares cover the ring once.
+func (r *Reconfigurer) Share() Stats {
+	s := r.stats
+	for _, span := range placement.Audited(r.Overlay.Keepers(), r.Self.ID) {
+		c := r.countIn(span)
+		s.Partitions, s.RefusingPuts = s.Partitions+span.Len(), s.RefusingPuts+c.refusing
+		s.InDoubt, s.AwaitingVouch = s.InDoubt+c.doubting, s.AwaitingVouch+c.unvouched
+	}
+	return s
+}
+
 // Troubles reports whether some partitions that this node keeps wait for missing machines, or for a vouch.
-// Few keepers lead, and the others go by their view.
 func (r *Reconfigurer) Troubles() (inDoubt, awaitsVouch bool) {
-	stats := r.Stats()
-	inDoubt, awaitsVouch = stats.InDoubt+stats.RefusingPuts > 0, stats.AwaitingVouch > 0
 	for _, own := range r.Role.Ranges() {
-		if neighbours.LeaderOf(own.Keepers).ID == r.Self.ID {
-			continue
-		}
-		for _, mine := range r.Index.In(own.Span) {
-			h := mine.Value.History
-			inDoubt = inDoubt || h.Empty() || !h.SoundAmong(slices.DeleteFunc(h.Pending(), r.isKnownGone))
-			awaitsVouch = awaitsVouch || r.presumed(mine.First).awaitsVouch()
-		}
+		c := r.countIn(own.Span)
+		inDoubt, awaitsVouch = inDoubt || c.any(), awaitsVouch || c.unvouched > 0
 	}
 	return inDoubt, awaitsVouch
+}
+
+// countIn takes the leader's counts in proportion, if this node is that. Any other goes by its view.
+func (r *Reconfigurer) countIn(span partition.Span) (c counts) {
+	if i := slices.IndexFunc(r.leaders, func(l *leader) bool { return l.span.Contains(span.First) && l.isFirstInList() }); i >= 0 {
+		l := r.leaders[i]
+		part := func(count int) int {
+			return min(span.Len(), int((int64(count)*int64(span.Len())+int64(l.span.Len()-1))/int64(l.span.Len())))
+		}
+		return counts{refusing: part(l.counts.refusing), doubting: part(l.counts.doubting), unvouched: part(l.counts.unvouched)}
+	}
+	for _, mine := range r.Index.In(span) {
+		h, seen := mine.Value.History, r.presumed(mine.First)
+		present := slices.DeleteFunc(h.Pending(), r.isKnownGone)
+		if _, records := h.Current().Backers(present); !records || seen.tally().PutsAwaitVouch() {
+			c.refusing += mine.Len()
+		}
+		if h.Empty() || !h.SoundAmong(present) {
+			c.doubting += mine.Len()
+		}
+		if seen.awaitsVouch() {
+			c.unvouched += mine.Len()
+		}
+	}
+	return c
 }
 
 // isKnownGone reports whether a member has left the view, or has lost its disk.
