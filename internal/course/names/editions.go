@@ -64,10 +64,19 @@ func (g *Registry) Edition(ctx context.Context, newest Resolved, id string) (Edi
 		}
 		err = cmp.Or(unread, err)
 	}
+	if errors.Is(err, ErrNoSuchEdition) && !newest.Confirmed && newest.precedes(id) { // it may be by an assistant that newest knows nothing of
+		return Edition{}, fmt.Errorf("%w: edition %d of %s is the newest in reach, but there may be a newer one", client.ErrRetryLater, newest.Number, newest.Name)
+	}
 	if err == nil && (edition.IsWithdrawal() || newest.Withdraws(edition)) {
 		return Edition{}, fmt.Errorf("edition %d of %s %w", edition.Number, edition.Name, ErrWithdrawn)
 	}
 	return edition, err
+}
+
+// precedes reports whether an ID would be of a later edition.
+func (e Edition) precedes(id string) bool {
+	number, _ := numberOf(id)
+	return number > e.Number
 }
 
 func (g *Registry) editionBy(ctx context.Context, s series, id string) (Edition, error) {

@@ -231,10 +231,10 @@ func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
 	}
 }
 
-// Lately is Recent for a caller that has its edition already, and needs only to know that it still stands. It returns what a lookup
+// Lately is Recent for a caller that has its edition's ID already, and needs only to know that it still stands. It returns what a lookup
 // of the last few seconds has found, unless this node has since heard of a later record or a takedown. So Confirmed may be out of date.
-func (g *Registry) Lately(ctx context.Context, asked Name) (Resolved, error) {
-	if found, ok := g.lately.Get(asked); ok {
+func (g *Registry) Lately(ctx context.Context, asked Name, id string) (Resolved, error) {
+	if found, ok := g.lately.Get(asked); ok && !found.precedes(id) {
 		ctx, cancel := context.WithTimeout(ctx, diskLimit)
 		defer cancel()
 		if g.Remembered(ctx, found.Name).Record == found.Record {

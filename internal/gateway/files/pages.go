@@ -50,7 +50,10 @@ func (c *Courses) findForPage(r *http.Request) (Found, error) {
 	if own, rest, isInEdition := names.EditionIn(at); isInEdition {
 		id, at, isInAddress = own, rest, true
 	}
-	found, err := c.findInEdition(r.Context(), c.registry.Lately, r.PathValue("ref"), id, at)
+	lately := func(ctx context.Context, name names.Name) (names.Resolved, error) {
+		return c.registry.Lately(ctx, name, id)
+	}
+	found, err := c.findInEdition(r.Context(), lately, r.PathValue("ref"), id, at)
 	found.held, found.isOfPage = isInAddress, true
 	return found, err
 }
@@ -79,7 +82,7 @@ func (c *Courses) openPage(w http.ResponseWriter, r *http.Request, file Found) b
 func (c *Courses) warmFolderOf(ctx context.Context, page Found) {
 	if page.root.IsFolder() {
 		if folder, err := c.Library.Descend(ctx, page.root, path.Dir("/"+page.path)); err == nil { // it has just been listed
-			c.Library.Warm(ctx, folder, isPartOfPages)
+			c.Library.Warm(ctx, folder, func(name string) bool { return name == page.Name || isPartOfPages(name) }) // a redirect may come first
 		}
 	}
 }
