@@ -31,7 +31,7 @@ type section struct {
 }
 
 var sections = []section{
-	{"idle", timeIdling}, {"first", timeFirstCalls}, {"blobs", timeBlobs}, {"large", timeLargeFile}, {"small", timeSmallFiles}, {"lecture", timeLectures},
+	{"idle", timeIdling}, {"first", timeFirstCalls}, {"blobs", timeBlobs}, {"large", timeLargeFile}, {"small", timeSmallFiles}, {"lecture", timeLectures}, {"pages", timePages},
 }
 
 // Sections names what Run can time.
