@@ -6,4 +6,4 @@
 
 **The fix.** The judge waits for an audit that is under way, for up to three seconds, and otherwise cannot tell.
 
-**The test.** With a pause of 1.5 s put into that gap, the test failed twice in two runs without the fix, and passed twice with it. Without such a pause it meets the gap only by chance.
+**The test.** That one meets the gap only by chance. `TestNoWipeIsApprovedWhileAnAuditHasNews` holds the audit in it, and failed three times in three without the fix.

@@ -26,6 +26,5 @@
 | `TestGetsAreInTimeWithUplinksSixtyPercentFull`, `TestALinkThatDropsItsExcessIsNotFlooded` | **Were loosened** at 3fad1d01: from 99 to 98% of the gets that cross, and from 1.5 to 1.6 times the bytes. |
 | About six of `pull`'s simulated tests | They miss on other seeds, and have no rate. |
 | The judge of neglect | It demands no copy of a stranded blob on a store that is over a third full. The rule spares only the reserve. |
-| The wipe amid an audit | No test fails reliably without that fix. |
 | The scrub | Its cycle on a busy disk has no test. |
 | `TestRepairHasItsShareAndItsOrderInAnOverload`, `TestRefusingProofsDoesNotKeepOthersRefused` | Their authors have restored them, at c82db232 and 231ba92f. Nobody else has read that, nor any test that changed after 854f7b1f. |
