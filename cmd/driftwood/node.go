@@ -132,7 +132,7 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 		config.Log.Error("starting without the followed courses: put that right, and restart the node", "err", err)
 	}
 	server.PublicURL = site.url()
-	stopSite := site.start(ctx, courses, config.Log)
+	stopSite := site.start(ctx, courses, running, config.Log)
 	defer stopSite()
 	go enrol.KeepRenewed(ctx, c.Credential, config.Credential, running.Doors, config.Log, func(renewed member.Certificate) {
 		saved, err := keyfile.Load(c.Credential)
@@ -163,7 +163,7 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 		Credential: credential, Version: version(), DataDir: c.Data, MountsFile: c.Credential + ".mounts", RunDir: cmp.Or(c.RunDir, folders.Run()), KernelRoot: "/",
 		AlwaysOn: c.isLab(), OpenHours: c.OpenHours.timetable,
 		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
-		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), Private: c.Private,
+		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), Private: c.Private, Site: c.siteToReadThrough(),
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit),
 		Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.LogLevel})),
 	}

@@ -12,16 +12,25 @@ import (
 
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/public"
+	"driftwood/internal/gateway/site"
 )
 
 type publicSettings struct {
 	// Public lets phones and learning platforms read courses with no node. It is off because whoever reaches the port can read all that they
 	// can name. Turn it on at a server that nobody reads through privately (journal/decisions/public-port.md).
 	Public      addrPort      `placeholder:"IP:PORT" help:"A second, read-only HTTP port, where anybody can open courses with no token."`
-	PublicURL   public.Site   `placeholder:"URL" help:"Where visitors find that port, on this node or another. Publishing then gives a link."`
+	PublicURL   public.Site   `placeholder:"URL" help:"Where visitors find that port, on this node or another. Publishing then gives a link, and a node that reaches no other reads through it."`
 	PublicEmbed []public.Site `placeholder:"URL" help:"The sites that may embed files from --public."`
 	PublicProxy []addrRange   `placeholder:"IP[/BITS]" help:"Proxies on other machines, whose X-Forwarded-For tells visitors apart."`
 	PublicRate  byteRate      `default:"64MB" placeholder:"BYTES" help:"The most to send to one visitor's address in a second (default ${default})."`
+}
+
+// siteToReadThrough is none for a node that may be behind the site itself.
+func (s publicSettings) siteToReadThrough() string {
+	if netip.AddrPort(s.Public).IsValid() {
+		return ""
+	}
+	return string(s.PublicURL)
 }
 
 // addrRange is an address, or a network of them, on the command line.
@@ -85,11 +94,11 @@ func (p publicPort) url() string {
 }
 
 // start serves visitors until stop is called. If the port fails, the node goes on keeping its copies.
-func (p publicPort) start(ctx context.Context, courses *files.Courses, log *slog.Logger) (stop func()) {
+func (p publicPort) start(ctx context.Context, courses *files.Courses, node site.Host, log *slog.Logger) (stop func()) {
 	if p.listener == nil {
 		return func() {}
 	}
-	config := public.Config{Embedders: p.PublicEmbed, Rate: int64(p.PublicRate)}
+	config := public.Config{Embedders: p.PublicEmbed, Rate: int64(p.PublicRate), Node: node}
 	for _, proxy := range p.PublicProxy {
 		config.Proxies = append(config.Proxies, netip.Prefix(proxy))
 	}

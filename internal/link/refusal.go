@@ -53,6 +53,9 @@ func (l *Link) judge(now peer.Time, c member.Certificate) Refusal {
 	return l.RulingOn(c)
 }
 
+// Judge is judge, for a certificate that has come by another way than the link.
+func (l *Link) Judge(now peer.Time, c member.Certificate) Refusal { return l.judge(now, c) }
+
 // RulingOn is the part of judge that goes by the lapses and the orders about keys, and by no clock.
 func (l *Link) RulingOn(c member.Certificate) Refusal {
 	switch {

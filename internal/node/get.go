@@ -109,6 +109,9 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 
 // search waits for the network to bring a body.
 func (n *Node) search(ctx context.Context, key blob.Key, deadline time.Time) (*shelf.Handle, api.Fetched, error) {
+	if n.needsSite(ctx) {
+		return n.fetchFromSite(ctx, key)
+	}
 	var body *shelf.Handle
 	var how api.Fetched
 	var err error

@@ -22,6 +22,7 @@ import (
 	"driftwood/internal/core"
 	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/gateway/site"
 	"driftwood/internal/host"
 	"driftwood/internal/host/timetable"
 	"driftwood/internal/link"
@@ -63,6 +64,8 @@ type Config struct {
 	OpenHours timetable.Timetable
 	// Private keeps the node from passing on what it has read, and from being named to other readers.
 	Private bool
+	// Site, if set, is the address of a public site, through which the node reads while it hears no other.
+	Site string
 	// StoreSize and CacheSize are hard limits, in bytes. CacheSize may be SpareDisk.
 	StoreSize, CacheSize int64
 	// UploadLimit and DownloadLimit cap the traffic of blobs, in bytes a second. Zero is no cap.
@@ -89,6 +92,7 @@ type Node struct {
 	orderFile *orderFile
 	loop      *loop
 	chores    *host.Timer
+	site      *site.Client // or nil
 
 	stopping    context.Context
 	stop        context.CancelCauseFunc
@@ -132,6 +136,7 @@ func start(config Config, left legacy) (_ *Node, err error) {
 		moved:    make(chan struct{}),
 		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus}, bannedStubs: map[blob.Key]bool{},
 	}
+	n.site = site.NewClient(config.Site, n)
 	n.askToReopen = sync.OnceFunc(func() { close(n.moved) })
 	for _, timer := range []**host.Timer{&n.loop.timer, &n.chores} {
 		if *timer, err = host.NewTimer(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"driftwood/client"
@@ -15,6 +16,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
 )
 
 // listSlack ends a listing this long before its caller would give it up, and lose what it has heard.
@@ -32,6 +34,9 @@ func (n *Node) Notes(ctx context.Context, from blob.Key) (keys []blob.Key, compl
 func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
+	if n.needsSite(ctx) {
+		return n.listAtSite(ctx, from)
+	}
 	if err := n.catchUp(ctx); err != nil { // the caller will judge the notes by the orders
 		return api.Page{}, err
 	}
@@ -75,6 +80,9 @@ func (n *Node) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
 // TakenDown implements api.Node.
 func (n *Node) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
 	err := n.catchUpOn(ctx, key)
+	if errors.Is(err, env.ErrGone) {
+		return true, nil
+	}
 	return n.shelf.IsBanned(key), err
 }
 

@@ -21,6 +21,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 )
 
@@ -109,6 +110,11 @@ func (n *Node) catchUp(ctx context.Context) error {
 // catchUpOn also waits while the node may be missing the takedown of one key. Whatever serves a blob from this machine,
 // or from what it remembers of one, comes through here.
 func (n *Node) catchUpOn(ctx context.Context, key blob.Key) error {
+	if isDown, isKnown := n.siteRules(ctx, key); isDown {
+		return env.ErrGone
+	} else if isKnown {
+		return nil
+	}
 	catchUp := n.core.CatchUpOn
 	if n.isOnlyCached(key) {
 		catchUp = n.core.CatchUpOnCached

@@ -40,11 +40,16 @@ func (n *Node) hearsNobody(now peer.Time) bool {
 func (n *Node) WasCutOff(since time.Time) (was bool) {
 	span := time.Since(since)
 	n.loop.enter(func(now peer.Time) { was = n.hearsNobody(now) || n.silence.longestSince(now, now-span) > busySilence })
-	return was
+	return was && !n.siteIsInReach()
 }
 
 // FollowedIsTakenDown implements follows.Host.
 func (n *Node) FollowedIsTakenDown(ctx context.Context, key blob.Key) (bool, error) {
+	if n.siteIsInReach() {
+		if isDown, _ := n.siteRules(ctx, key); isDown {
+			return true, nil
+		}
+	}
 	catchUp := n.core.CatchUpOnFollowed
 	if _, isDurable := n.shelf.Store.Size(key); isDurable {
 		catchUp = n.core.CatchUpOn

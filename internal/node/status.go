@@ -145,7 +145,7 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if isShunned {
 		found = append(found, why)
 	} else if n.isLost(now) && now-n.started > joinPatience {
-		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
+		add("alone", "%s", n.aloneAdvice())
 	} else if !n.core.Founded && now-n.started > joinPatience && !n.isCatchingUp(now) {
 		add("unfounded", "no node in reach knows that this network was founded, so nothing can be put: if it is new, stop one lab machine's node, "+
 			"move its data folder aside, run `driftwood authority found DIR --data FOLDER` and start it; if not, give this node a --join")

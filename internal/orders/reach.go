@@ -143,7 +143,11 @@ func (g *Gossip) Unanswered(now peer.Time) bool {
 	}
 	_, challenged := g.config.Calling(now)
 	hasSign := challenged || max(g.spokenAt, g.heardAt) > g.awakeSince || g.pongs() != g.oldPongs
-	return !hasSign && (g.hasCalled && now-g.calledAt > promptTrip || now-g.awakeSince > firstHello+promptTrip)
+	since := g.awakeSince // a node that remembers nobody first enquires at its join addresses, which takes no call
+	if g.hasCalled {
+		since = g.calledAt
+	}
+	return !hasSign && now-since > promptTrip
 }
 
 // IsAlone reports whether the node has founded a network, and has never had a partner.

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/s3"
 	"driftwood/internal/gateway/search"
+	"driftwood/internal/gateway/site"
 	"driftwood/internal/gateway/ui"
 	"driftwood/internal/gateway/webdav"
 )
@@ -20,6 +21,7 @@ type Config struct {
 	Embedders []Site         // the sites whose pages may show /files/
 	Proxies   []netip.Prefix // whose X-Forwarded-For is believed, besides loopback's
 	Rate      int64          // the bytes a second for each visitor, or 0 for no limit
+	Node      site.Host      // if set, members' nodes may read through it
 }
 
 // New returns the server of the public port.
@@ -31,6 +33,9 @@ func New(courses *files.Courses, config Config) *api.Server {
 	search.Register(server, courses)
 	webdav.Register(server, courses)
 	s3.Register(server, courses)
+	if config.Node != nil {
+		site.Register(server, config.Node)
+	}
 	ui.RegisterPublic(server)
 	return server
 }

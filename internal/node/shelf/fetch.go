@@ -119,6 +119,19 @@ func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
 	}
 }
 
+// Adopt puts a checked body in hand that has come by another way than the transport, and caches it.
+func (s *Shelf) Adopt(key blob.Key, body *spool.Body) *Handle {
+	handle := s.take(key, shared{body: body})
+	if s.Cache.Welcomes(handle.Size()) && s.ctx.Err() == nil {
+		held := s.Share(key, handle)
+		s.work.Go(func() {
+			defer held.Close()
+			s.cache(key, held.Body)
+		})
+	}
+	return handle
+}
+
 // cache lets go of a body rather than queue behind a disk that hangs.
 func (s *Shelf) cache(key blob.Key, body *spool.Body) {
 	weight := min(max(body.Memory(), smallestCaching), largestCaching)

@@ -1,0 +1,30 @@
+# Where only HTTPS passes, a node reads blobs and notes from the public site
+
+**The problem.** With only ports 80 and 443 open, every read got 503 (measured, by an independent test). The student could use the public site in a browser, but then nothing is verified, cached or followed.
+
+| Option | For | Against |
+|---|---|---|
+| Ask the site for `/files/NAME/PATH` | No new call | Nothing ties those bytes to a key that the node trusts. `/files/KEY` interprets manifests, so it cannot deliver one. |
+| **Ask it for blobs, notes and listings of notes** | It sits beneath every gateway: three calls give `fetch`, `follow`, search, S3 and WebDAV. Names are resolved here, from signed records. | No puts and no confirmed names. Whole parts only. |
+| Carry the nodes' own datagrams in a WebSocket | Everything would work, puts too. | The site becomes a relay to any member, with a session for each. Many proxies refuse the upgrade. Not built. |
+
+Only the second was built, so no figure compares them.
+
+**Members sign their requests.** Open calls would let strangers list the records of withdrawn courses, and would give a revoked member back what it lost. The signature covers the path and a nonce, and no time: a replay gets the same blob again, and a wrong clock does not matter.
+
+**The site signs its answers.** The bytes need no signature. But a node that has compared orders with nobody may serve only what it follows or stores, so it needs a member's word that a key is not down, and a workplace's proxy may hold a trusted certificate. An unsigned 410 would also have had a follower erase its files. Only a member that may store is believed, as elsewhere. Its word on a key stands for 30 s.
+
+**Nothing is proved absent.** The site's 404 is a 503 here, and no listing is complete. The site's own quorum could have been believed, but one rogue keeper would then make a false 404, which no single member can do otherwise.
+
+**When.** While nobody has answered for a second after a start or a sleep, or for 12 s later on. The node goes on calling members, and turns back at the first answer. A cached or followed file does not wait for a site whose last call failed.
+
+**What is left.**
+
+- Students must be told the address. It could come with the credential.
+- Joining and renewing need the enrolment server's own port.
+- The node gets no orders, so it does not learn that a lecturer was revoked, or given a new key, until it meets a member.
+- A rogue site can lead a bare title to another publisher's course of that title. A full name is safe.
+- Two readers of one part each fetch it, and a read that began just as the network changed fails once.
+- Its speed was not measured.
+
+**Test.** `TestWhereOnlyHTTPSPassesANodeReadsThroughThePublicSite`: real processes, TLS, a CONNECT proxy from the environment, and a meddler.
