@@ -92,7 +92,24 @@ func Examine(ctx context.Context, p Patient, now time.Time) []Finding {
 			findings = append(findings, trouble)
 		}
 	}
+	if slices.Contains(status.Troubles, "clock") {
+		excuse(findings, p, status, now)
+	}
 	return findings
+}
+
+// excuse takes back the findings that a wrong clock explains.
+func excuse(findings []Finding, p Patient, status client.Status, now time.Time) {
+	c, err := keyfile.Load(p.Credential)
+	explained := map[string]bool{
+		"credential": err == nil && c.Expires.Passed(now) && !slices.Contains(status.Troubles, "refused"),
+		"ring":       !status.Ready && !slices.Contains(status.Troubles, "alone"),
+	}
+	for i, f := range findings {
+		if explained[f.Check] {
+			findings[i] = finding(f.Check, Unknown, "it cannot be judged until the clock is right")
+		}
+	}
 }
 
 func finding(check string, verdict Verdict, format string, args ...any) Finding {

@@ -36,7 +36,10 @@ func TestEachTroubleShowsInItsOwnCheckAlone(t *testing.T) {
 		"expiring":      {func(s *scene) { s.now = expiry.Add(-time.Hour) }, verdicts{"credential": Notice}},
 		"clock reset":   {func(s *scene) { s.now = time.Unix(0, 0) }, verdicts{"clock": Bad}},
 		"clock off":     {func(s *scene) { s.status.Troubles, s.status.Warnings = []string{"clock"}, []string{"off"} }, verdicts{"clock": Bad}},
-		"not a folder":  {func(s *scene) { s.DataDir = s.Credential }, verdicts{"disk": Bad}},
+		"clock far ahead": {func(s *scene) {
+			s.now, s.status = expiry.AddDate(1, 0, 0), client.Status{Troubles: []string{"clock"}, Warnings: []string{"ahead"}}
+		}, verdicts{"clock": Bad, "credential": Unknown, "reachability": Unknown, "ring": Unknown, "quorum": Unknown}},
+		"not a folder": {func(s *scene) { s.DataDir = s.Credential }, verdicts{"disk": Bad}},
 		"newer format": {func(s *scene) {
 			os.WriteFile(filepath.Join(s.DataDir, "format"), []byte("driftwood data format 99\n"), 0o600)
 		}, verdicts{"disk": Bad}},

@@ -95,7 +95,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 }
 
 func (l *Link) meantForUs(in arrival, h *hello) bool {
-	if refusal := l.judge(in.now, h.caller); refusal != 0 {
+	if refusal := l.Judge(in.now, h.caller); refusal != 0 {
 		l.refuse(in, refusal)
 		return false
 	}

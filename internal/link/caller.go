@@ -175,7 +175,8 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	if v.tag != l.memberTag(v.tagged(c.id)) {
 		return false
 	}
-	if c.to.ID != 0 && c.to.ID != v.callee.ID || l.sessions.byID(c.id) != nil || l.judge(in.now, v.callee) != 0 {
+	l.noteExpiries(in.now, v.callee)
+	if c.to.ID != 0 && c.to.ID != v.callee.ID || l.sessions.byID(c.id) != nil || l.Judge(in.now, v.callee) != 0 {
 		return false
 	}
 	if c.welcomes++; c.welcomes > maxWelcomes {

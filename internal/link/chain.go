@@ -19,7 +19,7 @@ func (l *Link) signedBy(signer member.Certificate, statement []byte, signature m
 	return l.certified(signer) && l.Suite.Verify(signer.Key, statement, signature)
 }
 
-// certified reports whether the authority signed a certificate, which may have expired or been revoked since: see judge.
+// certified reports whether the authority signed a certificate, which may have expired or been revoked since: see Judge.
 // One that has opened a session is not checked again, since hellos are repeated most when the callee is busy.
 func (l *Link) certified(c member.Certificate) bool {
 	if s := l.sessions.latest(c.ID); s != nil && s.certificate == l.fingerprintOf(c) {

@@ -53,6 +53,9 @@ type Stats struct {
 	Rejected   uint64 // datagrams that were malformed, forged, replayed or not for us
 
 	ClockAhead time.Duration // of most recent callers' clocks; negative if behind
+	// A node that nobody can call learns of its clock only from the latest welcome. WelcomedExpired says that a member has taken
+	// our certificate, and WelcomerExpired that it has shown its own, though by our clock that one ended long ago.
+	WelcomedExpired, WelcomerExpired bool
 
 	// Refusals counts the hellos that were turned down since a peer last welcomed us, and Refusal is
 	// the latest reason. Anyone who can see our hellos can forge these.

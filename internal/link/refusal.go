@@ -42,8 +42,8 @@ func (r Refusal) Error() string {
 	}
 }
 
-// judge says why a certificate is no good even if it is genuine, or returns zero.
-func (l *Link) judge(now peer.Time, c member.Certificate) Refusal {
+// Judge says why a certificate is no good even if it is genuine, or returns zero.
+func (l *Link) Judge(now peer.Time, c member.Certificate) Refusal {
 	switch {
 	case l.revoked[c.ID]:
 		return Revoked
@@ -53,10 +53,7 @@ func (l *Link) judge(now peer.Time, c member.Certificate) Refusal {
 	return l.RulingOn(c)
 }
 
-// Judge is judge, for a certificate that has come by another way than the link.
-func (l *Link) Judge(now peer.Time, c member.Certificate) Refusal { return l.judge(now, c) }
-
-// RulingOn is the part of judge that goes by the lapses and the orders about keys, and by no clock.
+// RulingOn is the part of Judge that goes by the lapses and the orders about keys, and by no clock.
 func (l *Link) RulingOn(c member.Certificate) Refusal {
 	switch {
 	case c.HasLapsed(l.lapsed):

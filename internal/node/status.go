@@ -136,6 +136,20 @@ func (n *Node) isAloneOnRing() bool {
 	return !n.core.Overlay.Guest() && len(n.core.Overlay.Status().Successors) == 0
 }
 
+// clockAdvice is empty if nothing speaks against this machine's clock.
+func clockAdvice(stats link.Stats, isLost bool) string {
+	const remedy = "set the date, and turn on network time"
+	switch {
+	case stats.WelcomedExpired:
+		return "this machine's clock is ahead, for the others still take a credential that has ended by it: " + remedy
+	case stats.WelcomerExpired && isLost:
+		return "members answer, but by this machine's clock their credentials have ended: " + remedy + "; if it is right, tell the network's operator"
+	case stats.ClockAhead.Abs() > clockSlack:
+		return fmt.Sprintf("this machine's clock is %v off the others', which slows gets down: turn on network time", stats.ClockAhead.Abs())
+	}
+	return ""
+}
+
 // troubles runs inside loop.enter.
 func (n *Node) troubles(now peer.Time) (found []trouble) {
 	add := func(code, format string, args ...any) {
@@ -144,14 +158,14 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	why, isShunned := n.shunned(now) // it is then no judge of the network, which seems to it to be gone
 	if isShunned {
 		found = append(found, why)
-	} else if n.isLost(now) && now-n.started > joinPatience {
+	} else if n.isLost(now) && now-n.started > joinPatience && !n.core.Link.Stats().WelcomerExpired {
 		add("alone", "%s", n.aloneAdvice())
 	} else if !n.core.Founded && now-n.started > joinPatience && !n.isCatchingUp(now) {
 		add("unfounded", "no node in reach knows that this network was founded, so nothing can be put: if it is new, stop one lab machine's node, "+
 			"move its data folder aside, run `driftwood authority found DIR --data FOLDER` and start it; if not, give this node a --join")
 	}
-	if ahead := n.core.Link.Stats().ClockAhead; ahead.Abs() > clockSlack {
-		add("clock", "this machine's clock is %v off the others', which slows gets down: turn on network time", ahead.Abs())
+	if advice := clockAdvice(n.core.Link.Stats(), n.isLost(now)); advice != "" {
+		add("clock", "%s", advice)
 	}
 	stats := n.core.Storage.Stats()
 	if stats.Repair.AtRisk > 0 {
