@@ -69,11 +69,14 @@ groups:
           summary: The keepers are over 55% full, so the copies of a lost campus may not fit.
           action: Add machines, or raise --store-size.
       - alert: DriftwoodManyNodesAreDown
-        expr: avg(up{job="driftwood"}) < 0.8
+        # Labs that have closed for the night are not down, so scrapes count only where no fleet's figures come.
+        expr: |
+          sum(max by (campus) (driftwood_fleet_machines{state="down"})) / sum(max by (campus, state) (driftwood_fleet_machines)) > 0.2
+            or (avg(up{job="driftwood"}) < 0.8 unless on () driftwood_fleet_machines)
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: Over a fifth of the always-on machines do not answer.
+          summary: Over a fifth of the lab machines are down.
           action: Look for a campus outage. See docs/guide/recovery.md.
 
   - name: driftwood-machines

@@ -17,6 +17,24 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2h, exp_samples: []}
 
+  - name: labs that close for the night page nobody
+    interval: 1m
+    input_series:
+      - {series: 'up{job="driftwood",instance="open"}', values: 1x120}
+      - {series: 'up{job="driftwood",instance="closed"}', values: 0x120}
+      - {series: 'driftwood_fleet_machines{campus="north",state="up"}', values: 5x120}
+      - {series: 'driftwood_fleet_machines{campus="north",state="closed"}', values: 5x120}
+      - {series: 'driftwood_fleet_machines{campus="north",state="down"}', values: 0x120}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2h, exp_samples: []}
+
+  - name: an outage that takes the fleet's figures along still pages
+    interval: 1m
+    input_series:
+      - {series: 'up{job="driftwood"}', values: 0x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="DriftwoodManyNodesAreDown",alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 1}]}
+
   - name: every alert can fire, the one for gets even when none succeeds
     interval: 1m
     input_series:
