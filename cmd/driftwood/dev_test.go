@@ -73,6 +73,12 @@ func TestDevLeavesNoProcessAndResumes(t *testing.T) {
 	if _, err := first.node.Get(t.Context(), first.key); err != nil || processesIn(dir) < 5 {
 		t.Fatalf("the curl line gives %v, with %d processes", err, processesIn(dir))
 	}
+	localtest.Eventually(t, func() error {
+		if health := program.Run(t, "", "health", "--api", first.node.URL("")); health.Code != 0 {
+			return fmt.Errorf("after the tour: %v", health)
+		}
+		return nil
+	})
 	key := strings.TrimSpace(succeed(t, program, "kept", "put", "-", "--api", first.node.URL(""), patient))
 	first.Process.Kill() // so that it can clean up nothing
 	first.Wait()

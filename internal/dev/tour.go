@@ -59,7 +59,15 @@ func (p *playground) tour(ctx context.Context) error {
 	if err := p.readBlobs(ctx); err != nil {
 		return err
 	}
-	return p.watchHealing(ctx, crash)
+	if err := p.watchHealing(ctx, crash); err != nil {
+		return err
+	}
+	if err := p.network.WriteOffDestroyed(ctx, p.anchor); err != nil { // or else the next run does
+		p.warn("The dead could not be written off, so `driftwood health` will go on missing them: %v", err)
+		return ctx.Err()
+	}
+	p.done("They will not be back, so they are written off.")
+	return nil
 }
 
 // awaitStrength waits until a network can afford two crashes. One that is taken up again may be mending those of its last run, with the user's blobs.
