@@ -9,6 +9,7 @@ An independent test used the page in Chromium as a student and a lecturer would.
 | The page knew, and did not say. | "Looking…" for ever offline, a zip that failed in silence, captions hidden in a menu, the operator's words with nothing for a student | It says what it has after six seconds, warns at the click, shows a switch, and begins with a sentence for students. |
 
 A double click no longer asks twice, a folder opens with its `index.html`, and notes follow the theme and may link from the course's root.
+The page first redirected such links at the click, which missed pictures, and notes in a tab of their own. The node now rewrites both as it formats the text.
 
 **A single file** that was published as a course was listed and saved as 64 digits, since only a folder holds names. It now goes into a folder, as the page has always done.
 The name could have gone into the course's record and left its address alone, but every released node would then take the course for unconfirmed.
@@ -17,6 +18,6 @@ The name could have gone into the course's record and left its address alone, bu
 
 **A wrong guess.** We turned the remembered captions on as the player was built. Chromium then turned on a second track of its own choice, even beside one marked `default`. They now go on once the video's length is known.
 
-**Still open.** Nothing can check the id that a course is shared with, since members are not listed anywhere: the page now says so. Pictures in notes are not found from the root. A fresh `dev` network still needs attention after its tour has killed labs.
+**Still open.** Nothing can check the id that a course is shared with, since members are not listed anywhere: the page now says so.
 
 **Tests.** `ui/forgiving_test.go`, `TestASearchForgivesHowPeopleType`, `TestADownloadsNameIsNotUnescapedTwice` and `TestASingleFileKeepsItsNameInACourse`.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"path"
+	"strings"
 
 	"driftwood/client"
 	"driftwood/internal/due"
@@ -23,7 +25,7 @@ func (c *Courses) serveMarkdown(w http.ResponseWriter, r *http.Request, file Fou
 	if err != nil {
 		return false, err
 	}
-	page, _, err := room.Keep(r.Context(), 1, func() ([]byte, error) { return c.render(r.Context(), file.Name, text) })
+	page, _, err := room.Keep(r.Context(), 1, func() ([]byte, error) { return c.render(r.Context(), file, text) })
 	if errors.Is(err, markdown.ErrTooIntricate) {
 		return false, nil // it can still be read as text
 	}
@@ -39,12 +41,12 @@ func (c *Courses) serveMarkdown(w http.ResponseWriter, r *http.Request, file Fou
 	return true, nil
 }
 
-func (c *Courses) render(ctx context.Context, title string, text []byte) ([]byte, error) {
+func (c *Courses) render(ctx context.Context, file Found, text []byte) ([]byte, error) {
 	turn, cancel := context.WithTimeout(ctx, due.Step(ctx))
 	defer cancel()
 	if c.renders.Acquire(turn, 1) != nil {
 		return nil, api.Errorf(client.ErrRetryLater, "this node is formatting too many texts at once: retry in a moment, or add ?raw")
 	}
 	defer c.renders.Release(1)
-	return markdown.Render(title, text)
+	return markdown.Render(path.Join(path.Dir(strings.Trim(file.path, "/")), file.Name), text)
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	_ "embed"
 	"html/template"
+	"path"
 	"regexp"
 	"strings"
 
@@ -49,14 +50,35 @@ var frame string
 
 var pageTemplate = template.Must(template.New("").Parse(frame))
 
-// Render returns a whole page for a text in UTF-8.
-func Render(title string, text []byte) ([]byte, error) {
+// fromRoot finds the addresses that begin with one slash, in a page that has been sifted: there no text has a bare quote.
+var fromRoot = regexp.MustCompile(` (?:src|href)="/(?:files/|[^/#])`)
+
+// rebase has such addresses begin at the course's root, which is their writer's, unless they lead into this node.
+func rebase(body []byte, depth int) ([]byte, error) {
+	up, size := `"./`+strings.Repeat("../", depth), len(body)
+	body = fromRoot.ReplaceAllFunc(body, func(found []byte) []byte {
+		if size += len(up); size > maxHTML || bytes.HasSuffix(found, []byte("files/")) {
+			return found
+		}
+		return bytes.Replace(found, []byte(`"/`), []byte(up), 1)
+	})
+	if size > maxHTML {
+		return nil, ErrTooIntricate
+	}
+	return body, nil
+}
+
+// Render returns a whole page for a text in UTF-8, which has that path within its course.
+func Render(file string, text []byte) ([]byte, error) {
 	text = []byte(lineEnds.Replace(string(text)))
 	body, err := convert(text[len(frontMatter.Find(text)):])
+	if err == nil {
+		body, err = rebase(body, strings.Count(file, "/"))
+	}
 	if err != nil {
 		return nil, err
 	}
 	var page bytes.Buffer
-	err = pageTemplate.Execute(&page, map[string]any{"Title": title, "Body": template.HTML(body)})
+	err = pageTemplate.Execute(&page, map[string]any{"Title": path.Base(file), "Body": template.HTML(body)})
 	return page.Bytes(), err
 }

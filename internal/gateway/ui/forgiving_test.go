@@ -17,7 +17,8 @@ func TestThePageShowsMaterialAsItsWriterMeantIt(t *testing.T) {
 	}
 	for path, text := range map[string]string{
 		"marée.vtt": "WEBVTT\n", "marée.es-419.vtt": "WEBVTT\n\n00:00.000 --> 00:55.000\nLa marea\n", "100%.txt": "All of it.",
-		"week/notes.md": "[Everything](/100%25.txt)", "site/index.html": "", "site/style.css": "",
+		"week/notes.md":     "[Everything](/100%25.txt) ![Tide](/pictures/tide.svg) <img alt=Again src='/pictures/tide.svg'>",
+		"pictures/tide.svg": `<svg xmlns="http://www.w3.org/2000/svg" width="7" height="7"/>`, "site/index.html": "", "site/style.css": "",
 	} {
 		write(t, filepath.Join(dir, path), text)
 	}
@@ -35,13 +36,14 @@ func TestThePageShowsMaterialAsItsWriterMeantIt(t *testing.T) {
 		p.await("$('video').textTracks[0].mode = 'disabled'; true") // as the browser's own menu does
 		p.await("$('select').value == 'Off' && !('captions' in localStorage)")
 	})
-	t.Run("notes in the chosen theme, with a link from the root", func(t *testing.T) {
+	t.Run("notes in the chosen theme, with a link and pictures from the root", func(t *testing.T) {
 		p := s.open(t, "course/tides/week/notes.md")
 		const isDark = "getComputedStyle($('iframe').contentDocument.documentElement).backgroundColor == getComputedStyle($('.viewer')).backgroundColor && localStorage.theme == 'dark'"
 		p.await("$('iframe').style.height != '' && ($('#theme').click(), true)")
 		p.await(isDark)
 		p.do(chromedp.Reload())
 		p.await(isDark)
+		p.await("[...$('iframe').contentDocument.images].map(image => image.naturalWidth).join() == '7,7'")
 		p.await("$('iframe').contentDocument.links[0].click(); true")
 		p.awaitText("All of it.")
 	})

@@ -95,7 +95,7 @@ function markdownPreview(course, path, file) {
     [...page.querySelectorAll('[id]')].find(({ id }) => encodeURIComponent(id).toLowerCase() === location.hash.split('#')[2]?.toLowerCase())?.scrollIntoView();
     page.addEventListener('click', event => {
       const link = event.target.closest('a');
-      const href = /^\/(?![/#]|files\/)/.test(link?.getAttribute('href')) ? root + link.pathname.slice(1) : link?.href; // its writer's root is the course's
+      const href = link?.href;
       if (!href?.startsWith(root) || link.pathname === page.location.pathname) return;
       event.preventDefault();
       location.hash = `#/course/${join([course])}/${href.slice(root.length).replace(/\/?([?#].*)?$/, '')}${link.hash}`;
