@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -139,6 +140,7 @@ func (s *Shelf) cache(key blob.Key, body *spool.Body) {
 		return
 	}
 	defer s.caching.Release(weight)
+	runtime.Gosched() // the client has just been woken, and on a single processor would wait for this write
 	if s.keeps(key) || s.disk.Hangs() || s.disk.Wait(s.cacheTurn) != nil {
 		return
 	}
