@@ -21,7 +21,7 @@ build: ## the program, as ./driftwood
 PURE := ^driftwood/internal/(admission|blob|core|disk/schedule|link|lru|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity|scenario|rehearsal))(/|$$)
 
 # These repeat on many seeds what other tests do on one, or build a program for each bug that they plant.
-SWEEPS := InTimeOnEverySeed|TwoCampusesOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
+SWEEPS := InAnOverloadOnEverySeed|InTimeOnEverySeed|TwoCampusesOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
 
 # These are judged by their rate of misses: see internal/sim/luck.
 RATED = $(shell find internal -name '*_test.go' | xargs awk -F'[ ()]' '/^func Test/ {test = $$2} /luck\.Rated/ {print test}' | paste -sd'|' -)

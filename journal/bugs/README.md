@@ -418,7 +418,7 @@
 - [A renewal overwrote a newer credential](renewal-overwrites-a-credential.md)
 - [A running node never used the `--join` list of a renewal](renewed-join-list.md)
 - [Reordering was taken for loss](reordering-was-taken-for-loss.md)
-- [Repair falls behind on hosts that refusals fill (open)](repair-on-a-host-that-refusals-fill.md)
+- [Repair falls behind on hosts that refusals fill (a limit)](repair-on-a-host-that-refusals-fill.md)
 - [Revocations locked newcomers out](revocations-locked-newcomers-out.md)
 - [Revoking a mistyped id succeeded](revoking-a-mistyped-id-succeeded.md)
 - [Revoking keepers in quick succession left a permanent gap](revoking-keepers-in-quick-succession.md)

@@ -1,4 +1,4 @@
-# Repair falls behind on hosts that refusals fill (open)
+# Repair falls behind on hosts that refusals fill (a limit)
 
 **Found by** `TestRepairKeepsUpInAnOverload`. Its figures are simulated.
 
@@ -25,3 +25,24 @@ So repair would need two and a half times what is left, though it began at once 
 
 **On real processes** (measured, one run each). In `busy-processors-starve-repair` with `OP=put`, 13 labs on one core made 15,400 third copies within 33 s. Beside 13 busy loops they got 0.63 of that core, and needed up to 48 s.
 Progress was steady and no blob was stuck. So the case takes about 30 core-seconds, and by that reckoning passes its 70 s only with 0.45 of a core or more. That is the likely cause of its one failure on a shared core, which did not repeat.
+
+## The test that replaces it
+
+The sum still holds, so the deadline is now a limit of the manual. `TestRepairGainsInEveryMinuteOfAnEndlessOverload` plays the same fleets under a flood that never ends, and demands fewer short blobs after every minute. `make soak` plays all sixteen seeds.
+
+| Simulated, 16 seeds | 51aabf68 | Now |
+|---|---|---|
+| Seeds with a minute that gained nothing | 2 | 0, in two deals of the seeds |
+| Minutes to mend 250 to 500 blobs | 4 to 7 | 4 to 7 |
+| … and nearly 2,000 | over 24 | 26 |
+
+**So the pace is what it was.** Nothing was done about the two stalls, and a new deal may bring one back. We traced why the last blobs are slow: they stand in line behind blobs that only seem to be at risk.
+When four were left, one holder had 234 in line. Half of all the copies that are made here are fourth ones. Either a holder has yet to hear of the third, or it takes a live holder for dead.
+
+| Tried | Minutes, summed over the seeds |
+|---|---|
+| As it is | 101 |
+| News of a copy is taken though it has gone stale, as the request for one is | 95, which is within the seeds' spread |
+| And under lag the second holder waits for as long as the first makes any progress | 110 |
+
+Neither was kept. Ending that waste would halve these times at best.

@@ -7,25 +7,47 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
-func TestRepairKeepsUpInAnOverload(t *testing.T) {
+// No deadline can hold on such hosts: journal/bugs/repair-on-a-host-that-refusals-fill.md has the sum.
+// On these two seeds the last blobs once waited for over a minute.
+func TestRepairGainsInEveryMinuteOfAnEndlessOverload(t *testing.T) { gainOnSeeds(t, 12, 16) }
+
+func TestRepairGainsInAnOverloadOnEverySeed(t *testing.T) {
+	gainOnSeeds(t, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 13, 14, 15)
+}
+
+func gainOnSeeds(t *testing.T, seeds ...uint64) {
+	if testing.Short() {
+		t.Skip("it simulates minutes")
+	}
 	t.Parallel()
-	known.Issue(t, `has had \d copies of blob \w+ in reach for`)
-	search(t, func(f *fleet) error {
-		s := f.strain()
-		s.stored = s.Stock(4000, s.blobSize)
-		defer s.calm((*strained).processors, true)()
-		s.repeat(2*phaseTime, 8*getsPerNode*float64(s.Nodes), func() { s.get(s.Pick((*whole.Machine).Running)) })
-		s.Run(15 * time.Second)
-		for _, m := range slices.Clone(s.stored[0].Holders()[:2]) {
-			m.Destroy()
-		}
-		s.Run(whole.RepairTime + 10*time.Second) // which the world judges
-		return nil
-	})
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f := &fleet{World: whole.New(seed), Config: Config{Nodes: 25, AlwaysOn: 0.5, Blobs: 50, Crowd: 0.133, Seed: seed}, out: io.Discard}
+			f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
+			f.begin("cold start")
+			s := f.strain()
+			s.stored = s.Stock(4000, s.blobSize)
+			defer s.calm((*strained).processors, true)()
+			defer s.Poisson(8*getsPerNode*float64(s.Nodes), func() { s.get(s.Pick((*whole.Machine).Running)) })()
+			s.Run(15 * time.Second)
+			for _, m := range slices.Clone(s.stored[0].Holders()[:2]) {
+				m.Destroy()
+			}
+			short, minutes := len(s.withCopies(2)), 0
+			for left := short; left > 0; minutes++ {
+				s.Run(time.Minute)
+				before := left
+				if left = len(s.withCopies(2)); left >= before || s.Broken != nil {
+					t.Fatalf("in minute %d, %d blobs at two copies became %d: %v", minutes+1, before, left, s.Broken)
+				}
+			}
+			t.Logf("%d blobs at two copies are mended in %d minutes", short, minutes)
+		})
+	}
 }
 
 // An ordeal sums up some overloads in which machines were lost.
