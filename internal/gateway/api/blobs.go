@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"driftwood/client"
@@ -61,11 +62,14 @@ func serveBlob(w http.ResponseWriter, r *http.Request, key blob.Key, body io.Rea
 // emptySuffix is a range of the last no bytes.
 var emptySuffix = regexp.MustCompile(`([=,])\s*-\s*0+\b`)
 
+// otherUnit is a range that a server must ignore (RFC 9110, 14.2).
+var otherUnit = regexp.MustCompile(`^[\w-]+=`)
+
 // ServeContent is http.ServeContent with refusals in JSON, and without its 206 for a range of no bytes.
 func ServeContent(w http.ResponseWriter, r *http.Request, body io.ReadSeeker) {
 	if ranges := r.Header.Get("Range"); ranges != "" {
 		r = r.Clone(r.Context())
-		if size, err := body.Seek(0, io.SeekEnd); err == nil && size == 0 {
+		if size, err := body.Seek(0, io.SeekEnd); err == nil && size == 0 || !strings.HasPrefix(ranges, "bytes=") && otherUnit.MatchString(ranges) {
 			r.Header.Del("Range")
 		} else if err == nil {
 			r.Header.Set("Range", emptySuffix.ReplaceAllString(ranges, fmt.Sprintf("${1}%d-", size)))

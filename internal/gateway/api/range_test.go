@@ -18,3 +18,11 @@ func TestSeveralRangesOfNoBytesAreNoPartialAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeInAnUnknownUnitIsIgnored(t *testing.T) {
+	got, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+	request.Header.Set("Range", "items=0-1")
+	if api.ServeContent(got, request, strings.NewReader("text")); got.Code != http.StatusOK || got.Body.String() != "text" {
+		t.Error(got.Code, got.Body)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -67,6 +68,7 @@ type gateway struct {
 
 type batchMessage struct {
 	Operation string   `json:"operation,omitempty"`
+	Transfers []string `json:"transfers,omitempty"`
 	HashAlgo  string   `json:"hash_algo,omitempty"`
 	Objects   []object `json:"objects"`
 }
@@ -105,6 +107,9 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	}
 	if request.Operation != "upload" && request.Operation != "download" {
 		return api.Errorf(client.ErrInvalid, "the operation must be upload or download")
+	}
+	if len(request.Transfers) > 0 && !slices.Contains(request.Transfers, "basic") {
+		return api.Errorf(client.ErrInvalid, "this server has only the basic transfer: offer that too")
 	}
 	if request.HashAlgo != "" && request.HashAlgo != "sha256" {
 		return api.Errorf(client.ErrConflict, "objects are named by sha256 alone")

@@ -43,6 +43,7 @@ func TestBadBatches(t *testing.T) {
 	for request, want := range map[string]string{
 		`{`:                       "no batch request",
 		`{"operation":"destroy"}`: "upload or download",
+		`{"operation":"upload","transfers":["tus"]}`:           "only the basic",
 		`{"operation":"upload","hash_algo":"md5"}`:             "sha256 alone",
 		`{"operation":"upload","objects":[{"oid":"../../x"}]}`: `"code":422`,
 	} {
