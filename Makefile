@@ -73,9 +73,12 @@ lint: lint-new ## that, gofmt, go.mod, vet and staticcheck
 	go vet ./...
 	$(TOOL) staticcheck ./...
 
-cross: ## check that it builds for the systems that students bring
+# vet checks the tests' types without linking them. One analysis is enough for that, and lint runs the rest.
+cross: ## check that the program builds, and every test compiles, for the systems that students bring
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/driftwood
+	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go vet -unsafeptr ./...
 	CGO_ENABLED=0 GOOS=windows GOARCH=amd64 go build -o /dev/null ./cmd/driftwood
+	CGO_ENABLED=0 GOOS=windows GOARCH=amd64 go vet -unsafeptr ./...
 
 fuzz: ## every fuzz test, for FUZZTIME each
 	@set -e; for package in $$(go list ./...); do \

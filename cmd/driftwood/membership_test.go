@@ -1,5 +1,3 @@
-//go:build unix
-
 package main
 
 import (
@@ -20,7 +18,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -181,9 +178,9 @@ func TestANewcomerJoinsThroughItsSampleOrElseTheFixedList(t *testing.T) {
 	}
 	prompt, fromDrawer := withSample(namesOthers), withSample(namesOthers)
 
-	_ = fixed.Process.Signal(syscall.SIGSTOP)
+	wake := localtest.Freeze(t, fixed)
 	prompt()
-	_ = fixed.Process.Signal(syscall.SIGCONT)
+	wake()
 
 	for _, n := range others {
 		m.Kill(n)
@@ -309,7 +306,7 @@ func TestOrdersTakeHoldUnderChurn(t *testing.T) {
 	}
 
 	m.Kill(stopped)
-	_ = sleeper.Process.Signal(syscall.SIGSTOP)
+	wake := localtest.Freeze(t, sleeper)
 	given := time.Now()
 	m.expect(0, "passing it on", "authority", "revoke", m.AuthorityDir(), expelled.ID, "--api", desk.API)
 	m.expect(0, "passing it on", "authority", "takedown", m.AuthorityDir(), bannedKey, "--api", desk.API)
@@ -324,7 +321,7 @@ func TestOrdersTakeHoldUnderChurn(t *testing.T) {
 	t.Logf("its copy was remade after %v", time.Since(given).Round(time.Millisecond))
 
 	time.Sleep(time.Until(given.Add(4 * time.Second))) // A shorter pause does not count as sleep.
-	_ = sleeper.Process.Signal(syscall.SIGCONT)
+	wake()
 	m.neverServes(sleeper, bannedKey)
 	restarted, err := m.Add(localtest.Context(t), stopped.Spec)
 	if err != nil {
