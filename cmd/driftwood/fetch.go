@@ -126,6 +126,8 @@ func (p *fetchProgress) Notify(notice fetch.Notice, path string) {
 		p.Printf("driftwood: left out %q: this disk cannot hold that name\n", path)
 	case fetch.NameClash:
 		p.Printf("driftwood: left out %q: this disk takes it for another name in its folder, as it ignores case or the like\n", path)
+	case fetch.Shortened:
+		p.Printf("driftwood: writing %q without the dots and spaces at its end, which Windows drops\n", path)
 	case fetch.Removed:
 		p.Printf("driftwood: removed %q, which this edition lacks\n", path)
 	case fetch.Changed:

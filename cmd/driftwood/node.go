@@ -61,6 +61,15 @@ Examples:
 }
 
 func (c nodeCommand) Run(ctx context.Context) error {
+	if c.LogFile != "" {
+		if err := host.LogTo(c.LogFile); err != nil {
+			return fmt.Errorf("cannot keep a log: %w (put that right, or choose another with --log-file)", err)
+		}
+	}
+	return c.run(ctx)
+}
+
+func (c nodeCommand) run(ctx context.Context) error {
 	log := host.NewLog(os.Stderr)
 	defer log.Close()
 	config, err := c.config(log)

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"os/user"
 	"runtime"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -60,8 +62,30 @@ func (c serviceInstallCommand) Run(ctx context.Context) error {
 	if err := plan.Install(ctx); err != nil {
 		return err
 	}
-	fmt.Printf("Installed %s and started the node. `driftwood doctor` tells how it is doing.\n", plan.Files[0].Path)
+	settings, err := serviceSettings()
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Installed %s%s\n", plan.Files[0].Path, awaitService(ctx, netip.AddrPort(settings.API), startPatience))
 	return nil
+}
+
+// startPatience is what a node takes to start from a slow disk.
+const startPatience = 10 * time.Second
+
+// awaitService says whether a node has come up. The system's word that it has started one shows nothing.
+func awaitService(ctx context.Context, addr netip.AddrPort, patience time.Duration) string {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if addr.Addr().IsUnspecified() {
+		addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), addr.Port())
+	}
+	for node := client.New(addr.String()); ctx.Err() == nil; time.Sleep(patience / 100) {
+		if _, err := node.Status(ctx); err == nil || errors.As(err, new(*client.Error)) {
+			return " and started the node. `driftwood doctor` tells how it is doing."
+		}
+	}
+	return fmt.Sprintf(", but no node answers at %v yet. If `driftwood doctor` still finds none in a minute, run `driftwood node` to see why.", addr)
 }
 
 type serviceUninstallCommand struct{}

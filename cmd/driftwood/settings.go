@@ -35,6 +35,7 @@ type nodeSettings struct {
 	UploadLimit   byteRate   `placeholder:"BYTES" help:"The most to send of blobs in a second (default no limit)."`
 	DownloadLimit byteRate   `placeholder:"BYTES" help:"The most to receive of blobs in a second (default no limit)."`
 	LogLevel      slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
+	LogFile       string     `type:"path" placeholder:"FILE" help:"Append the log to this file, and not to standard error."`
 	// OnBattery and OnMetered keep a node from resting, so the network keeps its copies and its cache in use. That gain was not measured.
 	// They are off because they spend the user's battery or allowance on others (journal/decisions/node-shell.md, "Resting").
 	// Turn one on where that costs nothing, as on a desktop whose UPS is taken for a battery, or a link that is wrongly marked.

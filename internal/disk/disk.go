@@ -65,7 +65,7 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 		}
 	}
 	lock, err := fsys.Lock()
-	if errors.Is(err, syscall.EROFS) { // nobody can change it, and its copies can be served
+	if vfs.Is(err, syscall.EROFS) { // nobody can change it, and its copies can be served
 		return io.NopCloser(nil), nil
 	} else if err != nil {
 		return nil, err

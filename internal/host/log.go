@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 )
@@ -51,4 +52,21 @@ func (l *Log) Close() {
 	case <-l.ended:
 	case <-time.After(2 * time.Second):
 	}
+}
+
+// maxLogFile is weeks of a node's lines.
+const maxLogFile = 8 << 20
+
+// LogTo appends standard error to a file from now on, and a crash's report too. A file that has grown large is first set aside.
+// Call it before anything else writes there.
+func LogTo(name string) error {
+	if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() && info.Size() > maxLogFile {
+		_ = os.Rename(name, name+".old") // or else it grows until the next start
+	}
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	os.Stderr = file
+	return debug.SetCrashOutput(file, debug.CrashOptions{})
 }

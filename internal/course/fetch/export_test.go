@@ -12,3 +12,10 @@ func WithoutLocks(t *testing.T) {
 	lockFolder = func(*os.File) error { return errors.ErrUnsupported }
 	t.Cleanup(func() { lockFolder = usual })
 }
+
+// DropLastDots has fetches take this system for Windows, as far as their notices go, until undo is called.
+func DropLastDots() (undo func()) {
+	was := dropsLastDots
+	dropsLastDots = true
+	return func() { dropsLastDots = was }
+}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -48,10 +49,14 @@ const (
 	Changed    Notice = "changed"    // it would have been removed, had the user not changed it
 	UnfitName  Notice = "unfit_name" // it is left out, since this disk cannot hold its name
 	NameClash  Notice = "name_clash" // it is left out, since this disk takes its name for another of the tree's
+	Shortened  Notice = "shortened"  // it is about to be written, and this system drops the dots and spaces at its end
 	Mixed      Notice = "mixed"      // this copy also holds a tree that may or may not be another edition, which stays
 	Stray      Notice = "stray"      // this edition lacks it, and with the copy's receipt missing it may as well be the user's
 	Unrecorded Notice = "unrecorded" // this copy's receipt could not be written
 )
+
+// dropsLastDots is a variable for the sake of a test.
+var dropsLastDots = runtime.GOOS == "windows"
 
 // programTypes are those that Windows runs whatever a file's mode, and the launchers of other desktops.
 var programTypes = []string{".bat", ".cmd", ".com", ".command", ".desktop", ".exe", ".hta", ".lnk", ".msi", ".pif", ".ps1", ".scr", ".vbs"}
@@ -189,6 +194,9 @@ func (j *job) oneFile(name string, entry manifest.Entry) error {
 func (j *job) announce(path string, entry manifest.Entry) {
 	if path != "." && strings.HasPrefix(filepath.Base(path), ".") {
 		j.notify(Hidden, path)
+	}
+	if dropsLastDots && path != "." && strings.TrimRight(path, ". ") != path {
+		j.notify(Shortened, path)
 	}
 	if entry.Kind == manifest.KindProgram || !entry.IsFolder() && slices.Contains(programTypes, strings.ToLower(filepath.Ext(path))) {
 		j.notify(Executable, path)

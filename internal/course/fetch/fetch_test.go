@@ -192,6 +192,16 @@ func TestHiddenAndExecutableFilesAreAnnounced(t *testing.T) {
 	}
 }
 
+func TestANameThatWindowsShortensIsAnnounced(t *testing.T) {
+	defer fetch.DropLastDots()()
+	store := coursetest.NewStore()
+	root := store.AddFolder("", store.AddSmallFile("Smith et al.", "x"), store.AddSmallFile("notes.txt", "y"))
+	var got notices
+	if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, "", t.TempDir(), &got, fetch.Options{}); err != nil || !slices.Equal(got.said, []string{"shortened Smith et al."}) {
+		t.Errorf("said %q, %v", got.said, err)
+	}
+}
+
 func TestTheRestOfATreeIsFetchedAfterATakedown(t *testing.T) {
 	for _, by := range []string{"sum", "key", "part"} {
 		store := coursetest.NewStore()

@@ -262,7 +262,7 @@ func (c *Cache) Clear() error {
 
 // Relieve drops the oldest copies if a write has found the disk full, and reports whether it has. Inodes and quotas run out while bytes are free.
 func (c *Cache) Relieve(refusal error) bool {
-	return (errors.Is(refusal, syscall.ENOSPC) || errors.Is(refusal, syscall.EDQUOT)) && c.trim(0, maxTrimmed) == nil
+	return vfs.Is(refusal, syscall.ENOSPC, syscall.EDQUOT) && c.trim(0, maxTrimmed) == nil
 }
 
 // trim drops the oldest copies, but no more than most, until the rest fit a size.

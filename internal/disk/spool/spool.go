@@ -51,8 +51,7 @@ var (
 
 // Passes reports whether an error says nothing against a body or the disk's contents, only that now is a bad time.
 func Passes(err error) bool {
-	return errors.Is(err, ErrBusy) || errors.Is(err, vfs.ErrHung) ||
-		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+	return errors.Is(err, ErrBusy) || errors.Is(err, vfs.ErrHung) || vfs.Is(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM)
 }
 
 // Spool hands out room for bodies. It is safe for concurrent use.

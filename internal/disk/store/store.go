@@ -113,7 +113,7 @@ func newStore(fsys vfs.FS, spool *spool.Spool, limits disk.Limits, lists bool) (
 	}
 	// A process that was killed between rename and sync left a name that is visible but not durable.
 	unsynced := errors.Join(fsys.SyncDir("."), fsys.SyncDir(dir))
-	if errors.Is(s.noteWrite(unsynced), syscall.EROFS) { // Probe syncs it before the store takes a copy
+	if vfs.Is(s.noteWrite(unsynced), syscall.EROFS) { // Probe syncs it before the store takes a copy
 		unsynced = nil
 	}
 	if err := errors.Join(err, unsynced); err != nil {

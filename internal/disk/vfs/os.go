@@ -208,7 +208,7 @@ func (o osFS) List(dir string, visit func(string)) error {
 
 func (o osFS) Lock() (io.Closer, error) {
 	file, err := o.root.OpenFile(LockFile, os.O_RDWR|os.O_CREATE, 0o600)
-	if errors.Is(err, syscall.EROFS) {
+	if Is(err, syscall.EROFS) {
 		if readOnly, failed := o.root.Open(LockFile); failed == nil {
 			file, err = readOnly, nil
 		}

@@ -134,7 +134,7 @@ func CreateAnyway(fsys FS, name string) (File, error) {
 // IsDamage reports whether an error says that the disk cannot give back what was written there.
 func IsDamage(err error) bool {
 	const badMetadata = syscall.Errno(117) // EUCLEAN, which only Linux has
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || runtime.GOOS == "linux" && errors.Is(err, badMetadata)
+	return Is(err, syscall.EIO, syscall.EBADMSG) || runtime.GOOS == "linux" && errors.Is(err, badMetadata)
 }
 
 // ListAnyway lists a directory of disposable files, which it makes if need be. A damaged one is renamed and made anew.

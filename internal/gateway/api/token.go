@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -40,7 +39,7 @@ func LoadToken(dir string) (string, error) {
 	token := strings.TrimSpace(string(text))
 	if token == "" || !utf8.ValidString(token) || strings.ContainsFunc(token, unicode.IsControl) { // as a power cut may leave it
 		token = rand.Text()
-		if err := os.WriteFile(path, []byte(token+"\n"), 0o600); err != nil && !errors.Is(err, syscall.EROFS) && !vfs.IsDamage(err) {
+		if err := os.WriteFile(path, []byte(token+"\n"), 0o600); err != nil && !vfs.Is(err, syscall.EROFS) && !vfs.IsDamage(err) {
 			return "", fmt.Errorf("cannot keep the API's token: %w", err)
 		}
 	}

@@ -3,32 +3,41 @@ package caller
 import (
 	"fmt"
 	"net/netip"
-	"os/exec"
-	"strconv"
-	"strings"
-	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/windows"
 )
 
-// listing keeps a flood of callers from becoming one of processes.
-var listing sync.Mutex
+var getExtendedTCPTable = windows.NewLazySystemDLL("iphlpapi.dll").NewProc("GetExtendedTcpTable")
 
-// isOwnUser has netstat name the process, in a line such as "TCP 127.0.0.1:50000 127.0.0.1:7470 ESTABLISHED 1234".
+// isOwnUser finds the socket's process in the kernel's table of connections.
 func isOwnUser(client, server netip.AddrPort) (bool, error) {
-	listing.Lock()
-	defer listing.Unlock()
-	table, err := exec.Command("netstat", "-no").Output()
-	if err != nil {
-		return false, fmt.Errorf("netstat: %w", err)
+	family := windows.AF_INET6
+	if client.Addr().Is4() {
+		family = windows.AF_INET
 	}
-	for line := range strings.Lines(string(table)) {
-		if row := strings.Fields(line); len(row) >= 5 && row[0] == "TCP" && row[1] == client.String() && row[2] == server.String() {
-			pid, err := strconv.ParseUint(row[len(row)-1], 10, 32)
-			return err == nil && runsAsOwnUser(uint32(pid)), err
+	table, err := connections(family)
+	if err != nil {
+		return false, fmt.Errorf("cannot list the connections: %w", err)
+	}
+	pid, found := processOf(table, client, server)
+	return found && runsAsOwnUser(pid), nil
+}
+
+func connections(family int) ([]byte, error) {
+	const withProcesses = 4 // TCP_TABLE_OWNER_PID_CONNECTIONS
+	if err := getExtendedTCPTable.Find(); err != nil {
+		return nil, err
+	}
+	for size := uint32(16 << 10); ; size *= 2 { // the call says what it needs, and the table may grow meanwhile
+		table := make([]byte, size)
+		result, _, _ := getExtendedTCPTable.Call(uintptr(unsafe.Pointer(&table[0])), uintptr(unsafe.Pointer(&size)), 0, uintptr(family), withProcesses, 0)
+		if err := windows.Errno(result); err == 0 {
+			return table, nil
+		} else if err != windows.ERROR_INSUFFICIENT_BUFFER {
+			return nil, err
 		}
 	}
-	return false, nil
 }
 
 // runsAsOwnUser is false too for a process that may not be asked, as another user's may not.

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"strings"
 	"text/template"
+	"unicode/utf8"
 
 	"github.com/coreos/go-systemd/v22/unit"
 
@@ -31,7 +32,21 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"unit":   strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace,
 	"path":   strings.NewReplacer("%", "%%").Replace,
 	"mounts": mountUnits,
+	"ascii":  asciiXML,
 }).ParseFS(files, "templates/*"))
+
+// asciiXML escapes a text so that it reads the same in any code page. schtasks takes no UTF-8.
+func asciiXML(text string) string {
+	var escaped strings.Builder
+	for _, r := range template.HTMLEscapeString(text) {
+		if r < utf8.RuneSelf {
+			escaped.WriteRune(r)
+		} else {
+			fmt.Fprintf(&escaped, "&#%d;", r)
+		}
+	}
+	return escaped.String()
+}
 
 // mountUnits names the mounts on which a data folder or its store can lie.
 func mountUnits(data string) string {
@@ -89,7 +104,7 @@ func For(t Target) (Plan, error) {
 		task := filepath.Join(t.Folders.Settings, "task.xml")
 		plan.Files = []File{{Path: task, template: "task.xml"}}
 		plan.Start = [][]string{{"schtasks", "/create", "/f", "/tn", "Driftwood", "/xml", task}, {"schtasks", "/run", "/tn", "Driftwood"}}
-		plan.Stop = [][]string{{"schtasks", "/end", "/tn", "Driftwood"}, {"schtasks", "/delete", "/f", "/tn", "Driftwood"}}
+		plan.Stop = [][]string{{"schtasks", "/change", "/disable", "/tn", "Driftwood"}, {"schtasks", "/end", "/tn", "Driftwood"}, {"schtasks", "/delete", "/f", "/tn", "Driftwood"}}
 	default:
 		return plan, fmt.Errorf("there is no service for %s on %s: have the system run `driftwood node`", t.User, t.System)
 	}

@@ -147,3 +147,19 @@ func TestTheSystemsServiceStopsBeforeADiskAtItsStoreIsUnmounted(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTaskIsInASCIIAndKeepsANodeRunningWithALog(t *testing.T) {
+	const program = `C:\Users\Zoë 李\driftwood.exe`
+	text := planFor(t, "windows", "S-1", program).Files[0].Content
+	var task struct {
+		Command   string `xml:"Actions>Exec>Command"`
+		Arguments string `xml:"Actions>Exec>Arguments"`
+		Again     string `xml:"Triggers>TimeTrigger>Repetition>Interval"`
+		Priority  int    `xml:"Settings>Priority"`
+	}
+	err := xml.Unmarshal([]byte(text), &task)
+	if err != nil || regexp.MustCompile(`[^\x00-\x7f]`).MatchString(text) || task.Command != program ||
+		task.Again == "" || task.Priority != 4 || !strings.Contains(task.Arguments, `--log-file "/100% odd`) {
+		t.Errorf("%v, %+v in\n%s", err, task, text)
+	}
+}
