@@ -149,6 +149,7 @@ type roundTrip struct {
 	mean, spread float32 // in seconds
 	raisedBy     ring.ID // the last reader whose sample was above the mean
 	raisedAt     peer.Time
+	least        lowWater
 }
 
 const (
@@ -182,6 +183,33 @@ func (p *Peers) OneWay(campus peer.Campus) time.Duration {
 	return 0
 }
 
+// LeastRoundTrip is the distance to a campus with no queue on the way, or zero until that is known.
+func (p *Peers) LeastRoundTrip(campus peer.Campus) time.Duration {
+	if i, known := p.find(campus); known && p.campuses[i].least.samples >= leastSamples {
+		l := p.campuses[i].least
+		return time.Duration(min(l.present, l.former) * float32(time.Second))
+	}
+	return 0
+}
+
+// A lowWater is the least of the samples in two spans of time, in seconds. A queue may stand for minutes, so the spans are longer.
+type lowWater struct {
+	present, former float32
+	since           peer.Time
+	samples         uint8
+}
+
+const lowWaterSpan, leastSamples = 5 * time.Minute, 3
+
+func (l *lowWater) note(now peer.Time, seconds float32) {
+	if l.samples == 0 {
+		*l = lowWater{present: seconds, former: seconds, since: now}
+	} else if now-l.since > lowWaterSpan {
+		l.present, l.former, l.since = seconds, l.present, now
+	}
+	l.present, l.samples = min(l.present, seconds), min(l.samples+1, leastSamples)
+}
+
 func (p *Peers) find(campus peer.Campus) (int, bool) {
 	return slices.BinarySearchFunc(p.campuses, campus, func(c roundTrip, campus peer.Campus) int { return cmp.Compare(c.campus, campus) })
 }
@@ -195,6 +223,7 @@ func (p *Peers) NoteRoundTrip(now peer.Time, from peer.Identity, took time.Durat
 	campus, seconds := from.Campus, float32(min(took, maxRoundTrip).Seconds())
 	if i, known := p.find(campus); known {
 		c := &p.campuses[i]
+		c.least.note(now, seconds)
 		if !from.MayStore && seconds > c.mean {
 			if from.ID == c.raisedBy && now-c.raisedAt < raiseGap {
 				return

@@ -79,6 +79,7 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) Pe
 	g := &get{Service: s, key: key, fetch: s.Fetcher.New(key, env.ForClient), result: Got{Began: now}, done: done}
 	g.fetch.Slow = func(now peer.Time) { g.turn(now, overdue) }
 	g.fetch.Dry = func(now peer.Time) { g.turn(now, exhausted) }
+	g.fetch.HasRoom = s.gets < 2
 	g.fetch.Refusal, g.fetch.Done = g.admitTransfer, g.finish
 	g.visit = s.Campus.Begin(now, key, g.fetch, func(now peer.Time) { g.tryLikelyHolders(now) }, g.leaveCampus)
 	s.gets++

@@ -100,7 +100,7 @@ func (c *Campus) lend(now peer.Time, r request) {
 	default:
 		v.lent = true
 	}
-	c.Fetcher.Offer(now, r.key, r.from, func(now peer.Time, offer env.Offer, ok bool) {
+	c.Fetcher.Offer(now, r.key, r.from, env.MaxEnclosed, func(now peer.Time, offer env.Offer, ok bool) {
 		if ok && !offer.Swamped {
 			r.answer(now, answer{verdict: offered, offer: offer, afar: afar})
 		} else {

@@ -65,6 +65,7 @@ type stage uint8
 
 const (
 	unbegun stage = iota // the get has yet to be admitted
+	away                 // it asks the holders before its campus
 	onCampus
 	onRing
 	ended
@@ -90,12 +91,19 @@ func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, askHolders, 
 	v.swept = c.hasSwept(now, key)
 	f.Since, f.Began, f.Failed, f.Hedge = now, v.began, v.failed, v.hedge
 	f.ForOthers = v.errand != 0
+	if v.isNearerToHolders(now) {
+		v.stage, f.Hedge, f.Crowded = away, nil, v.turnToCampus
+	}
 	v.watch(now)
 	return v
 }
 
 // Try is for a get that has no offer. It reports whether the campus has taken the turn.
 func (v *Visit) Try(now peer.Time) bool {
+	if v.stage == away && v.fetch.HasAsked() && !v.fetch.Denied() {
+		v.turnToCampus(now)
+		return true
+	}
 	if v.stage != onCampus {
 		return false
 	}

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// MaxEnclosed is the largest body that travels in its offer.
+	// MaxEnclosed is the largest body that travels in any offer: one datagram's worth.
 	MaxEnclosed = 1 << 10
+	// MaxWelcomed is that for a reader who says that it has room: ten datagrams, which TCP also sends before it knows the path.
+	MaxWelcomed = 11 << 10
 	// Linger is how long an unfinished body waits for another Fetch, with its proven blocks and its own readers.
 	// Of those that were never offered, only the last few do.
 	Linger = 3 * time.Second
@@ -118,7 +120,7 @@ func (m *Offer) Read(r *wire.Reader) {
 	}
 	m.Size = int64(size)
 	if enclosed {
-		m.Body = r.Raw(r.Count(MaxEnclosed))
+		m.Body = r.Raw(r.Count(MaxWelcomed))
 	} else {
 		m.Ticket = r.Raw(r.Count(maxTicket))
 	}

@@ -53,7 +53,7 @@ func (f *Fetch) prepareAsks() {
 			return rpc.Ask
 		},
 		Request: func(to peer.Contact) rpc.Message {
-			return ask{Question{Key: f.key, pass: f.passes[to.ID]}, f.purpose.IsRepair()}
+			return ask{Question{Key: f.key, pass: f.passes[to.ID], hasRoom: f.HasRoom && f.asks.Count() < 2}, f.purpose.IsRepair()}
 		},
 		Heard:  func(now peer.Time, _ peer.Info, a Answer, reply rpc.Reply) { f.Consider(now, a, reply) },
 		Ranked: func(peer.Time) []peer.Info { return f.ranked },
@@ -89,6 +89,9 @@ func (f *Fetch) Missing() bool { return !f.placed }
 
 // Expecting reports whether somebody has been asked, and is not yet overdue.
 func (f *Fetch) Expecting() bool { return len(f.asks.Expected()) > 0 || f.searching }
+
+// HasAsked reports whether anybody has been asked.
+func (f *Fetch) HasAsked() bool { return f.asks.Count() > 0 }
 
 // Recorded reports whether anybody has named the key's holders.
 func (f *Fetch) Recorded() bool { return len(f.named) > 0 }

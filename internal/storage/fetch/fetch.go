@@ -5,6 +5,7 @@ package fetch
 
 import (
 	"errors"
+	"slices"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -28,6 +29,8 @@ type Fetch struct {
 	Failed func(now peer.Time, id ring.ID, fault env.Fault)
 	// Hedge is set while the owner has sources of its own to Borrow. Offers are then held back, and it is called at each Advance.
 	Hedge func(peer.Time)
+	// Crowded, which may be nil, is called before a transfer if every node that has offered the body is busy with others. It may set Hedge.
+	Crowded func(peer.Time)
 	// Since is when a client began to wait.
 	Since peer.Time
 	// Done is called once.
@@ -36,6 +39,9 @@ type Fetch struct {
 	Hopeless bool
 	// OffCampus has a likely holder on this campus asked last, and not first.
 	OffCampus bool
+	// HasRoom says that the node waits for little else. The first two nodes that are asked may then answer with a body of several datagrams,
+	// which no window holds back. That saves a round trip at each step from a course's name down to a file.
+	HasRoom bool
 	// ForOthers says that none of this node's own clients waits for the body.
 	ForOthers bool
 
@@ -64,6 +70,10 @@ func (n *Fetcher) New(key blob.Key, purpose env.Purpose) *Fetch {
 func (f *Fetch) Advance(now peer.Time) { f.asks.Advance(now) }
 
 func (f *Fetch) advance(now peer.Time) {
+	isIdle := func(c candidate) bool { return f.rank(now, c) == idle }
+	if f.Crowded != nil && f.transfer == nil && f.FirstOffer != 0 && !slices.ContainsFunc(f.offers, isIdle) {
+		f.Crowded(now)
+	}
 	f.widen(now)
 	if f.Hedge != nil {
 		f.Hedge(now)

@@ -96,7 +96,7 @@ func (n *Fetcher) pass(key blob.Key, use string) Pass {
 
 // Offer is env.Bodies.Enclose for a blob that is not taken down. A node that may have missed the order
 // first tries to find out, and offers nothing if it cannot.
-func (n *Fetcher) Offer(now peer.Time, key blob.Key, to peer.Identity, done func(peer.Time, env.Offer, bool)) {
+func (n *Fetcher) Offer(now peer.Time, key blob.Key, to peer.Identity, most int64, done func(peer.Time, env.Offer, bool)) {
 	const patience, poll = 2 * time.Second, 25 * time.Millisecond
 	limit := now + patience
 	var look func(peer.Time)
@@ -106,7 +106,7 @@ func (n *Fetcher) Offer(now peer.Time, key blob.Key, to peer.Identity, done func
 		case n.Inventory.Banned(key), !informed && now >= limit:
 			done(now, env.Offer{}, false)
 		case informed:
-			n.Bodies.Enclose(now, key, to, env.MaxEnclosed, done)
+			n.Bodies.Enclose(now, key, to, most, done)
 		default:
 			n.Alarms.Set(now+poll, look)
 		}
@@ -120,7 +120,11 @@ func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question, done fun
 		done(now, n.complete(now, q.Key, Answer{}))
 		return
 	}
-	n.Offer(now, q.Key, from, func(now peer.Time, offer env.Offer, ok bool) {
+	most := int64(env.MaxEnclosed)
+	if q.hasRoom {
+		most = env.MaxWelcomed
+	}
+	n.Offer(now, q.Key, from, most, func(now peer.Time, offer env.Offer, ok bool) {
 		if ok && q.pass != 0 && n.Lent != nil {
 			n.Lent(now, q.Key, from.ID)
 		}
@@ -158,6 +162,8 @@ func (n *Fetcher) Holders(now peer.Time, record keyindex.Record) (list []Referra
 type Question struct {
 	Key  blob.Key
 	pass Pass // the callee's
+
+	hasRoom bool // as in Fetch. Only an ask says so
 }
 
 func (m Question) Write(w *wire.Writer) {
@@ -177,14 +183,14 @@ type ask struct {
 }
 
 func (m ask) Write(w *wire.Writer) {
-	if m.Question.Write(w); m.forRepair {
-		w.Flags(true)
+	if m.Question.Write(w); m.forRepair || m.hasRoom {
+		w.Flags(m.forRepair, m.hasRoom)
 	}
 }
 
 func (m *ask) Read(r *wire.Reader) {
 	if m.Question.Read(r); r.More() {
-		r.Flags(&m.forRepair)
+		r.Flags(&m.forRepair, &m.hasRoom)
 	}
 }
 

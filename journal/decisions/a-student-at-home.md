@@ -1,0 +1,38 @@
+# A student at home reads from the holders, and a start takes fewer round trips
+
+**The problem.** With [verified ranges](verified-ranges.md), a first lecture still took 1.9 s to start at 20 Mbit/s and 80 ms, five times its floor. The bytes need 0.33 s of that. The rest is a chain of round trips, and from home each went through a relay on the campus.
+
+| Step, in ms (traced, one start of each) | Straight to the holders | And manifests in their offers | And the record read eagerly |
+|---|---|---|---|
+| Meet the name's keepers, and list its notes | 228 | 180 | 210 |
+| Read the edition's record | 93 | 88 | 0 |
+| The course's folder, and the week's | 169 | 175 | 171 |
+| The lecture's manifest, 3 KB | 193 | 83 | 83 |
+| The first part's offer, and its first step | 200 | 181 | 181 |
+
+## Who goes straight to the holders
+
+A relay helps a reader that is near it: the far round trips are then the home's, which has met the holders. From home, every step pays the long trip and then the home's, and a part must be whole there before it can be read forwards. It also crosses the campus's uplink in both directions.
+
+| Option | Verdict |
+|---|---|
+| Skip the campus if its mean round trip is over 30 ms | The prototype. A queue on a campus raises the mean too, and then a whole class would cross its full uplink. We go by the *least* round trip of five to ten minutes. |
+| Ask both, and take the first offer | Never slower, but the home fetches every body in vain. Not built. |
+| Always the holders | An exam from home would put a consortium on four machines. |
+| **The holders, and the campus if they are busy or silent** | Chosen. Of 30 students who began 20 ms apart, with holders of 100 Mbit/s, the campus served 22, and the slowest took 1.2 s (simulated). |
+
+**It applies only where the laptop knows the key's keepers,** from its own view or an earlier lookup. To look them up and meet one costs as much as the relay (reckoned). A laptop knows all the keepers of a small network, and few of the consortium's 6,000.
+So there it will mostly go through its campus, as before, and the figures below do not carry over. A laptop could learn the whole list, which is under a megabyte, or have its home name the holders. Neither was built.
+
+## Manifests in their offers
+
+A body of over 1 KiB took one round trip for its offer, and one for its bytes. A folder of ten entries is larger than that. A reader that waits for at most one other get now says that it has room, and the first two nodes that it asks may answer with up to 11 KiB.
+No window holds those datagrams back, which is why a burst of gets does not ask for them. A v0.3.1 holder ignores the flag.
+That covers a folder of a hundred entries, or a file of 200 MB. **A longer lecture's manifest still takes two round trips and its bytes.**
+
+## The record, before the listing has ended
+
+A listing waits for the slowest keeper, but the first to answer has already named the newest record. For a course that it has never served, the node begins to get that at once. It is used only if the listing then names it too.
+In a large network no keeper has been met before, so the gain there is only the spread of their distances (reckoned).
+
+To enclose the record in the keepers' answers would save the round trip everywhere, at the price of a new field and of four copies with each first listing. Not built.
