@@ -198,6 +198,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 	api.RegisterFleet(server, running)
 	courses := files.NewCourses(names.Config{
 		Store: files.InProcess(server.Node(), running), Node: running, Self: config.Credential, Disk: vfs.SmallFiles{FS: data, Dir: disk.EditionsDir}, Follower: follower,
+		Eagerly: node.Eagerly,
 	})
 	courses.Private, courses.Scratch, courses.Library.Kept = c.Private, data, follower.RootOf
 	courses.Library.Watch = running.Watch

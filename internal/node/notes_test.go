@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/member"
 )
 
 // Three of seven keepers are a quorum, so the four that are left can take notes but prove no listing complete.
@@ -32,4 +33,25 @@ func TestANoteThatPervadesIsListedByABareQuorum(t *testing.T) {
 		f.cutPower(n)
 	}
 	awaitPage(func(p api.Page) bool { return p.Quorate && !p.Complete && !p.FirstPervades })
+}
+
+func TestAnEagerListingBringsItsFirstNote(t *testing.T) {
+	f, label := newFleet(t).grow(3), blob.LabelFor("a label")
+	f.eventually(func() error {
+		_, err := f.nodes[0].PostNote(t.Context(), label, 0, []byte("text"))
+		return err
+	})
+	config := f.config()
+	config.Credential = f.issuer.Issue(member.Terms{Campus: "campus-0"})
+	reader := f.start(config)
+	f.eventually(func() error {
+		page, err := reader.List(Eagerly(t.Context()), label.FirstKey(0))
+		if err != nil || len(page.Keys) == 0 {
+			return cmp.Or(err, fmt.Errorf("the page is %+v", page))
+		}
+		if _, here := reader.shelf.Holds(page.Keys[0]); !here {
+			return fmt.Errorf("it lacks %s", page.Keys[0])
+		}
+		return nil
+	})
 }

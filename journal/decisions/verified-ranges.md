@@ -120,6 +120,18 @@ Fetching while the name is looked up overlaps 0.1 to 0.5 s of each seek (traced,
 - *A player hangs up before it seeks.* The model does. ffmpeg waits for the new answer, which the old range starved.
 - My first lecture for mpv was one minute, repeated. Its parts were the same blobs, so most seeks hit the cache and beat nginx.
 
+## Could v0.3.1 read these manifests?
+
+Not without a price for everybody else, so it cannot. Its parser takes no unknown field, line or header in a file's manifest or a folder's, so the proofs would have to lie outside both, and something must vouch for them.
+
+| Where | Price (reckoned; none was built) |
+|---|---|
+| In a hidden file beside each lecture | One more blob and get for each. Old readers list and fetch those files, new ones must hide them and correct every count, for ever. A file that is opened by its own key has no proofs. |
+| In a blob that the edition's record names | v0.3.1 never confirms a record with a field that it does not know, and signs no successor. The node's page opens files by key, and would have no proofs. |
+| In a note under the manifest's key | A listing and a get before the first byte. By key, nothing says whose note to trust, and a false proof is wrong bytes. |
+
+A consortium whose laptops upgrade slowly keeps its lecturers on v0.3.1 until they have. Their editions open everywhere, and publishing again later sends only manifests.
+
 ## What is left
 
 - **A start takes about ten round trips before its first byte:** the name, a folder at each level, the manifest, and two for the part. That is the miss at 4 and 20 Mbit/s. Reading a folder's manifests ahead would remove about four.

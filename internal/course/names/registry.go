@@ -43,6 +43,8 @@ type Config struct {
 	Disk  Disk
 
 	Follower Follower // or nil
+	// Eagerly, if it is set, marks a listing whose first note is about to be read.
+	Eagerly func(context.Context) context.Context
 }
 
 // Registry resolves names, and signs editions as one member. It is safe for concurrent use.

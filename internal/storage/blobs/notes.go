@@ -36,6 +36,11 @@ func (s *Service) Notes(now peer.Time, from blob.Key, done func(now peer.Time, k
 // List asks a label's keepers for a page, and makes do with what it has heard when its patience ends. Unless a quorum answers,
 // it adds the notes of the courses that the campus's lab machines follow. It fails only if nobody answered, and calls done once.
 func (s *Service) List(now peer.Time, from blob.Key, patience time.Duration, done func(peer.Time, Page, error)) {
+	s.ListEagerly(now, from, patience, nil, done)
+}
+
+// ListEagerly is List, but passes the first key that any keeper names to rumoured, which may be nil. That is only one keeper's word.
+func (s *Service) ListEagerly(now peer.Time, from blob.Key, patience time.Duration, rumoured func(blob.Key), done func(peer.Time, Page, error)) {
 	var followed []blob.Key
 	var asked, awaitsLabs, over bool
 	until, finish := now+min(patience-budget.Answer, timeLimit), func(peer.Time) {}
@@ -51,7 +56,7 @@ func (s *Service) List(now peer.Time, from blob.Key, patience time.Duration, don
 		})
 	}
 	s.Alarms.SetUnless(now+budget.Call/2, func() bool { return over }, askLabs)
-	s.list(now, listing{first: from}, until, func(now peer.Time, page Page, err error) {
+	s.list(now, listing{first: from}, until, rumoured, func(now peer.Time, page Page, err error) {
 		if over = page.Complete || page.Gap != nil; over {
 			done(now, page, err)
 			return
@@ -98,7 +103,7 @@ func (s *Service) Prove(now peer.Time, note blob.Key, done func(now peer.Time, p
 }
 
 // list believes a key on two keepers' word. If only one names it, all are asked again, for the proofs.
-func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer.Time, Page, error)) {
+func (s *Service) list(now peer.Time, l listing, until peer.Time, rumoured func(blob.Key), done func(peer.Time, Page, error)) {
 	var keys []blob.Key
 	from, tellers, writeOffs := l.first, map[blob.Key][]ring.ID{}, 0
 	p := s.newPoll(from, rpc.Notes, l)
@@ -107,7 +112,7 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 		case p.tally.Len() == 0:
 			done(now, Page{}, errors.New(p.doubt()))
 		case !l.proved && slices.ContainsFunc(keys, func(key blob.Key) bool { return len(tellers[key]) == 1 }):
-			s.list(now, listing{from, true}, max(until, now+budget.Answer), done)
+			s.list(now, listing{from, true}, max(until, now+budget.Answer), nil, done)
 		default:
 			done(now, s.pageOf(p, s.withOwnNotes(from, keys), tellers, writeOffs), nil)
 		}
@@ -123,7 +128,10 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 				keys = append(keys, record.Key)
 			}
 		}
-		keys = blob.NotesPage(from, keys)
+		if keys = blob.NotesPage(from, keys); rumoured != nil && len(keys) > 0 {
+			rumoured(keys[0])
+			rumoured = nil
+		}
 	}
 	p.progress = func(now peer.Time) {
 		if p.exhausted() || p.conclusive() {
