@@ -36,3 +36,37 @@ A listing waits for the slowest keeper, but the first to answer has already name
 In a large network no keeper has been met before, so the gain there is only the spread of their distances (reckoned).
 
 To enclose the record in the keepers' answers would save the round trip everywhere, at the price of a new field and of four copies with each first listing. Not built.
+
+## Measured
+
+The rig is that of [verified ranges](verified-ranges.md#measured): sixteen labs on eight campuses, and students behind NAT with fresh files. These runs came before the eager record.
+
+| Median s, at home; on a train | A course's first lecture starts | Another does | A seek | A get of 2 MB |
+|---|---|---|---|---|
+| Floor (reckoned) | 0.38; 0.75 | The same | 0.28; 0.55 | 0.88; 1.75 |
+| Through the campus, one run on three cores, overloaded | 1.92; 2.92 | 1.63; 2.39 | 0.86; 1.45 | 1.31; 2.52 |
+| Now, one run on the same cores | 1.13; 2.13 | 0.87; 1.81 | 0.50; 1.07 | 1.03; 2.09 |
+
+| p95, s, 80 ms away, one run on a quiet machine | nginx with BBR | Target | Driftwood |
+|---|---|---|---|
+| Start at 4 Mbit/s | 1.82 | 3.03 | 2.92 |
+| 20 | 0.74 | 1.41 | 1.18 |
+| 100 | 0.80 | 1.50 | 1.00 |
+| Seek at 4 Mbit/s | 1.31 | 2.27 | 1.79 |
+| 20 | 0.64 | 1.26 | 0.85 |
+| 100 | 0.76 | 1.44 | 0.39 |
+
+mpv played a new MP4 of 20 minutes and 91 MB, once at each rate, on three shared cores. All are within the target.
+
+| s: the start; the worst of six seeks | nginx with BBR | Driftwood |
+|---|---|---|
+| 1 Mbit/s | 2.68; 3.02 | 3.76; 3.74 |
+| 4 | 0.90; 0.79 | 1.38; 1.38 |
+| 20 | 0.57; 0.70 | 0.87; 1.12 |
+| 100 | 0.57; 1.06 | 0.91; 0.38 |
+
+## A class still crosses more than once
+
+None of this is for a class on its campus. One that plays a lecture together crossed 1.11 to 1.24 times with two labs, in three runs, of which headers are about 0.06.
+With no lab, and laptops of 20 Mbit/s, it crossed **1.65 and 2.12** times. In the trace, a third of the gets turn to the holders after just over 200 ms, which is a reader's patience with a silent home.
+We infer that a laptop's answers wait behind the bodies that it relays. That was not mended here.

@@ -11,6 +11,8 @@
 A client's get counts once it has waited 100 ms, so a cached file disturbs nothing, and until 500 ms after its end. A body that was called off keeps its blocks for three seconds, and the campus's home keeps all of it.
 So a long wait wastes at most the one part that was moving. A lab whose clients never pause gives its follows one second in ten.
 
+The same test's four reads now take 2.0, 1.7, 1.7 and 1.7 s (measured once, on real nodes). The repository's benchmark gave 1.65 s alone, and 1.77 s beside a follow.
+
 A `fetch` is a client too. It goes before follows, and still shares the link with a lecture as an equal.
 
 ## Part of a course

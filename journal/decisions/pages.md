@@ -36,3 +36,18 @@ The node used to let only eight bodies wait for its cache, whatever their size. 
 ## `fetch`
 
 A walk listed 16 folders ahead at each level, but only once it had reached that level. It now lists all that is beneath those 16, which a folder's count bounds. A download has 256 gets under way, and a publisher still 64.
+
+## Measured
+
+The rig is an independent test's, on real nodes with fresh files. Each figure is the median of eight pages or four fetches, in seconds. nginx takes 1.3 to 1.4 s for the page.
+
+| On campus; at home | A page | The same, cached | `fetch` of 2,000 files, 16 MB |
+|---|---|---|---|
+| Floor (reckoned) | 0.26 | | 1.64 |
+| Before, one run on three shared cores | 4.0; 6.4 | 2.6; 3.0 | 9.3; 15.0 |
+| After, likewise | 0.47; 0.80 | 0.23; 0.34 | 3.6; 3.8 |
+| After, two runs on a quiet machine | 0.44 to 0.48; 0.75 to 0.76 | | 2.1 to 2.3; 2.2 to 3.0 |
+
+These include [the way straight to the holders](a-student-at-home.md). The changes were not timed apart. By key, which never had the lookups, reading ahead and that way together took a page from 1.9 to 0.36 s on campus, and from 4.6 to 0.54 s at home.
+In one of the quiet runs the slowest fetches took 8.4 and 6.5 s. Forty others were writing to that disk, and a fetch syncs a whole disk at a time, which may be why.
+What reading ahead costs on a slow link was not measured. It is bounded by its 1.5 s.
