@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/core"
 	"driftwood/internal/known"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/luck"
 )
 
 // hosted is a settled fleet of two campuses on one host, and a blob that it has.
@@ -155,6 +156,9 @@ func TestTinyGetsStayInTimeBesideARepair(t *testing.T) {
 }
 
 func TestTinyGetsStayInTimeBesideProofs(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "db2fd1d0", Missed: 17, Of: 40, Symptom: "gets were in time", Issue: true}) {
+		return
+	}
 	readBesideProofs(t, measuredSize)
 }
 
