@@ -18,10 +18,10 @@ build: ## the program, as ./driftwood
 
 # These start no goroutine, as internal/rules checks, or only drive a simulator. The race detector would make them ten times slower.
 # It sees the threads of the ring's simulator in one scenario.
-PURE := ^driftwood/internal/(admission|blob|core|disk/schedule|link|lru|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity|scenario|rehearsal))(/|$$)
+PURE := ^driftwood/internal/(admission|blob|core|disk/schedule|link|lru|mux|orders|overlay|peer|ring|rpc|storage|tag|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity|scenario|rehearsal))(/|$$)
 
 # These repeat on many seeds what other tests do on one, or build a program for each bug that they plant.
-SWEEPS := InAnOverloadOnEverySeed|InTimeOnEverySeed|TwoCampusesOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
+SWEEPS := InAnOverloadOnEverySeed|InTimeOnEverySeed|TwoCampusesOnEverySeed|CheckedOnAnySeed|WorldsAreSafeTogether|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
 
 # These are judged by their rate of misses: see internal/sim/luck.
 RATED = $(shell find internal -name '*_test.go' | xargs awk -F'[ ()]' '/^func Test/ {test = $$2} /luck\.Rated/ {print test}' | paste -sd'|' -)

@@ -150,6 +150,9 @@ func (c *Client) send(ctx context.Context, method, path string, body io.Reader) 
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
+	if tag := TagOf(ctx); tag != "" {
+		request.Header.Set(TagHeader, tag)
+	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
 		if ctx.Err() != nil {

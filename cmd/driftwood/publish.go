@@ -13,6 +13,8 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/names"
 	"driftwood/internal/course/publish"
+	"driftwood/internal/ring"
+	"driftwood/internal/tag"
 )
 
 type publishCommand struct {
@@ -80,10 +82,11 @@ func (c publishCommand) Run(ctx context.Context) error {
 		return err
 	}
 	history := publish.UserHistory()
-	earlier, err := c.ownEdition(ctx, node, status.ID)
+	earlier, claim, err := c.ownEdition(ctx, node, status.ID)
 	if err != nil {
 		return err
 	}
+	ctx = client.WithTag(ctx, claim)
 	result, err := what.send(ctx, c.store(node), append(earlier, history.Earlier(c.Path)...))
 	if err != nil {
 		return err
@@ -121,24 +124,29 @@ func (c publishCommand) Run(ctx context.Context) error {
 	return done.print()
 }
 
-// ownEdition returns the course's present key, if it has one. It refuses another's name before a byte is sent.
-func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, self string) ([]blob.Key, error) {
+// ownEdition returns the course's present key, if it has one, and the tag for its next edition. It refuses another's name before a byte is sent.
+func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, self string) (_ []blob.Key, claim string, _ error) {
 	if c.Name == "" {
-		return nil, nil
+		return nil, "", nil
 	}
-	if _, err := names.Parse(c.Name); err != nil {
-		return nil, err
+	name, err := names.Parse(c.Name)
+	if err != nil {
+		return nil, "", err
+	}
+	if !name.Qualified {
+		name.Publisher, _ = ring.ParseID(self)
 	}
 	edition, err := node.Course(ctx, c.Name)
 	switch {
 	case err != nil: // it may be new, or its record lost: the node will decide
-		return nil, nil
+		return nil, tag.Claim{Course: name.Course(), Stamp: tag.After(0)}.String(), nil
 	case !edition.InDoubt && edition.Publisher != self && edition.SharedWith != self:
-		return nil, fmt.Errorf("%w by the node %s: publish through that node, have it share the course with this one, choose another name, or use --name %s@%s",
+		return nil, "", fmt.Errorf("%w by the node %s: publish through that node, have it share the course with this one, choose another name, or use --name %s@%s",
 			client.ErrConflict, edition.Publisher, edition.Name, self)
 	}
 	key, err := blob.ParseKey(edition.Key)
-	return []blob.Key{key}, err
+	name.Publisher, _ = ring.ParseID(edition.Publisher)
+	return []blob.Key{key}, tag.Claim{Course: name.Course(), Stamp: tag.After(edition.Number)}.String(), err
 }
 
 // mayBeEmpty keeps an edition with nothing in it from replacing a course unasked.

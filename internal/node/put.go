@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/tag"
 )
 
 // maxPuts bounds the puts at once, however small. The spool bounds their bytes.
@@ -20,7 +21,11 @@ var errMayNotPublish = api.Errorf(client.ErrForbidden, "this node's credential m
 
 // Put implements api.Node.
 func (n *Node) Put(ctx context.Context, body io.Reader, size int64, want *blob.Key) (client.Receipt, error) {
-	return n.put(ctx, body, size, func(sum blob.Key) (blob.Key, error) {
+	aim, err := aimOf(ctx)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	return n.put(ctx, body, size, aim.Claim, func(sum blob.Key) (blob.Key, error) {
 		if want != nil && *want != sum {
 			return sum, api.Errorf(client.ErrWrongHash, "the body's SHA-256 is %v, not %v: put it under that key, or send it again", sum, *want)
 		}
@@ -34,11 +39,11 @@ func (n *Node) PostNote(ctx context.Context, label blob.Label, serial uint32, te
 	if len(note) > blob.MaxNoteSize {
 		return client.Receipt{}, api.Errorf(client.ErrTooLarge, "the note is %d bytes too long: put a blob, and note its key", len(note)-blob.MaxNoteSize)
 	}
-	return n.put(ctx, bytes.NewReader(note), int64(len(note)), func(blob.Key) (blob.Key, error) { return blob.NoteKey(note), nil })
+	return n.put(ctx, bytes.NewReader(note), int64(len(note)), tag.Claim{}, func(blob.Key) (blob.Key, error) { return blob.NoteKey(note), nil })
 }
 
 // put stores a body under the key that keyFor gives for its hash.
-func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor func(sum blob.Key) (blob.Key, error)) (client.Receipt, error) {
+func (n *Node) put(ctx context.Context, source io.Reader, size int64, claim tag.Claim, keyFor func(sum blob.Key) (blob.Key, error)) (client.Receipt, error) {
 	if !n.config.Credential.MayPublish {
 		return client.Receipt{}, errMayNotPublish
 	}
@@ -61,7 +66,7 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 	isNote := key != body.Sum()
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
-		n.core.Put(now, key, receipt.Size, isNote, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
+		n.core.Put(now, key, receipt.Size, isNote, claim, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
 	})
 	if err != nil {
 		n.counts.refusedPuts.Add(1)

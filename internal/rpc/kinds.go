@@ -58,6 +58,7 @@ const (
 	CallUp                // have the members on this arc bring their old records to the keepers
 	Bring                 // pull my records of this span, which I once kept
 	Witness               // do your full datagrams reach a third campus?
+	Tags                  // these copies have these tags: add them, and tell me yours
 
 	kinds
 )
@@ -178,6 +179,7 @@ var rules = [kinds]rule{
 	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, lenient: true},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, vital: true},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Tags:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Statement: {mayAsk: anybody, mayAnswer: keeper, work: sweeping, patient: true},

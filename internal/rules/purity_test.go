@@ -12,7 +12,7 @@ import (
 // The simulator can replay a failure only if these packages, with all below them, take the time and
 // their randomness as arguments and touch nothing outside.
 var pure = []string{
-	"internal/blob", "internal/lru", "internal/peer", "internal/ring", "internal/wire",
+	"internal/blob", "internal/lru", "internal/peer", "internal/ring", "internal/tag", "internal/wire",
 	"internal/admission", "internal/core", "internal/link", "internal/mux", "internal/orders", "internal/overlay", "internal/storage",
 	"internal/disk/schedule", "internal/rpc", "internal/traffic", "internal/upkeep", "internal/transport/congestion", "internal/transport/pull",
 }

@@ -40,7 +40,7 @@ func (b *bench) exercise(t testing.TB) (failures []error) {
 	for i := range len(b.hosts) + 1 {
 		key, v := blob.KeyOf([]byte{byte(i)}), b.hosts[victim]
 		calls += 4
-		v.Blobs.Verify(b.now, []blob.Key{key}, func(_ peer.Time, _ []blob.Key, err error) { ended(err) })
+		v.Blobs.Verify(b.now, []blob.Key{key}, blobs.Aim{}, func(_ peer.Time, _ []blob.Key, err error) { ended(err) })
 		v.Blobs.Get(b.now, key, func(_ peer.Time, got blobs.Got) { ended(got.Err) })
 		v.Blobs.Where(b.now, key, func(_ peer.Time, _ []blobs.Holder, err error) { ended(err) })
 		v.Blobs.Notes(b.now, key, func(_ peer.Time, _ []blob.Key, _ bool, err error) { ended(err) })

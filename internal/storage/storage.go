@@ -176,7 +176,9 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 	n.log.Damaged = n.log.Damaged || boot.Damaged || n.isBehind(boot.Former) || boot.Unmarked && !n.Index.Proves(boot.Note)
 	n.reconfig.StartedAt, n.Blobs.StartedAt = now, now
 	isNew := n.log.Appended() == 0
-	n.Inventory.Open()
+	if n.Inventory.Open(); n.log.Damaged {
+		n.Inventory.DoubtTags()
+	}
 	n.partners.Open(now)
 	if !n.Index.Empty() {
 		n.Role.Resume()
@@ -438,7 +440,7 @@ func (n *Node) Stats() Stats {
 		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
 		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
 		Upkeep: Upkeep{
-			Holders:        n.env.Calls.UpkeepOf(rpc.Heartbeat, rpc.Compare, rpc.Sift, rpc.Check, rpc.Share),
+			Holders:        n.env.Calls.UpkeepOf(rpc.Heartbeat, rpc.Compare, rpc.Sift, rpc.Check, rpc.Share, rpc.Tags),
 			Configurations: n.env.Calls.UpkeepOf(rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet),
 			Pulls:          n.env.Calls.UpkeepOf(rpc.Split, rpc.List),
 			Relays:         n.env.Calls.UpkeepOf(rpc.Relay, rpc.Publish),

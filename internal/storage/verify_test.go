@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
+	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
 )
@@ -31,7 +32,7 @@ func (b *bench) putSome(t *testing.T, count int) (keys []blob.Key) {
 
 func (b *bench) verify(t *testing.T, keys ...blob.Key) (safe []blob.Key) {
 	answers := 0
-	b.hosts[0].Blobs.Verify(b.now, keys, func(_ peer.Time, keys []blob.Key, _ error) { safe, answers = keys, answers+1 })
+	b.hosts[0].Blobs.Verify(b.now, keys, blobs.Aim{}, func(_ peer.Time, keys []blob.Key, _ error) { safe, answers = keys, answers+1 })
 	if b.run(8 * time.Second); answers != 1 {
 		t.Fatalf("%d answers", answers)
 	}
@@ -107,7 +108,7 @@ func (b *bench) checksASecond(keys []blob.Key, span time.Duration) float64 {
 	again = func(now peer.Time, safe []blob.Key, _ error) {
 		if now < end {
 			shown += len(safe)
-			b.later(func(now peer.Time) { b.hosts[0].Blobs.Verify(now, keys, again) })
+			b.later(func(now peer.Time) { b.hosts[0].Blobs.Verify(now, keys, blobs.Aim{}, again) })
 		}
 	}
 	for range atOnce {

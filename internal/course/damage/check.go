@@ -75,7 +75,7 @@ func Check(ctx context.Context, node *client.Client, root blob.Key, path string)
 	}
 	report.Blobs = len(paths)
 	for batch := range slices.Chunk(slices.SortedFunc(maps.Keys(paths), blob.Key.Compare), client.MaxVerified) {
-		safe, err := store.Verify(ctx, batch)
+		safe, err := store.Verify(client.WithTag(ctx, client.NoTag), batch)
 		if err != nil && !errors.Is(err, client.ErrRetryLater) { // only a publisher may ask about many at once
 			break
 		}

@@ -2,15 +2,12 @@ package names
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 
 	"driftwood/client"
 	"driftwood/internal/ring"
+	"driftwood/internal/tag"
 )
-
-// A title is lower-case ASCII, so that no two look alike, and shorter than a key, so that none is one.
-var titlePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 
 // Name is "title", or "title@publisher".
 type Name struct {
@@ -26,7 +23,7 @@ func Parse(text string) (name Name, err error) {
 	if name.Qualified {
 		name.Publisher, err = ring.ParseID(publisher)
 	}
-	if err != nil || !titlePattern.MatchString(name.Title) {
+	if err != nil || !tag.IsTitle(name.Title) {
 		return Name{}, fmt.Errorf("%w: %.90q is no course name: want up to 63 of a-z, 0-9, '.', '_' and '-', "+
 			"and then perhaps '@' and its publisher's id", client.ErrInvalid, text)
 	}

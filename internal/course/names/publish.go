@@ -139,6 +139,9 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 		return Resolved{}, err
 	}
 	r, err := g.nextRecord(ctx, next, s)
+	if err == nil {
+		err = g.tagFor(ctx, next, s)
+	}
 	if err != nil {
 		return Resolved{}, err
 	}

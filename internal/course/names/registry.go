@@ -45,6 +45,7 @@ type Config struct {
 	Follower Follower // or nil
 	// Eagerly, if it is set, marks a listing whose first note is about to be read.
 	Eagerly func(context.Context) context.Context
+	Tag     Tagger // nil only where keys lead to no trees
 }
 
 // Registry resolves names, and signs editions as one member. It is safe for concurrent use.

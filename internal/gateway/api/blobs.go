@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -94,11 +95,16 @@ func (s *Server) putBlob(w http.ResponseWriter, r *http.Request, key blob.Key) e
 
 func (s *Server) postBlob(w http.ResponseWriter, r *http.Request) error { return s.store(w, r, nil) }
 
+// tagged passes a request's client.TagHeader on to the node.
+func tagged(r *http.Request) context.Context {
+	return client.WithTag(r.Context(), r.Header.Get(client.TagHeader))
+}
+
 func (s *Server) store(w http.ResponseWriter, r *http.Request, want *blob.Key) error {
 	if r.ContentLength > blob.MaxSize {
 		return errBlobTooLarge
 	}
-	receipt, err := s.node.Put(r.Context(), newUpload(w, r, blob.MaxSize, errBlobTooLarge), r.ContentLength, want)
+	receipt, err := s.node.Put(tagged(r), newUpload(w, r, blob.MaxSize, errBlobTooLarge), r.ContentLength, want)
 	if err != nil {
 		return err
 	}

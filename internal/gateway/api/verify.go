@@ -25,7 +25,7 @@ func (s *Server) verify(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return Errorf(client.ErrInvalid, "%w", err)
 	}
-	safe, err := s.node.Verify(r.Context(), keys)
+	safe, err := s.node.Verify(tagged(r), keys)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package files
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -104,7 +105,9 @@ func (c *Courses) publish(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer done()
-	result, err := publish.Stream(ctx, c.Store, name, Upload(w, r), publish.Options{})
+	result, err := c.PublishFor(ctx, r.URL.Query().Get("course"), true, func(ctx context.Context) (publish.Result, error) {
+		return publish.Stream(ctx, c.Store, name, Upload(w, r), publish.Options{})
+	})
 	if err != nil {
 		return err
 	}

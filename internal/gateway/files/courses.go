@@ -43,6 +43,7 @@ type Courses struct {
 	Scratch    vfs.FS               // where a gateway may hold a large file for a moment, if anywhere
 
 	registry  *names.Registry
+	tagger    *course.Tagger
 	uploads   *semaphore.Weighted
 	stalled   atomic.Pointer[time.Time] // when an upload last ended for want of headway
 	renders   *semaphore.Weighted
@@ -57,8 +58,11 @@ func NewCourses(config names.Config) *Courses {
 	if config.Node != nil {
 		store = course.Outlasting(config.Store, patience, config.Node.WasCutOff)
 	}
+	library := course.NewLibrary(store)
+	tagger := course.NewTagger(library)
+	config.Tag = tagger.Tag
 	return &Courses{
-		Store: store, Library: course.NewLibrary(store), MayPublish: config.Self.MayPublish, registry: names.New(config),
+		Store: store, Library: library, tagger: tagger, MayPublish: config.Self.MayPublish, registry: names.New(config),
 		uploads: semaphore.NewWeighted(uploadRoom), renders: semaphore.NewWeighted(rendersAtOnce), window: course.NewSharedWindow(),
 		addresses: memo.New[string, manifest.Entry](rememberedFiles, rememberedFor), sniffed: memo.New[manifest.Entry, string](rememberedFiles, rememberedFor),
 	}

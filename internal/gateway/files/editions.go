@@ -13,8 +13,10 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/names"
+	"driftwood/internal/course/publish"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/tag"
 )
 
 const (
@@ -118,8 +120,29 @@ func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, e
 			return names.Resolved{}, err
 		}
 		to.Key = &root.Key
+		if claim, err := tag.ParseClaim(r.Header.Get(client.TagHeader)); err == nil && root.Key == key { // or else the tree is tagged here
+			c.tagger.Tagged(key, claim)
+		}
 	}
 	return c.registry.Revise(r.Context(), name, to)
+}
+
+// PublishFor runs a publication that is meant to become the next edition of a course. If the name is empty, its blobs are kept for ever.
+// whole says that it puts or verifies every blob of its tree, so that to name it takes no more work.
+func (c *Courses) PublishFor(ctx context.Context, name string, whole bool, run func(context.Context) (publish.Result, error)) (publish.Result, error) {
+	if name == "" {
+		return run(ctx)
+	}
+	asked, err := names.Parse(name)
+	if err != nil {
+		return publish.Result{}, err
+	}
+	claim := c.registry.NextClaim(ctx, asked)
+	result, err := run(client.WithTag(ctx, claim.String()))
+	if err == nil && whole {
+		c.tagger.Tagged(result.Root.Key, claim)
+	}
+	return result, err
 }
 
 // ConditionOf returns the preconditions of a PUT or a DELETE (RFC 9110, section 13), or nil if it has none.

@@ -43,6 +43,7 @@ func RegisterDisk(ctx context.Context, server *api.Server, courses *files.Course
 type choice struct {
 	Path   string `json:"path"`   // absolute, or from "~"
 	Digest string `json:"digest"` // of the preview that the lecturer saw
+	Course string `json:"course"` // that it is to be an edition of, if any
 }
 
 func withChoice(answer func(http.ResponseWriter, *http.Request, choice) error) api.Func {
@@ -141,7 +142,7 @@ func (g gateway) publishFolder(w http.ResponseWriter, r *http.Request, c choice)
 	last := make(chan report, 1)
 	go func() {
 		defer endTurn()
-		last <- g.carryOut(ctx, plan, c.Path, func(bytes int64, _ bool) { done.Add(bytes) })
+		last <- g.carryOut(ctx, plan, c, func(bytes int64, _ bool) { done.Add(bytes) })
 	}()
 	w.Header().Set("Content-Type", "application/jsonl")
 	for lines := json.NewEncoder(w); ; {
@@ -156,9 +157,11 @@ func (g gateway) publishFolder(w http.ResponseWriter, r *http.Request, c choice)
 	}
 }
 
-func (g gateway) carryOut(ctx context.Context, plan *publish.Plan, path string, progress func(int64, bool)) report {
+func (g gateway) carryOut(ctx context.Context, plan *publish.Plan, c choice, progress func(int64, bool)) report {
 	history := publish.UserHistory()
-	result, err := plan.Publish(ctx, g.Store, publish.Options{Earlier: history.Earlier(path), Progress: progress})
+	result, err := g.PublishFor(ctx, c.Course, true, func(ctx context.Context) (publish.Result, error) {
+		return plan.Publish(ctx, g.Store, publish.Options{Earlier: history.Earlier(c.Path), Progress: progress})
+	})
 	if err != nil {
 		status := client.StatusOf(err)
 		if status == http.StatusServiceUnavailable && !errors.Is(err, client.ErrRetryLater) { // the fault is the folder's
@@ -166,6 +169,6 @@ func (g gateway) carryOut(ctx context.Context, plan *publish.Plan, path string, 
 		}
 		return report{Error: err.Error(), Status: status}
 	}
-	_ = history.Record(path, result.Root.Key) // or else the next edition is sent in full
+	_ = history.Record(c.Path, result.Root.Key) // or else the next edition is sent in full
 	return report{Done: plan.Size, Size: plan.Size, Key: result.Root.Key.String()}
 }

@@ -2,6 +2,7 @@ package lecturer
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"mime"
 	"mime/multipart"
@@ -104,13 +105,16 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer done()
 	form := multipart.NewReader(io.MultiReader(files.Upload(w, r), strings.NewReader("\r\n"), cutShort{}), params["boundary"])
-	result, err := publish.Upload(ctx, g.Store, func() (string, io.Reader, error) {
+	next := func() (string, io.Reader, error) {
 		part, err := form.NextRawPart()
 		if err != nil {
 			return "", nil, brokenForm(err)
 		}
 		path, err := url.PathUnescape(part.FormName())
 		return path, formFile{part}, brokenForm(err)
+	}
+	result, err := g.PublishFor(ctx, r.URL.Query().Get("course"), true, func(ctx context.Context) (publish.Result, error) {
+		return publish.Upload(ctx, g.Store, next)
 	})
 	if err != nil {
 		return err
@@ -129,7 +133,9 @@ func (g gateway) join(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return api.Errorf(client.ErrInvalid, "want a list of folders' keys: %w", err)
 	}
-	result, err := publish.Join(r.Context(), g.Store, keys)
+	result, err := g.PublishFor(r.Context(), r.URL.Query().Get("course"), false, func(ctx context.Context) (publish.Result, error) {
+		return publish.Join(ctx, g.Store, keys)
+	})
 	if err != nil {
 		return err
 	}

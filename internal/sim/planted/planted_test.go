@@ -72,6 +72,16 @@ var stormPlants = map[string]stormPlant{
 		[]bug{{"blob/blob.go", "if sum == key {", "if true {"}}, whole.RightBytes, "foul weather"},
 	"believe a home's bytes": {
 		[]bug{{"blob/blob.go", "if sum == key {", "if true {"}}, whole.RightBytes, "homes that lie"},
+	"leave a copy that is already stored untagged": {
+		[]bug{{"storage/intake/intake.go", "n.keep(now, r.Key, r.Tags, done)", "done(now, receipt)"}}, whole.TagsHold, ""},
+	"verify without tagging": {
+		[]bug{{"storage/blobs/verify_serve.go", "if m.Untagged {", "if true {"}}, whole.TagsHold, ""},
+	"answer for a tag before its sync": {
+		[]bug{{"storage/inventory/tags.go", "if v.log.Synced() >= v.tagsDue {", "if true {"}}, whole.TagsHold, ""},
+	"vouch without the tags": {
+		[]bug{{"storage/repair/shed.go", "m.tags = r.Inventory.TagsOf(m.keys)", "m.tags = slices.Repeat(tag.Sets{tag.Nothing}, len(m.keys))"}}, whole.TagsHold, ""},
+	"leave the tags out of the digests": {
+		[]bug{{"tag/set.go", "return binary.BigEndian.Uint64(sum[:])", "return 0 * binary.BigEndian.Uint64(sum[:])"}}, whole.TagsHold, ""},
 	"never merge rings": {
 		[]bug{{"overlay/round.go", "o.knock(now)", ""}}, storm.OneRing, "cut"},
 	"take a history without its records": {

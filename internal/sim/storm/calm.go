@@ -40,6 +40,7 @@ func (s *storm) calm() {
 	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
 	s.demand(SameRecords, s.Await(mendTime, s.checkRecords()))
 	s.finishTakedowns()
+	s.demand(whole.TagsHold, s.Await(mendTime, s.CheckTags))
 	if s.Chance(0.2) {
 		s.retireOne()
 	}

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/tag"
 )
 
 func (s *storm) put() {
@@ -17,7 +19,7 @@ func (s *storm) put() {
 	if s.Chance(0.1) { // again, whatever became of it
 		b = oneOf(s, s.Blobs...)
 	}
-	m.Put(b, func(a whole.Answer) {
+	m.PutFor(b, s.claim(), func(a whole.Answer) {
 		if a.Err != nil {
 			s.counts["answer: put refused"]++
 			return
@@ -30,6 +32,22 @@ func (s *storm) put() {
 		}
 		s.read(b)
 	})
+}
+
+// claim is for ever, or for one of two courses. Its stamps mostly rise, but a publisher may be late.
+func (s *storm) claim() tag.Claim {
+	stamp := tag.Stamp(1 + s.Now()/(10*time.Second) + time.Duration(s.Rand.IntN(3)))
+	return oneOf(s, tag.Claim{}, tag.Claim{Course: tag.Course{Owner: 1, Title: "algebra"}, Stamp: stamp}, tag.Claim{Course: tag.Course{Owner: 2, Title: "tides"}, Stamp: stamp})
+}
+
+// republish tags some blobs that are there already, as a new edition or a revert does.
+func (s *storm) republish() {
+	m := s.Pick((*whole.Machine).Serving)
+	if m == nil || len(s.acked) == 0 {
+		return
+	}
+	some := []*whole.Blob{oneOf(s, s.acked...), oneOf(s, s.acked...), oneOf(s, s.acked...)}
+	m.Tag(some, blobs.Aim{Claim: s.claim(), Unread: s.Chance(0.5)}, func(tagged int) { s.counts["answer: blob tagged again"] += tagged })
 }
 
 // get favours the latest blobs, whose names have had the least time to spread.

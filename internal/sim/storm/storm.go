@@ -200,7 +200,7 @@ func (s *storm) rage() {
 	stops := []func(){
 		s.attend(),
 		s.Poisson(0.6, s.put), s.Poisson(2.5, s.get), s.Poisson(0.3, s.getAbsent),
-		s.Poisson(0.05, s.readDuringPut), s.Poisson(0.03, s.orderTakedown),
+		s.Poisson(0.05, s.readDuringPut), s.Poisson(0.03, s.orderTakedown), s.Poisson(0.2, s.republish),
 		s.Poisson(oneOf(s, 0.03, 0.1, 0.3), func() {
 			f := oneOf(s, s.mix...)
 			s.Tell("FAULT %s", f.name)

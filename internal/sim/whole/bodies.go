@@ -209,7 +209,7 @@ func (s *bodies) hash(key blob.Key, done func(peer.Time, bool)) {
 		if b := m.w.byKey[key]; sound {
 			b.noteSynced(m)
 		} else if content != nil {
-			m.erase(b)
+			m.strike(b)
 			s.p.Storage.Inventory.Lost(key)
 		}
 		done(now, sound)

@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/tag"
 )
 
 // Blob is the truth about one blob.
@@ -40,6 +41,8 @@ type Blob struct {
 	lists     []listing
 	acks      []ack
 	takedowns []*order
+	wants     []want
+	struck    []time.Duration // when a copy went other than on its holder's own decision
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
@@ -93,15 +96,19 @@ func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Ans
 }
 
 // Put has a running node put a blob, and judges its answer.
-func (m *Machine) Put(b *Blob, done func(Answer)) {
+func (m *Machine) Put(b *Blob, done func(Answer)) { m.PutFor(b, tag.Claim{}, done) }
+
+// PutFor is Put for a blob that may be wanted for a course.
+func (m *Machine) PutFor(b *Blob, claim tag.Claim, done func(Answer)) {
 	p, answer, began := m.Process, m.call("put", b, done), m.w.now
 	p.bodies.spooled = append(p.bodies.spooled, b)
 	p.accept(func(now peer.Time) {
-		p.Put(now, b.Key, b.Size, false, func(_ peer.Time, holders []ring.ID, err error) {
+		p.Put(now, b.Key, b.Size, false, claim, func(_ peer.Time, holders []ring.ID, err error) {
 			i := slices.Index(p.bodies.spooled, b)
 			p.bodies.spooled = slices.Delete(p.bodies.spooled, i, i+1)
 			if err == nil {
 				m.w.judgeAck(p, b, holders, began)
+				m.w.judgeTagsOfAck(m, b, claim, began)
 			}
 			answer(Answer{Err: err})
 		})

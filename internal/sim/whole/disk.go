@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/tag"
 	"driftwood/internal/upkeep"
 )
 
@@ -27,6 +28,7 @@ type disk struct {
 	orders     []member.Order
 
 	// For the judge.
+	tags       map[blob.Key]tag.Set      // as the journal has them
 	signatures map[member.Signature]bool // of the orders
 	recorded   blobSet                   // the blobs whose keys are in the journal
 	writtenAt  time.Duration             // when the journal last gained a record
@@ -35,13 +37,13 @@ type disk struct {
 }
 
 func newDisk() disk {
-	return disk{store: map[blob.Key][]byte{}, signatures: map[member.Signature]bool{}}
+	return disk{tags: map[blob.Key]tag.Set{}, store: map[blob.Key][]byte{}, signatures: map[member.Signature]bool{}}
 }
 
 func (d *disk) clone() disk {
 	c := *d
 	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
-	c.recorded, c.signatures = slices.Clone(d.recorded), maps.Clone(d.signatures)
+	c.recorded, c.signatures, c.tags = slices.Clone(d.recorded), maps.Clone(d.signatures), maps.Clone(d.tags)
 	return c
 }
 
@@ -132,7 +134,7 @@ func (m *Machine) replaceDisk(with disk) {
 		if m.hasSound(b) {
 			had = append(had, b)
 		}
-		m.erase(b)
+		m.strike(b)
 	}
 	m.disk = with
 	m.disk.store, m.disk.used = map[blob.Key][]byte{}, 0
@@ -148,7 +150,7 @@ func (m *Machine) replaceDisk(with disk) {
 
 func (m *Machine) destroyCopy(b *Blob) {
 	sound := m.hasSound(b)
-	if m.erase(b); sound {
+	if m.strike(b); sound {
 		m.w.noteDestruction(b)
 	}
 }
@@ -160,6 +162,14 @@ func (m *Machine) write(b *Blob, content []byte) {
 	if b.holders, b.changedAt = append(b.holders, m), m.w.now; m.hasSound(b) {
 		b.Sound++
 	}
+}
+
+// strike erases a copy that its holder did not choose to give up.
+func (m *Machine) strike(b *Blob) {
+	if m.Stores(b) {
+		b.struck = append(b.struck, m.w.now)
+	}
+	m.erase(b)
 }
 
 func (m *Machine) erase(b *Blob) {

@@ -20,6 +20,7 @@ const (
 	PutHasQuorum  Promise = "a put has a quorum"
 	SameRun       Promise = "only a restart keeps its votes"
 	SafeDeletion  Promise = "safe deletion"
+	TagsHold      Promise = "no tag is lost"
 	NothingLost   Promise = "nothing lost"
 	AwayIsTrue    Promise = "only a dark or starting lab is away"
 	FreeDrain     Promise = "a drained machine is not missed"
@@ -90,7 +91,7 @@ const longestVouch = 15 * time.Second
 func (w *World) judgeDeletion(by *Process, b *Blob) {
 	const promised, least = 4, 3
 	if by.m.HasTakedown(b) { // to those who lack the order, that is a fault like any other
-		b.destroyed = append(b.destroyed, w.now)
+		b.destroyed, b.struck = append(b.destroyed, w.now), append(b.struck, w.now)
 		return
 	}
 	since := w.now - longestVouch
@@ -106,6 +107,7 @@ func (w *World) judgeDeletion(by *Process, b *Blob) {
 	if left < least || left < promised && !by.Storage.Role.Draining && !w.mustMakeWay(by.m, b.Size) {
 		w.Break(SafeDeletion, "%v deleted %v and left %d copies", by.m, b, b.Sound)
 	}
+	w.judgeTagsOfDeletion(by, b, since)
 }
 
 // mustMakeWay reports whether a store, before its last deletion, lacked room for the blobs that it lacks and that are short of copies,

@@ -45,6 +45,7 @@ func (m *Machine) log(entries ...[]byte) {
 func (m *Machine) replaceLog(entries [][]byte) {
 	had := m.disk.recorded
 	m.disk.records, m.disk.recorded = entries, nil
+	clear(m.disk.tags)
 	for _, entry := range entries {
 		m.noteEntry(entry, had)
 	}
@@ -57,6 +58,10 @@ func (m *Machine) noteEntry(entry []byte, had blobSet) {
 		var records keyindex.Records
 		records.Read(r)
 		m.noteRecords(records, had)
+	case wal.Tags:
+		m.noteTags(r)
+	case wal.Holders:
+		m.noteHolders(r)
 	case wal.History:
 		if m.w.keepsPast() {
 			m.noteHistory(partition.ReadSpan(r), keyindex.ReadState(r, new(quorum.Known)).History)

@@ -20,6 +20,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/tag"
 )
 
 const (
@@ -56,6 +57,7 @@ type put struct {
 	key   blob.Key
 	size  int64
 	note  bool
+	claim tag.Claim
 	began peer.Time
 	done  func(peer.Time, []ring.ID, error)
 	over  bool
@@ -93,7 +95,12 @@ type put struct {
 // the holders are at least three, and each has synced it. A note is a blob that Notes must list, so its
 // record cannot go to the fallback partition.
 func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done func(peer.Time, []ring.ID, error)) {
-	p := &put{Service: s, key: key, size: size, note: note, began: now, moved: now, done: done, heardAt: map[ring.ID]peer.Time{}, lentAt: map[ring.ID]peer.Time{}}
+	s.PutFor(now, key, size, note, tag.Claim{}, done)
+}
+
+// PutFor is Put for a blob that may be wanted for a course, and not for ever. Each of the holders has the claim among its tags.
+func (s *Service) PutFor(now peer.Time, key blob.Key, size int64, note bool, claim tag.Claim, done func(peer.Time, []ring.ID, error)) {
+	p := &put{Service: s, key: key, size: size, note: note, claim: claim, began: now, moved: now, done: done, heardAt: map[ring.ID]peer.Time{}, lentAt: map[ring.ID]peer.Time{}}
 	if s.Inventory.Banned(key) {
 		p.finish(now, env.ErrGone)
 		return
@@ -379,7 +386,7 @@ func (p *put) storeRequest(to peer.Contact) rpc.Message {
 			request.Holders = append(request.Holders, fetch.Referral{Contact: h.Contact})
 		}
 	}
-	return request
+	return intake.Put{Request: request, Claim: p.claim}
 }
 
 // record asks the holders first, for the record also tells them of each other.

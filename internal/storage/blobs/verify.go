@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/tag"
 )
 
 const (
@@ -25,18 +26,28 @@ const (
 
 var errManyVerifications = errors.New("this node is too busy to have copies checked: retry in a moment")
 
-// A verification shows of many blobs what a put of each would, but moves no body and writes nothing:
+// A verification shows of many blobs what a put of each would, but moves no body and writes only tags:
 //
 //  1. A quorum has synced the key's record (rpc.Survey).
-//  2. Three holders have hashed their copies since it began (rpc.Rehash).
+//  2. Three holders have hashed their copies since it began, and have synced its tag (rpc.Rehash). The other holders are given the tag too.
 //
 // It goes in rounds, and in each a keeper gets one call about all the keys that concern it.
 // It gives up on a blob easily, since a put does the rest.
 type verification struct {
 	*Service
+	aim   Aim
 	blobs []*examined // in the order of their keys
 	over  bool
 	done  func(peer.Time)
+}
+
+// An Aim says how much of a put a verification stands in for. The zero Aim is all of a raw put.
+type Aim struct {
+	Claim tag.Claim
+	// Unread has the holders take the tag without hashing their copies.
+	Unread bool
+	// Untagged has them only hash. It is for one who looks for damage, and does not come to rely on the blobs.
+	Untagged bool
 }
 
 // examined is what is known of one blob.
@@ -53,12 +64,12 @@ type examined struct {
 
 // Verify tells which of up to keyset.MaxKeys blobs are as safe as if they had just been put. Of the others it says nothing.
 // It calls done once.
-func (s *Service) Verify(now peer.Time, keys []blob.Key, done func(now peer.Time, safe []blob.Key, err error)) {
+func (s *Service) Verify(now peer.Time, keys []blob.Key, aim Aim, done func(now peer.Time, safe []blob.Key, err error)) {
 	if s.verifications == maxVerifications || s.Door.Overloaded(now) {
 		done(now, nil, errManyVerifications)
 		return
 	}
-	v := &verification{Service: s}
+	v := &verification{Service: s, aim: aim}
 	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), blob.Key.Compare)) {
 		if !key.IsNote() {
 			v.blobs = append(v.blobs, &examined{key: key, tally: quorum.Tally{Orders: s.Index.Orders}})
@@ -135,24 +146,35 @@ type errand struct {
 	to    peer.Contact
 	keys  keyset.Keys
 	blobs []*examined
+	toTag keyset.Keys // need no answer
 }
 
-func (r round) add(to peer.Contact, b *examined) {
+func (r round) of(to peer.Contact) *errand {
 	if r[to.ID] == nil {
 		r[to.ID] = &errand{to: to}
 	}
-	e := r[to.ID]
+	return r[to.ID]
+}
+
+func (r round) add(to peer.Contact, b *examined) {
+	e := r.of(to)
 	e.keys, e.blobs = append(e.keys, b.key), append(e.blobs, b)
 }
 
 // callsOf makes a step of each errand, which hands its reply to heard.
-func callsOf[M any, P rpc.Readable[M]](v *verification, r round, kind rpc.Kind, heard func(peer.Time, *errand, M, peer.Identity)) (steps []step) {
+func callsOf[M any, P rpc.Readable[M]](v *verification, r round, kind rpc.Kind, request func(*errand) rpc.Message, heard func(peer.Time, *errand, M, peer.Identity)) (steps []step) {
 	for _, id := range slices.Sorted(maps.Keys(r)) {
 		steps = append(steps, func(now peer.Time, ended func(peer.Time)) {
-			rpc.Call[M, P](v.Calls, now, r[id].to, kind, r[id].keys, func(now peer.Time, m M, reply rpc.Reply) {
-				heard(now, r[id], m, reply.From)
-				ended(now)
+			isAwaited := len(r[id].keys) > 0
+			rpc.Call[M, P](v.Calls, now, r[id].to, kind, request(r[id]), func(now peer.Time, m M, reply rpc.Reply) {
+				if isAwaited {
+					heard(now, r[id], m, reply.From)
+					ended(now)
+				}
 			})
+			if !isAwaited {
+				ended(now)
+			}
 		})
 	}
 	return steps
@@ -175,7 +197,7 @@ func (v *verification) survey(now peer.Time) {
 		v.rehash(now)
 		return
 	}
-	v.inTurns(now, callsOf(v, asks, rpc.Survey, v.countVotes), v.survey)
+	v.inTurns(now, callsOf(v, asks, rpc.Survey, func(e *errand) rpc.Message { return e.keys }, v.countVotes), v.survey)
 }
 
 func (v *verification) countVotes(now peer.Time, e *errand, m ballots, from peer.Identity) {
@@ -204,6 +226,11 @@ func (v *verification) rehash(now peer.Time) {
 		if len(holders) < lacking {
 			continue
 		}
+		if len(b.rehashed) == 0 && !v.aim.Untagged { // which spares them the search for where their digests differ
+			for _, holder := range holders[lacking:] {
+				asks.of(holder).toTag = append(asks.of(holder).toTag, b.key)
+			}
+		}
 		for _, holder := range holders[:lacking] {
 			asks.add(holder, b)
 			b.rehashed = append(b.rehashed, holder.ID)
@@ -213,7 +240,8 @@ func (v *verification) rehash(now peer.Time) {
 		v.finish(now)
 		return
 	}
-	v.inTurns(now, callsOf(v, asks, rpc.Rehash, countSound), v.rehash)
+	request := func(e *errand) rpc.Message { return rehashRequest{e.keys, e.toTag, v.aim} }
+	v.inTurns(now, callsOf(v, asks, rpc.Rehash, request, countSound), v.rehash)
 }
 
 func countSound(_ peer.Time, e *errand, sound keyset.Bits, _ peer.Identity) {

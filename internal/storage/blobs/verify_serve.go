@@ -10,7 +10,9 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/tag"
 	"driftwood/internal/wire"
+	"slices"
 )
 
 const (
@@ -84,8 +86,65 @@ func (s *Service) serveSurvey(now peer.Time, _ peer.Identity, keys keyset.Keys, 
 	})
 }
 
-// serveRehash hashes copies one after another, at the pace of the caller's quotas, for as long as it has time.
-func (s *Service) serveRehash(now peer.Time, from peer.Identity, keys keyset.Keys, respond rpc.Respond) {
+// A rehashRequest has all but its keys as optional last fields.
+type rehashRequest struct {
+	keys  keyset.Keys
+	toTag keyset.Keys // are only given the tag
+	Aim
+}
+
+func (m rehashRequest) Write(w *wire.Writer) {
+	if m.keys.Write(w); m.Aim != (Aim{}) || len(m.toTag) > 0 {
+		m.toTag.Write(w)
+		w.Flags(m.Unread, m.Untagged)
+		m.Claim.Write(w)
+	}
+}
+
+func (m *rehashRequest) Read(r *wire.Reader) {
+	if m.keys.Read(r); r.More() {
+		m.toTag.Read(r)
+		r.Flags(&m.Unread, &m.Untagged)
+		m.Claim.Read(r)
+	}
+}
+
+// serveRehash tags first, so that the sync goes on beside the hashing.
+func (s *Service) serveRehash(now peer.Time, from peer.Identity, m rehashRequest, respond rpc.Respond) {
+	tags := tag.Of(from.ID, m.Claim)
+	if m.Untagged {
+		tags = tag.Nothing
+	}
+	var tagged, sound keyset.Bits
+	one := rpc.Countdown(now, 2, func(now peer.Time) { respond(now, tagged.And(sound).And(m.keys.Where(s.keeps))) })
+	keep := func(now peer.Time) {
+		s.Inventory.Keep(now, slices.Concat(m.keys, m.toTag), func(int) tag.Set { return tags }, func(now peer.Time, kept keyset.Bits) {
+			tagged = kept
+			one(now)
+		})
+	}
+	unopened := len(m.toTag) // hashCopies charges for the rest
+	if m.Unread {
+		unopened += len(m.keys)
+	}
+	if wait := s.Budget.Reserve(now, from.ID, budget.Checks, unopened); wait > 0 {
+		s.Alarms.Set(now+wait, keep)
+	} else {
+		keep(now)
+	}
+	if m.Unread {
+		sound = m.keys.Where(s.keeps)
+		one(now)
+		return
+	}
+	respond(now, s.hashCopies(now, from, m.keys, func(now peer.Time, hashed keyset.Bits) {
+		sound = hashed
+		one(now)
+	}))
+}
+
+// hashCopies hashes copies one after another, at the pace of the caller's quotas, for as long as it has time.
+func (s *Service) hashCopies(now peer.Time, from peer.Identity, keys keyset.Keys, done func(peer.Time, keyset.Bits)) rpc.Progress {
 	sound, until, next := map[blob.Key]bool{}, now+rehashTime, 0
 	var hashNext func(peer.Time)
 	hashNext = func(now peer.Time) {
@@ -93,7 +152,7 @@ func (s *Service) serveRehash(now peer.Time, from peer.Identity, keys keyset.Key
 			next++
 		}
 		if next == len(keys) || now >= until {
-			respond(now, keys.Where(func(key blob.Key) bool { return sound[key] && s.keeps(key) }))
+			done(now, keys.Where(func(key blob.Key) bool { return sound[key] }))
 			return
 		}
 		key := keys[next]
@@ -112,8 +171,8 @@ func (s *Service) serveRehash(now peer.Time, from peer.Identity, keys keyset.Key
 			hash(now)
 		}
 	}
-	respond(now, rpc.Progress(func() int64 { return int64(next) }))
 	hashNext(now)
+	return func() int64 { return int64(next) }
 }
 
 // keeps reports whether this node has a copy that a put could count on.

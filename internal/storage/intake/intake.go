@@ -23,6 +23,7 @@ import (
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
+	"driftwood/internal/tag"
 	"driftwood/internal/traffic"
 )
 
@@ -145,7 +146,9 @@ func New(parts Parts) *Intake {
 	return n
 }
 
-func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond rpc.Respond) {
+func (n *Intake) servePut(now peer.Time, from peer.Identity, put Put, respond rpc.Respond) {
+	r := put.Request
+	r.Tags = tag.Of(from.ID, put.Claim)
 	switch refusal := n.refusal(r); {
 	case r.Reason != placement.Put || !from.MayPublish || !n.Index.MayFile(r.Key, from.ID):
 		respond(now, NoRight)
@@ -186,14 +189,28 @@ func (n *Intake) displace(now peer.Time, sender ring.ID) bool {
 }
 
 // serveConfirm asks the disk, for the inventory is the last to hear that a volume hangs or has been emptied.
-func (n *Intake) serveConfirm(_ peer.Time, _ peer.Identity, key rpc.Key, respond rpc.Respond) {
-	n.Bodies.Touch(blob.Key(key), func(now peer.Time, there bool) {
-		if there && n.Inventory.Has(blob.Key(key)) {
-			respond(now, Stored)
+func (n *Intake) serveConfirm(_ peer.Time, from peer.Identity, m Confirmation, respond rpc.Respond) {
+	n.Bodies.Touch(m.Key, func(now peer.Time, there bool) {
+		if there {
+			n.keep(now, m.Key, tag.Of(from.ID, m.Claim), func(now peer.Time, receipt Receipt) { respond(now, receipt) })
 		} else {
 			respond(now, NoBody)
 		}
 	})
+}
+
+// keep is the only source of a Stored that leaves this node, whether the copy is new or was here already.
+func (n *Intake) keep(now peer.Time, key blob.Key, tags tag.Set, done func(peer.Time, Receipt)) {
+	n.Partners.TellOthers(n.Inventory.Keep(now, keyset.Keys{key}, func(int) tag.Set { return tags }, func(now peer.Time, kept keyset.Bits) {
+		switch {
+		case kept.Has(0):
+			done(now, Stored)
+		case n.Inventory.Has(key):
+			done(now, Busy)
+		default:
+			done(now, NoBody)
+		}
+	}))
 }
 
 func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Requests, respond rpc.Respond) {
@@ -347,8 +364,11 @@ func (n *Intake) take(now peer.Time, from peer.Identity, r Request, done func(pe
 	l := &n.loads[r.Purpose().Class()]
 	l.add(from.ID, r.Size, 1)
 	a.waiters = append(a.waiters, func(now peer.Time, receipt Receipt) {
-		l.add(from.ID, r.Size, -1)
-		done(now, receipt)
+		if l.add(from.ID, r.Size, -1); receipt == Stored {
+			n.keep(now, r.Key, r.Tags, done)
+		} else {
+			done(now, receipt)
+		}
 	})
 	return a
 }
@@ -478,7 +498,7 @@ func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) 
 
 // arrived takes the sender's word for who else holds a new copy. Heartbeats will show if that is wrong.
 func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
-	if n.Inventory.Add(r.Key); r.Reason == placement.Put {
+	if n.Inventory.Arrive(r.Key, r.Tags); r.Reason == placement.Put {
 		n.Inventory.SetPutting(r.Key, true) // but not for ever: its publisher may go
 		n.putBy[r.Key] = sender
 		ended := func() bool { return n.putBy[r.Key] != sender }

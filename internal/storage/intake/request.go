@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/tag"
 	"driftwood/internal/wire"
 )
 
@@ -32,7 +33,27 @@ type Request struct {
 	Holders fetch.Referrals
 	// Away, unless it is empty, has an entry for each of those.
 	Away []partners.Absence
+	// Tags are what the copy is to have: its sender's, or the one of a Put. They travel in Requests.
+	Tags tag.Set
 }
+
+// Put is a Request of a publisher's, with what it wants the blob for.
+type Put struct {
+	Request
+	Claim tag.Claim
+}
+
+func (m Put) Write(w *wire.Writer) { m.Request.Write(w); m.Claim.Write(w) }
+func (m *Put) Read(r *wire.Reader) { m.Request.Read(r); m.Claim.Read(r) }
+
+// Confirmation asks a holder whether it still has the copy of a Put.
+type Confirmation struct {
+	Key   blob.Key
+	Claim tag.Claim
+}
+
+func (m Confirmation) Write(w *wire.Writer) { w.Raw(m.Key[:]); m.Claim.Write(w) }
+func (m *Confirmation) Read(r *wire.Reader) { r.Fill(m.Key[:]); m.Claim.Read(r) }
 
 // Purpose is what the body is fetched for.
 func (m Request) Purpose() env.Purpose {
@@ -137,9 +158,12 @@ const MaxRequests = 32
 
 func (m Requests) Write(w *wire.Writer) {
 	w.Uvarint(uint64(len(m)))
+	var tags tag.Sets
 	for _, request := range m {
 		request.Write(w)
+		tags = append(tags, request.Tags)
 	}
+	tags.Write(w)
 }
 
 func (m *Requests) Read(r *wire.Reader) {
@@ -150,6 +174,11 @@ func (m *Requests) Read(r *wire.Reader) {
 		if (*m)[i].Read(r); (*m)[i].Reason == placement.Put {
 			r.Fail()
 		}
+	}
+	var tags tag.Sets
+	tags.Read(r)
+	for i := range *m {
+		(*m)[i].Tags = tags.At(i)
 	}
 }
 

@@ -3,7 +3,6 @@
 package inventory
 
 import (
-	"bytes"
 	"iter"
 	"maps"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/tag"
 	"driftwood/internal/wire"
 )
 
@@ -35,7 +35,9 @@ func (others) Hash() uint64 { return 0 }
 
 type entry struct {
 	others
-	heeded uint64 // see Heed
+	tags   tag.Set
+	heeded uint32 // see Heed
+	room   uint32 // that each of its payers is charged
 }
 
 // While the inventory loads, heeded marks the entries that only the log has told of. A table of their own would double its memory.
@@ -55,10 +57,12 @@ type Inventory struct {
 	banned   map[blob.Key]bool
 	changed  keyset.Table[others]
 	extras   extras
-	loading  bool              // until Open
-	missing  map[blob.Key]bool // see Unfound
-	emptied  bool              // see Away
-	unlogged []blob.Key        // see LogStored
+	charged  map[account]int64
+	tagsDue  uint64               // so many records of the log must be synced before Keep answers
+	loading  bool                 // until Open
+	missing  map[blob.Key]tag.Set // see Unfound
+	emptied  bool                 // see Away
+	unlogged []blob.Key           // see LogStored
 	checking int
 	waiting  []func(peer.Time) // to be checked
 }
@@ -66,7 +70,7 @@ type Inventory struct {
 // New returns an empty inventory, which the log and Stored then fill.
 func New(bodies env.Bodies, log *wal.Log) *Inventory {
 	v := &Inventory{
-		bodies: bodies, log: log, shared: map[ring.ID]*keyset.Sum{}, missing: map[blob.Key]bool{},
+		bodies: bodies, log: log, shared: map[ring.ID]*keyset.Sum{}, missing: map[blob.Key]tag.Set{}, charged: map[account]int64{},
 		leaving: map[blob.Key]bool{}, putting: map[blob.Key]bool{}, banned: map[blob.Key]bool{}, loading: true,
 	}
 	log.Attach(v)
@@ -95,7 +99,9 @@ func (v *Inventory) Stored(key blob.Key) {
 	if told.heeded != logged {
 		v.unlogged = append(v.unlogged, key)
 	}
-	v.copies.Put(key, entry{})
+	if v.copies.Put(key, entry{}); told.tags != tag.Nothing {
+		v.setTags(key, told.tags)
+	}
 	v.set(key, told.others)
 }
 
@@ -108,7 +114,10 @@ func (v *Inventory) Open() {
 	var absent []blob.Key
 	for key, c := range v.copies.On(ring.Whole) {
 		if c.heeded == logged {
-			v.missing[key] = true
+			v.missing[key] = c.tags
+		}
+		if c.tags != tag.Untagged { // the last process may have written them, and not synced them
+			v.tagsDue = v.log.Appended()
 		}
 		if c.heeded != 0 {
 			absent = append(absent, key)
@@ -154,9 +163,16 @@ func (v *Inventory) Unfound() iter.Seq[blob.Key] {
 
 // Forget gives up one of those, once its blob is known to be safe without it.
 func (v *Inventory) Forget(key blob.Key) {
-	if v.missing[key] {
+	if _, isMissing := v.missing[key]; isMissing {
+		v.logGivenUp(key)
 		delete(v.missing, key)
-		v.log.Append(append(Entry(key, nil), givenUp))
+	}
+}
+
+// logGivenUp also clears the copy's tags in the log.
+func (v *Inventory) logGivenUp(key blob.Key) {
+	if v.log.Append(append(Entry(key, v.Others(key)), givenUp)); v.Tags(key) != tag.Untagged {
+		v.tagsDue = v.log.Appended()
 	}
 }
 
@@ -180,14 +196,8 @@ func (v *Inventory) Keys(first blob.Key, limit int) []blob.Key {
 	return v.copies.Keys(first, ring.Whole.Last, limit)
 }
 
-// Add notes a copy that has just been synced. One that was on its way out stays.
-func (v *Inventory) Add(key blob.Key) {
-	delete(v.missing, key)
-	if delete(v.leaving, key); !v.Has(key) {
-		v.set(key, nil)
-		v.changed.Put(key, nil)
-	}
-}
+// Add notes a copy that was found in the store. Unless the log remembers its tags, it is kept for ever.
+func (v *Inventory) Add(key blob.Key) { v.Arrive(key, tag.Nothing) }
 
 // Note says whether another node holds a blob that this one does.
 func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) {
@@ -213,9 +223,10 @@ func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) {
 // set keeps the digests in step with a copy's other holders.
 func (v *Inventory) set(key blob.Key, list others) {
 	old, _ := v.copies.Get(key)
+	tags := old.tags.Hash()
 	for _, id := range old.others {
 		if !slices.Contains(list, id) {
-			if v.shared[id].Remove(key, 0); v.shared[id].Count == 0 {
+			if v.shared[id].Remove(key, tags); v.shared[id].Count == 0 {
 				delete(v.shared, id)
 			}
 		}
@@ -225,10 +236,11 @@ func (v *Inventory) set(key blob.Key, list others) {
 			v.shared[id] = new(keyset.Sum)
 		}
 		if !slices.Contains(old.others, id) {
-			v.shared[id].Add(key, 0)
+			v.shared[id].Add(key, tags)
 		}
 	}
-	v.copies.Put(key, entry{list, old.heeded})
+	old.others = list
+	v.copies.Put(key, old)
 }
 
 // TakeChanged visits up to limit of the copies that have come, gone or got other holders since it last did.
@@ -244,10 +256,11 @@ func (v *Inventory) TakeChanged(limit int, visit func(key blob.Key, left []ring.
 // Heed reports whether a copy's key record, given by its hash, is another than the last time in this run.
 func (v *Inventory) Heed(key blob.Key, record uint64) bool {
 	c, has := v.copies.Get(key)
-	if has && c.heeded != record {
-		v.copies.Put(key, entry{c.others, record})
+	isNews := has && c.heeded != uint32(record)
+	if c.heeded = uint32(record); isNews {
+		v.copies.Put(key, c)
 	}
-	return has && c.heeded != record
+	return isNews
 }
 
 // SetPutting marks a copy whose put is under way, and so must not be helped along by repair, or ends that.
@@ -266,14 +279,14 @@ func (v *Inventory) Putting(key blob.Key) bool { return v.putting[key] }
 // Partners lists the nodes that hold any of the same blobs.
 func (v *Inventory) Partners() []ring.ID { return slices.Sorted(maps.Keys(v.shared)) }
 
-// Shared sums up the blobs that a partner is thought to hold too. Its own digest for this node should be the same.
+// Shared sums up the blobs that a partner is thought to hold too, with their tags. Its own digest for this node should be the same.
 func (v *Inventory) Shared(id ring.ID) keyset.Digest { return v.shared[id].Digest() }
 
 // SharedOn yields those blobs on an arc.
-func (v *Inventory) SharedOn(id ring.ID, arc ring.Arc) iter.Seq[blob.Key] {
-	return func(yield func(blob.Key) bool) {
+func (v *Inventory) SharedOn(id ring.ID, arc ring.Arc) iter.Seq2[blob.Key, tag.Set] {
+	return func(yield func(blob.Key, tag.Set) bool) {
 		for key, c := range v.copies.On(arc) {
-			if slices.Contains(c.others, id) && !yield(key) {
+			if slices.Contains(c.others, id) && !yield(key, c.tags) {
 				return
 			}
 		}
@@ -283,7 +296,9 @@ func (v *Inventory) SharedOn(id ring.ID, arc ring.Arc) iter.Seq[blob.Key] {
 // Lost notes that the host has dropped a copy, because it was bad.
 func (v *Inventory) Lost(key blob.Key) {
 	if v.Has(key) {
-		v.Bad++
+		if v.Bad++; v.Tags(key) != tag.Untagged {
+			v.logTags(key, tag.Nothing)
+		}
 		v.drop(key)
 	}
 }
@@ -291,23 +306,31 @@ func (v *Inventory) Lost(key blob.Key) {
 // Mislaid is Lost for a copy whose volume may only be away. The log goes on telling of it.
 func (v *Inventory) Mislaid(key blob.Key) {
 	if v.Has(key) {
-		v.Lost(key)
-		v.Miss(key)
+		tags := v.Tags(key)
+		v.Bad++
+		v.drop(key)
+		v.miss(key, tags)
 	}
 }
 
 // Miss makes a copy Unfound that the store lacks, such as one on the disk that the node had before this one.
 func (v *Inventory) Miss(key blob.Key) {
-	if !v.Has(key) && !v.missing[key] {
-		v.missing[key] = true
-		v.log.Append(Entry(key, nil)) // a rewrite under way would pass it over
-		v.noteIfEmptied()
+	if _, isMissing := v.missing[key]; !v.Has(key) && !isMissing {
+		v.miss(key, tag.Nothing)
 	}
+}
+
+func (v *Inventory) miss(key blob.Key, tags tag.Set) {
+	v.missing[key] = tags
+	v.log.Append(Entry(key, nil)) // a rewrite under way would pass it over
+	v.emitTags(keyset.Keys{key}, v.log.Append)
+	v.noteIfEmptied()
 }
 
 func (v *Inventory) drop(key blob.Key) {
 	v.changed.Put(key, v.Others(key))
 	v.set(key, nil)
+	v.setTags(key, tag.Untagged)
 	v.copies.Remove(key)
 	v.extras.set(key, 0)
 	delete(v.leaving, key)
@@ -352,7 +375,7 @@ func (v *Inventory) Leaving(key blob.Key) bool { return v.leaving[key] }
 func (v *Inventory) Delete(key blob.Key) {
 	env.Assert(v.leaving[key] || v.banned[key], "a copy is marked before it is deleted")
 	if v.bodies.Delete(key); v.Has(key) {
-		v.log.Append(append(Entry(key, v.Others(key)), givenUp))
+		v.logGivenUp(key)
 		v.drop(key)
 	}
 }
@@ -382,10 +405,14 @@ func Entry(key blob.Key, others []ring.ID) wire.Writer {
 
 // Restore implements wal.Keeper.
 func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
+	if kind == wal.Tags {
+		v.restoreTags(r)
+	}
 	for more := kind == wal.Holders; more; {
 		var key blob.Key
 		r.Fill(key[:])
-		told := entry{make(others, r.Count(MaxOthers)), logged}
+		before, _ := v.copies.Get(key)
+		told := entry{others: make(others, r.Count(MaxOthers)), tags: before.tags, heeded: logged}
 		for i := range told.others {
 			told.others[i] = ring.ID(r.U64())
 		}
@@ -394,11 +421,11 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 			next = r.U8()
 		}
 		if next == givenUp {
-			told.heeded = loggedAsGivenUp
+			told.heeded, told.tags = loggedAsGivenUp, tag.Untagged
 			v.extras.set(key, 0)
 		}
 		if next == added { // a page of a later state may have come first
-			had := slices.DeleteFunc(v.Others(key), func(id ring.ID) bool { return slices.Contains(told.others, id) })
+			had := slices.DeleteFunc(before.others, func(id ring.ID) bool { return slices.Contains(told.others, id) })
 			told.others = append(had[:min(len(had), MaxOthers-len(told.others))], told.others...)
 			v.restoreExtra(key, r)
 		}
@@ -409,9 +436,11 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 
 // Snapshot implements wal.Keeper.
 func (v *Inventory) Snapshot(emit func(wire.Writer)) {
-	for _, key := range slices.SortedFunc(v.Unfound(), func(a, b blob.Key) int { return bytes.Compare(a[:], b[:]) }) {
+	unfound := slices.SortedFunc(v.Unfound(), blob.Key.Compare)
+	for _, key := range unfound {
 		emit(Entry(key, nil))
 	}
+	v.emitTags(unfound, emit)
 	for key, room := range v.extras.keys.On(ring.Whole) {
 		emit(extraEntry(key, int64(room)))
 	}
@@ -420,12 +449,14 @@ func (v *Inventory) Snapshot(emit func(wire.Writer)) {
 // Page implements wal.Table. Its entries lie end to end in one record, which takes a third less memory than one for each.
 func (v *Inventory) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, found bool) {
 	var entries []wire.Writer
-	for _, key := range v.Keys(first, keyset.MaxKeys/2) {
+	keys := v.Keys(first, keyset.MaxKeys/2)
+	for _, key := range keys {
 		entries = append(entries, Entry(key, v.Others(key)))
 		last, found = key, true
 	}
 	if found {
 		emit(slices.Concat(entries...))
+		v.emitTags(keys, emit)
 	}
 	return last, found
 }

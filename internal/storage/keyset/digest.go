@@ -159,5 +159,14 @@ type Bits []byte
 // Has is the answer for the key at one place.
 func (m Bits) Has(i int) bool { return i/8 < len(m) && m[i/8]&(1<<(i%8)) != 0 }
 
+// And is yes where both are.
+func (m Bits) And(other Bits) Bits {
+	both := make(Bits, min(len(m), len(other)))
+	for i := range both {
+		both[i] = m[i] & other[i]
+	}
+	return both
+}
+
 func (m Bits) Write(w *wire.Writer) { w.Bytes(m) }
 func (m *Bits) Read(r *wire.Reader) { *m = r.Bytes() }

@@ -86,6 +86,7 @@ func New(parts Parts) *Table {
 	rpc.Handle(t.Calls, rpc.Sift, reconciler{t}.serveSift)
 	rpc.Handle(t.Calls, rpc.Share, reconciler{t}.serveShare)
 	rpc.Handle(t.Calls, rpc.Check, reconciler{t}.serveCheck)
+	rpc.Handle(t.Calls, rpc.Tags, reconciler{t}.serveTags)
 	return t
 }
 

@@ -26,9 +26,10 @@ type reconciler struct{ *Table }
 type books struct {
 	news      keyset.Table[keyset.None]
 	checks    keyset.Table[keyset.None]
-	arcs      []ring.Arc // to compare, the next one last
-	wholesale bool       // they differ so much that the arcs are checked without comparing
-	thorough  bool       // it is the first comparison since a restart
+	unlike    keyset.Table[keyset.None] // the blobs whose tags may differ
+	arcs      []ring.Arc                // to compare, the next one last
+	wholesale bool                      // they differ so much that the arcs are checked without comparing
+	thorough  bool                      // it is the first comparison since a restart
 	yield     yield
 	waiting   bool      // for a reply
 	compareAt peer.Time // no new comparison begins before
@@ -63,7 +64,7 @@ const (
 	sumAtOnce = 10_000
 )
 
-func (b *books) comparing() bool { return len(b.arcs) > 0 || b.checks.Len() > 0 }
+func (b *books) comparing() bool { return len(b.arcs) > 0 || b.checks.Len() > 0 || b.unlike.Len() > 0 }
 
 // mostlyMissing reports whether comparing would cost more than it saves.
 func mostlyMissing(mine, theirs keyset.Digest) bool { return 2*theirs.Count <= mine.Count }
@@ -75,7 +76,7 @@ func differAllOver(a, b keyset.Digest) bool {
 
 func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
 	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= handful
-	p.books = books{news: p.news, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: wholesale, thorough: p.restarted, compareAt: now + leastGap}
+	p.books = books{news: p.news, unlike: p.unlike, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: wholesale, thorough: p.restarted, compareAt: now + leastGap}
 	p.overdueAt = now + budget.Settle
 	if mine.Count > sumAtOnce {
 		p.arcs = keyset.Arc(ring.Whole).Split()
@@ -125,6 +126,9 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 		r.share(now, p, &p.checks, first(&p.checks, keyset.MaxKeys), rpc.Share, upkeep.Vital)
 	case p.checks.Len() > 0:
 		r.check(now, p)
+	}
+	if !p.waiting && p.unlike.Len() > 0 {
+		r.swapTags(now, p)
 	}
 	if !p.waiting && len(p.arcs) > 0 && !p.wholesale && (p.checks.Len() == 0 || p.thorough) {
 		r.compare(now, p)
@@ -242,8 +246,8 @@ func (r reconciler) digests(id ring.ID, arc keyset.Arc) keyset.Digests {
 	}
 	for i, part := range parts {
 		var sum keyset.Sum
-		for key := range r.Inventory.SharedOn(id, part) {
-			sum.Add(key, 0)
+		for key, tags := range r.Inventory.SharedOn(id, part) {
+			sum.Add(key, tags.Hash())
 		}
 		digests[i] = sum.Digest()
 	}
@@ -256,7 +260,7 @@ func (r reconciler) serveCompare(now peer.Time, from peer.Identity, arc keyset.A
 }
 
 // holdings is what two nodes tell each other first hand: some keys, and which of them the sender holds.
-// A reply has only the bits.
+// The reply is an answer.
 type holdings struct {
 	keys keyset.Keys
 	held keyset.Bits
@@ -267,7 +271,8 @@ func (m *holdings) Read(r *wire.Reader) { m.keys.Read(r); m.held.Read(r) }
 
 // share sends some keys of the news or of the checks. A Share is repair, and waits for nothing.
 func (r reconciler) share(now peer.Time, p *partner, from *keyset.Table[keyset.None], keys keyset.Keys, kind rpc.Kind, priority upkeep.Priority) {
-	done := func(now peer.Time, held keyset.Bits, reply rpc.Reply) {
+	mine := holdings{keys, keys.Where(r.Inventory.Has)}
+	done := func(now peer.Time, theirs answer, reply rpc.Reply) {
 		defer r.ended(now, p, reply)
 		if !reply.OK {
 			for _, key := range keys {
@@ -275,16 +280,16 @@ func (r reconciler) share(now peer.Time, p *partner, from *keyset.Table[keyset.N
 			}
 			return
 		}
+		r.compareTags(now, p, mine, theirs)
 		if kind == rpc.Check {
 			r.searched += reply.Cost
 		}
-		if missing := r.take(now, p.ID, holdings{keys, held}); from == &p.checks && missing*fewKeys >= len(keys) {
+		if missing := r.take(now, p.ID, holdings{keys, theirs.held}); from == &p.checks && missing*fewKeys >= len(keys) {
 			p.yield = rich
 		} else if from == &p.checks {
 			p.yield = barren
 		}
 	}
-	mine := holdings{keys, keys.Where(r.Inventory.Has)}
 	if p.waiting = kind == rpc.Share; p.waiting {
 		rpc.Call(r.Calls, now, p.Contact, kind, mine, done)
 	} else if p.waiting = rpc.Maintain(r.Calls, now, p.Contact, kind, priority, mine, len(mine.held), done); !p.waiting {
@@ -302,7 +307,8 @@ func (r reconciler) serveCheck(now peer.Time, from peer.Identity, theirs holding
 
 func (r reconciler) serveShare(now peer.Time, from peer.Identity, theirs holdings, respond rpc.Respond) {
 	r.take(now, from.ID, theirs)
-	respond(now, theirs.keys.Where(r.Inventory.Has))
+	held := theirs.keys.Where(r.Inventory.Has)
+	respond(now, answer{held, r.sumOfTags(theirs.alsoIn(held))})
 }
 
 // take notes what a node holds, and counts the copies that one of the two lacks. The search for those was repair after all.

@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/tag"
 	"driftwood/internal/wire"
 )
 
@@ -27,10 +28,10 @@ type sieve struct {
 func (s sieve) Write(w *wire.Writer) { s.arc.Write(w); w.U8(s.word) }
 func (s *sieve) Read(r *wire.Reader) { s.arc.Read(r); s.word = r.U8() }
 
-// printOf passes over a key's position, which those on a short arc nearly share.
-func (s sieve) printOf(key blob.Key) uint32 {
+// printOf passes over a key's position, which those on a short arc nearly share. It covers the copy's tags.
+func (s sieve) printOf(key blob.Key, tags tag.Set) uint32 {
 	rest := key[8:]
-	return binary.BigEndian.Uint32(rest[4*int(s.word)%len(rest):])
+	return binary.BigEndian.Uint32(rest[4*int(s.word)%len(rest):]) ^ uint32(tags.Hash()>>(s.word%32))
 }
 
 type prints []uint32
@@ -68,7 +69,7 @@ func (r reconciler) sift(now peer.Time, p *partner, arc keyset.Arc, mine []blob.
 		}
 		p.arcs, p.compareAt, r.searched = p.arcs[:last], now+leastGap, r.searched+reply.Cost
 		for _, key := range mine {
-			if !slices.Contains(theirs, s.printOf(key)) {
+			if !slices.Contains(theirs, s.printOf(key, r.Inventory.Tags(key))) {
 				p.enter(key)
 			}
 		}
@@ -80,7 +81,7 @@ func (r reconciler) serveSift(now peer.Time, from peer.Identity, s sieve, respon
 	if r.Inventory.Shared(from.ID).Count > 0 {
 		keys, _ := r.fewShared(from.ID, s.arc)
 		for _, key := range keys {
-			mine = append(mine, s.printOf(key))
+			mine = append(mine, s.printOf(key, r.Inventory.Tags(key)))
 		}
 	}
 	r.searched += callSize + 4*len(mine)

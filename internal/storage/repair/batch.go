@@ -141,7 +141,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	refused := !b.Role.Draining && b.seemsRefused(key)
 	displaces := false
 	requestTo := func(k peer.Info) intake.Request {
-		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason, Displaces: displaces}
+		r := intake.Request{Key: key, Size: size, Reason: a.need.Reason, Displaces: displaces, Tags: b.Inventory.Tags(key)}
 		switch s := b.stores[k.ID]; {
 		case forThird && !s.hasRoom(k, r):
 			r.Reason = placement.Urgent

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/tag"
 	"driftwood/internal/wire"
 )
 
@@ -115,6 +116,8 @@ type vouchRequest struct {
 	// holders is an optional last field. Unless the caller drains, it has for each copy the others that the caller knows of,
 	// or just the live ones, if the copy makes way.
 	holders [][]ring.ID
+	// tags follow those. Whoever vouches has them first, since the caller's copy may be the last that does.
+	tags tag.Sets
 }
 
 func (m vouchRequest) Write(w *wire.Writer) {
@@ -126,6 +129,11 @@ func (m vouchRequest) Write(w *wire.Writer) {
 		for _, id := range ids {
 			w.U64(uint64(id))
 		}
+	}
+	var tags wire.Writer
+	if m.tags.Write(&tags); len(tags) > 0 {
+		w.Raw(make([]byte, len(m.keys)-len(m.holders))) // empty lists, which say no more than none
+		w.Raw(tags)
 	}
 }
 
@@ -140,6 +148,13 @@ func (m *vouchRequest) Read(r *wire.Reader) {
 		}
 		m.holders = append(m.holders, ids)
 	}
+	m.tags.Read(r)
+}
+
+// callToVouch is the only way in which this node asks for that, so its tags always go along.
+func (r *Repairer) callToVouch(now peer.Time, holder peer.Contact, m vouchRequest, done func(peer.Time, keyset.Bits)) {
+	m.tags = r.Inventory.TagsOf(m.keys)
+	rpc.Call(r.Calls, now, holder, rpc.Vouch, m, func(now peer.Time, staying keyset.Bits, _ rpc.Reply) { done(now, staying) })
 }
 
 func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*deletion) {
@@ -152,7 +167,7 @@ func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*dele
 			m.holders = append(m.holders, r.holdersFor(d))
 		}
 	}
-	rpc.Call(r.Calls, now, holder.Contact, rpc.Vouch, m, func(now peer.Time, staying keyset.Bits, _ rpc.Reply) {
+	r.callToVouch(now, holder.Contact, m, func(now peer.Time, staying keyset.Bits) {
 		next := &batch{Repairer: r}
 		defer next.flush(now)
 		for i, d := range deletions {
@@ -198,7 +213,7 @@ func (b *batch) conclude(now peer.Time, d *deletion) {
 
 // AskHolder has a holder hash some copies, and tells which are sound and staying. None is, if it does not answer.
 func (r *Repairer) AskHolder(now peer.Time, holder peer.Contact, keys keyset.Keys, done func(peer.Time, keyset.Bits)) {
-	rpc.Call(r.Calls, now, holder, rpc.Vouch, vouchRequest{keys: keys}, func(now peer.Time, staying keyset.Bits, _ rpc.Reply) { done(now, staying) })
+	r.callToVouch(now, holder, vouchRequest{keys: keys}, done)
 }
 
 // Vouched reports whether three of some holders have a sound copy of a blob that is staying.
@@ -236,8 +251,12 @@ func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest,
 	if m.trims {
 		r.Calls.Wasted(now, trimCallBytes+len(m.keys)*trimKeyBytes)
 	}
+	vouch := func(now peer.Time, stays func(blob.Key) bool) {
+		staying := m.keys.Where(stays)
+		r.Inventory.Keep(now, m.keys, m.tags.At, func(now peer.Time, kept keyset.Bits) { respond(now, kept.And(staying)) })
+	}
 	if m.again {
-		respond(now, m.keys.Where(func(key blob.Key) bool { return r.pledge(key, from.ID) }))
+		vouch(now, func(key blob.Key) bool { return r.pledge(key, from.ID) })
 		return
 	}
 	var spared keyset.Keys
@@ -258,7 +277,7 @@ func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest,
 		r.Inventory.CheckForPeer(now, key, func(now peer.Time, sound bool) {
 			checked[key] = sound && r.pledge(key, from.ID)
 			if waiting--; waiting == 0 {
-				respond(now, m.keys.Where(func(key blob.Key) bool { return checked[key] && r.Inventory.Has(key) }))
+				vouch(now, func(key blob.Key) bool { return checked[key] })
 			}
 		})
 	}

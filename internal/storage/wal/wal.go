@@ -30,9 +30,10 @@ const (
 	Partner   Kind = 14 // of package partners
 	Survivor  Kind = 15 // of package keyindex
 	Grain     Kind = 24 // of package role
+	Tags      Kind = 28 // of package inventory
 )
 
-var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor}
+var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor, Tags}
 
 const (
 	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.

@@ -15,9 +15,9 @@ export const hasDisk = () => callDisk('folders', '~').then(() => true, refusal =
 export const planFolder = path => callDisk('plan', path);
 
 // publishFolder resolves to the folder's key.
-export async function publishFolder({ path, digest }, onProgress, signal) {
+export async function publishFolder({ path, digest }, course, onProgress, signal) {
   const brokeOff = () => Promise.reject(new Refusal(0));
-  const response = await fetch(await address('publish'), posting({ path, digest }, signal)).catch(brokeOff);
+  const response = await fetch(await address('publish'), posting({ path, digest, course }, signal)).catch(brokeOff);
   if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let rest = ''; ;) {

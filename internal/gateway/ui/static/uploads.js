@@ -52,13 +52,13 @@ class Upload {
       bar.value = share;
       state.textContent = share < 1 ? `${Math.floor(100 * share)}% of ${plural(paths.length, 'file')}. Keep this tab open.` : 'Making safe copies.';
     };
-    const key = await (onDisk ? publishFolder(onDisk, onProgress, running.signal) : this.#sendForms(onProgress, running.signal));
+    const key = await (onDisk ? publishFolder(onDisk, this.name, onProgress, running.signal) : this.#sendForms(onProgress, running.signal));
     running.signal.throwIfAborted();
     return key;
   }
 
   async #sendForms(onShare, signal) {
-    const { files } = this.chosen;
+    const [{ files }, meantFor] = [this.chosen, `?course=${encodeURIComponent(this.name)}`];
     const onProgress = (sent, size) => {
       const before = this.#sent.length * filesAtOnce;
       onShare((before + Math.min(filesAtOnce, files.length - before) * (size && sent / size)) / files.length);
@@ -66,9 +66,9 @@ class Upload {
     for (let first = this.#sent.length * filesAtOnce; first < files.length; first += filesAtOnce) {
       const form = new FormData();
       for (const [path, file] of files.slice(first, first + filesAtOnce)) form.append(encodeURIComponent(path), file);
-      this.#sent.push((await upload('/v1/folders', form, onProgress, signal)).key);
+      this.#sent.push((await upload(`/v1/folders${meantFor}`, form, onProgress, signal)).key);
     }
-    return this.#sent.length === 1 ? this.#sent[0] : (await change('POST', '/v1/folders/join', this.#sent)).key;
+    return this.#sent.length === 1 ? this.#sent[0] : (await change('POST', `/v1/folders/join${meantFor}`, this.#sent)).key;
   }
 
   async #finish() {

@@ -1,0 +1,26 @@
+package client
+
+import "context"
+
+const (
+	// TagHeader says what the blobs of a put or a verification are wanted for: "NAME@OWNER/N" for edition N of a course.
+	// Without it they are kept for ever. On a change of a course it says that all the new edition's blobs were sent with it.
+	TagHeader = "Driftwood-Tag"
+	// NoTag is the value for a verification that only looks for damage.
+	NoTag = "none"
+	// Unread may follow a tag, to have a verification add it without hashing the copies.
+	Unread = ";unread"
+)
+
+type tagKey struct{}
+
+// WithTag has the calls that are made with the result send a TagHeader. An empty tag sends none.
+func WithTag(ctx context.Context, tag string) context.Context {
+	return context.WithValue(ctx, tagKey{}, tag)
+}
+
+// TagOf returns what WithTag was given, or "".
+func TagOf(ctx context.Context) string {
+	tag, _ := ctx.Value(tagKey{}).(string)
+	return tag
+}
