@@ -38,6 +38,8 @@ type OrderNames struct {
 	Ended uint32 `json:"ended,omitempty"`
 	// Doors is set in the answer of a node that has caught up with the orders.
 	Doors *Doors `json:"doors,omitempty"`
+	// LastQuota is the highest number of the quotas that the node has.
+	LastQuota uint32 `json:"last_quota,omitempty"`
 }
 
 // Doors says how many of a network's door keys have been handed out, and how many of those have been ended.

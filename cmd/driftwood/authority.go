@@ -22,6 +22,8 @@ type authorityCommand struct {
 	Reopen   reopenCommand         `cmd:"" help:"Let open tokens work again after the authority's machine has rebooted."`
 	Revoke   revokeCommand         `cmd:"" help:"Expel a member."`
 	Takedown takedownCommand       `cmd:"" help:"Erase a blob or a file from every node."`
+	Quota    quotaCommand          `cmd:"" help:"Limit how much a publisher may store."`
+	Courses  storedCoursesCommand  `cmd:"" help:"List every course that holds space."`
 	Lost     lostCommand           `cmd:"" help:"Name the blobs that have no copy left, and their courses."`
 	WriteOff writeOffCommand       `cmd:"" help:"Declare that some machines will not come back."`
 	Vouch    vouchCommand          `cmd:"" help:"Declare that the machines which have rebooted did so on their own latest disks."`

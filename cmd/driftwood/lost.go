@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/damage"
 	"driftwood/internal/member/authority"
@@ -87,17 +88,23 @@ func originOf(text string) string {
 }
 
 func (c lostCommand) list(ctx context.Context) ([]damage.Loss, error) {
-	issuer, err := authority.Open(c.Dir)
+	warrant, err := warrantFor(ctx, c.Dir, c.client())
 	if err != nil {
 		return nil, err
 	}
-	status, err := c.client().Status(ctx)
+	return damage.List(ctx, c.client(), warrant, c.Retry)
+}
+
+// warrantFor has the authority let a node ask what only the operator may.
+func warrantFor(ctx context.Context, dir string, node *client.Client) ([]byte, error) {
+	issuer, err := authority.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	status, err := node.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
 	id, err := ring.ParseID(status.ID)
-	if err != nil {
-		return nil, err
-	}
-	return damage.List(ctx, c.client(), issuer.Issuer().Warrant(id, time.Now().Add(warrantLife)), c.Retry)
+	return issuer.Issuer().Warrant(id, time.Now().Add(warrantLife)), err
 }

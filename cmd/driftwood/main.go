@@ -27,6 +27,7 @@ type commands struct {
 	Ls      lsCommand      `cmd:"" group:"courses" help:"List a published folder or a course."`
 	Check   checkCommand   `cmd:"" group:"courses" help:"Say whether every part of a course has its copies."`
 	Course  courseCommand  `cmd:"" group:"courses" aliases:"courses" help:"List your own courses, and describe, share, revert or withdraw them."`
+	Usage   usageCommand   `cmd:"" group:"courses" help:"Show how much your courses take of your quota, or how much each publisher has stored."`
 
 	Follow    followCommand    `cmd:"" group:"courses" help:"Keep a course whole on this machine, to open with no network."`
 	Following followingCommand `cmd:"" group:"courses" help:"List the courses that are followed."`

@@ -89,6 +89,8 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.Storage.VouchAlways(order.Issued)
 	case member.Withdrawal:
 		n.Storage.WithdrawVouch(order.Withdrawn())
+	case member.DefaultQuota, member.MemberQuota:
+		n.Storage.Quotas.Take(order.Quota())
 	case member.Found:
 		n.Founded, n.Storage.Index.Founder = true, order.Founder
 	}

@@ -243,6 +243,8 @@ func (o Order) String() string {
 		return fmt.Sprintf("replace the lost keepers of %d ranges of keys", len(o.Spans()))
 	case Afresh:
 		return fmt.Sprintf("start %d ranges of keys afresh", len(o.Spans()))
+	case DefaultQuota, MemberQuota:
+		return o.describeQuota()
 	default:
 		return fmt.Sprintf("kind-%d %x", o.Kind, o.subject)
 	}

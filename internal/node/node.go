@@ -115,13 +115,14 @@ type Node struct {
 	core     *core.Node
 	campuses campusNames
 
-	accounting  accounting
-	bannedStubs map[blob.Key]bool
-	heard       peer.Time // when gossip last came, if ever
-	silence     silence
-	drains      bool   // at its operator's word
-	resting     string // why
-	started     peer.Time
+	accounting   accounting
+	quotaRefusal quotaRefusal
+	bannedStubs  map[blob.Key]bool
+	heard        peer.Time // when gossip last came, if ever
+	silence      silence
+	drains       bool   // at its operator's word
+	resting      string // why
+	started      peer.Time
 }
 
 // Start opens the data folder and the sockets, and begins to join. It does not wait for that: see Ready.

@@ -228,6 +228,7 @@ func (n *Node) Lacking(asked client.OrderNames) (client.OrderNames, error) {
 	n.loop.enter(func(now peer.Time) {
 		why, isShunned = n.shunned(now)
 		asked.Room = &client.OrderRoom{Revocations: n.core.Orders.Room(member.Revoke), Takedowns: n.core.Orders.Room(member.Takedown)}
+		asked.LastQuota = n.core.Storage.Quotas.Last
 		if doors := n.core.Link.Keys.Doors; n.core.Orders.Briefed(now) {
 			asked.Doors = &client.Doors{Latest: doors.Latest, Ended: doors.Ended}
 		}

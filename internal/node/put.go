@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 
 	"driftwood/client"
@@ -11,6 +12,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/tag"
 )
 
@@ -39,7 +41,12 @@ func (n *Node) PostNote(ctx context.Context, label blob.Label, serial uint32, te
 	if len(note) > blob.MaxNoteSize {
 		return client.Receipt{}, api.Errorf(client.ErrTooLarge, "the note is %d bytes too long: put a blob, and note its key", len(note)-blob.MaxNoteSize)
 	}
-	return n.put(ctx, bytes.NewReader(note), int64(len(note)), tag.Claim{}, func(blob.Key) (blob.Key, error) { return blob.NoteKey(note), nil })
+	aim, err := aimOf(ctx)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	aim.Claim.Stamp = tag.ForEver // whichever course it is for
+	return n.put(ctx, bytes.NewReader(note), int64(len(note)), aim.Claim, func(blob.Key) (blob.Key, error) { return blob.NoteKey(note), nil })
 }
 
 // put stores a body under the key that keyFor gives for its hash.
@@ -69,7 +76,9 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, claim tag.
 		n.core.Put(now, key, receipt.Size, isNote, claim, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
 	})
 	if err != nil {
-		n.counts.refusedPuts.Add(1)
+		if n.counts.refusedPuts.Add(1); errors.Is(err, env.ErrOverQuota) {
+			return client.Receipt{}, n.explainQuota(ctx)
+		}
 		return client.Receipt{}, explain(err)
 	}
 	n.counts.acknowledgedPuts.Add(1)

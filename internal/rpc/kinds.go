@@ -59,6 +59,7 @@ const (
 	Bring                 // pull my records of this span, which I once kept
 	Witness               // do your full datagrams reach a third campus?
 	Tags                  // these copies have these tags: add them, and tell me yours
+	Usage                 // who pays for your copies?
 
 	kinds
 )
@@ -153,6 +154,7 @@ var rules = [kinds]rule{
 	Roll:    {mayAsk: anybody, mayAnswer: keeper},
 	Health:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
 	Tally:   {mayAsk: keeper, mayAnswer: keeper, work: brief},
+	Usage:   {mayAsk: anybody, mayAnswer: keeper, work: sweeping, lenient: true},
 	Losses:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping, lenient: true},
 	Stop:    {mayAsk: anybody, mayAnswer: anybody, work: sweeping},
 	Muster:  {mayAsk: keeper, mayAnswer: keeper},

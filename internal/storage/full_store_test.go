@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
@@ -23,13 +22,14 @@ func (s smallStore) Fetch(key blob.Key, size int64, purpose env.Purpose, first e
 }
 
 func TestOnePublisherCannotFillTheStores(t *testing.T) {
-	known.Issue(t, "another publisher's put is refused")
-	fillTheStores(t, func(*bench, []blob.Key) {})
+	b := benchOf(6, 5)
+	fillTheStores(t, b, b.lecturer(5), func([]blob.Key) {})
 }
 
 // Its blobs were acknowledged, so a revocation alone may delete none.
 func TestPutsWorkAgainOnceThePublisherThatFilledTheStoresIsRevokedAndItsBlobsTakenDown(t *testing.T) {
-	fillTheStores(t, func(b *bench, keys []blob.Key) {
+	b := newBench()
+	fillTheStores(t, b, b.hosts[0], func(keys []blob.Key) {
 		for _, h := range b.hosts[1:] {
 			h.Revoke(b.now, b.hosts[0].self.ID, h.env.Wall(b.now))
 			for _, key := range keys {
@@ -41,9 +41,8 @@ func TestPutsWorkAgainOnceThePublisherThatFilledTheStoresIsRevokedAndItsBlobsTak
 	})
 }
 
-// fillTheStores has the first host put until it is refused, and another put after the operator's remedy.
-func fillTheStores(t *testing.T, remedy func(*bench, []blob.Key)) {
-	b := newBench()
+// fillTheStores has one host put until it is refused, and another put after the operator's remedy.
+func fillTheStores(t *testing.T, b *bench, greedy *host, remedy func([]blob.Key)) {
 	for _, h := range b.hosts {
 		h.env.Bodies = smallStore{h}
 	}
@@ -54,14 +53,14 @@ func fillTheStores(t *testing.T, remedy func(*bench, []blob.Key)) {
 		return refusal
 	}
 	taken, keys := byte(0), []blob.Key(nil)
-	for taken < 250 && put(b.hosts[0], taken) == nil {
+	for taken < 250 && put(greedy, taken) == nil {
 		taken, keys = taken+1, append(keys, blob.KeyOf([]byte{taken}))
 	}
 	if taken < 10 {
 		t.Fatalf("only %d puts were taken", taken)
 	}
 	other := b.hosts[1]
-	remedy(b, keys)
+	remedy(keys)
 	if err := put(other, 255); err != nil {
 		t.Error("another publisher's put is refused: ", err)
 	}

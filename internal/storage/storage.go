@@ -3,7 +3,7 @@
 // state and imports only those on the lines below it (internal/rules holds them to this table):
 //
 //	outage                            tells whether machines can be stopped
-//	health                            sums up the fleet for its operator
+//	health       usage                sums up the fleet for its operator; and who pays for its copies
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
 //	exchange                          swaps and merges reports: key records first, then histories
 //	belief                            judges which reports may be merged
@@ -51,7 +51,9 @@ import (
 	"driftwood/internal/storage/reconfig"
 	"driftwood/internal/storage/repair"
 	"driftwood/internal/storage/role"
+	"driftwood/internal/storage/usage"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/tag"
 	"driftwood/internal/traffic"
 )
 
@@ -80,6 +82,9 @@ type Node struct {
 	// Health and Outage take the operator's questions.
 	Health *health.Service
 	Outage *outage.Service
+	Usage  *usage.Service
+	// Quotas is to be told of every such order, however old.
+	Quotas tag.Quotas
 	// Campus is to be given the way to get a blob for others.
 	Campus *campus.Campus
 	// Role is told by the host what kind of machine this is.
@@ -126,7 +131,7 @@ func New(c Config) *Node {
 		Env: e, Log: n.log, Inventory: n.Inventory, Role: n.Role, Directory: dir, OutAfter: cmp.Or(c.OutAfter, placement.OutAfter),
 	})
 	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir})
-	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role, MayRecord: n.reconfig.MayRecord})
+	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role, MayRecord: n.reconfig.MayRecord, Quotas: &n.Quotas})
 	n.repair = repair.New(repair.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
 	})
@@ -138,6 +143,10 @@ func New(c Config) *Node {
 	n.Health = health.New(health.Parts{
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig, Role: n.Role,
 		Reserve: n.intake.Reserve, Stranded: func() int { return n.repair.Stats().Answered },
+	})
+	n.Usage = usage.New(usage.Parts{
+		Env: e, Inventory: n.Inventory, Partners: n.partners, Directory: dir,
+		Warranted: func(now peer.Time, id ring.ID, warrant []byte) bool { return n.Health.Warranted(now, id, warrant) },
 	})
 	n.Blobs.IsFinal = n.Health.IsFinal
 	n.Outage = outage.New(outage.Parts{

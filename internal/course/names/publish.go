@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/due"
+	"driftwood/internal/tag"
 )
 
 const (
@@ -145,6 +146,7 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	if err != nil {
 		return Resolved{}, err
 	}
+	finishing = client.WithTag(finishing, tag.Claim{Course: r.Name.Course(), Stamp: tag.ForEver}.String()) // by which the operator finds the smallest course
 	var posts errgroup.Group
 	if claims {
 		posts.Go(func() error { return g.post(finishing, claimsLabel(asked.Title), 0, nil) })

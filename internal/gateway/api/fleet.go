@@ -20,6 +20,11 @@ type Fleet interface {
 	OkToStop(context.Context, client.Outage) (client.Ruling, error)
 	// Keepers lists them all.
 	Keepers(context.Context) ([]client.Peer, error)
+	// Usage sums up what this member pays for, or what each does.
+	Usage(ctx context.Context, all bool) (client.SpaceUsage, error)
+	// UsageByCourse and CourseNames name other members' courses, if the query has the authority's warrant.
+	UsageByCourse(context.Context, client.Warranted) (client.SpaceUsage, error)
+	CourseNames(context.Context, client.NameQuery) (client.CourseNames, error)
 }
 
 // RegisterFleet adds those questions to s.
@@ -41,6 +46,18 @@ func RegisterFleet(s *Server, fleet Fleet) {
 		}
 		return WriteJSON(w, http.StatusOK, keepers)
 	})
+	s.Call("GET /v1/usage", func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.AdmitChange(r); err != nil { // it names unlisted courses
+			return err
+		}
+		usage, err := fleet.Usage(r.Context(), r.URL.Query().Has("all"))
+		if err != nil {
+			return err
+		}
+		return WriteJSON(w, http.StatusOK, usage)
+	})
+	s.Call("POST /v1/usage/courses", withJSON(fleet.UsageByCourse))
+	s.Call("POST /v1/usage/names", withJSON(fleet.CourseNames))
 	s.Call("POST /v1/ok-to-stop", withJSON(fleet.OkToStop))
 	s.Call("POST /v1/lost", withJSON(fleet.Lost))
 	s.Call("GET /metrics/fleet", func(w http.ResponseWriter, r *http.Request) error {

@@ -77,6 +77,7 @@ func TestALecturerPublishesAFolderAndLooksAfterIt(t *testing.T) {
 	page.press("Publish")
 	page.awaitText("/#/course/tides-101")
 	page.awaitText("Ann Lee")
+	page.awaitText("With all their editions: tides-101")
 	page.see("published")
 	page.press("Close")
 	studentSees("Week one.")

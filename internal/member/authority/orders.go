@@ -70,6 +70,9 @@ func (a *Authority) Found(now time.Time, notRestored bool, deliver func(member.O
 // WriteOffs returns all that it has signed.
 func (a *Authority) WriteOffs() ([]member.Order, error) { return a.signed("write") }
 
+// Quotas returns all that it has signed.
+func (a *Authority) Quotas() ([]member.Order, error) { return a.signed("quota") }
+
 // StandingVouches names all that it has signed, withdrawn or not.
 func (a *Authority) StandingVouches() (names []int64, _ error) {
 	orders, err := a.signed("standing")
@@ -79,10 +82,10 @@ func (a *Authority) StandingVouches() (names []int64, _ error) {
 	return names, err
 }
 
-// Final returns the names of its revocations, takedowns, withdrawals, lapses and orders about keys, sorted. Those mean the same whenever they are given,
+// Final returns the names of its revocations, takedowns, withdrawals, lapses, quotas and orders about keys, sorted. Those mean the same whenever they are given,
 // so every node must have them. A vouch or a write-off is the operator's word about one moment, and is not among them.
 func (a *Authority) Final() ([]string, error) {
-	return a.namesIn("", "revoke", "revocations", "lapse", "takedown", "takedowns", "withdrawal", "door", "rekey")
+	return a.namesIn("", "revoke", "revocations", "lapse", "takedown", "takedowns", "withdrawal", "door", "rekey", "quota")
 }
 
 // signed returns every order whose name begins with one of some words, or an error: an order that cannot be read still binds.

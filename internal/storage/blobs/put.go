@@ -249,6 +249,8 @@ func (p *put) findKeepers(now peer.Time) {
 		case len(p.doubters) >= placement.SafeCopies, len(p.doubters) > 0 && len(stores.Waiting()) == 0:
 			stores.Close()
 			p.inquire(now, p.findKeepers)
+		case len(stores.Waiting())+looking == 0 && p.isOverQuota():
+			p.finish(now, env.ErrOverQuota)
 		case len(stores.Waiting())+looking == 0:
 			stores.Close()
 			p.uplink.leave(now, p)
@@ -357,6 +359,14 @@ func (p *put) width() int {
 		return missing - len(p.stores.Waiting()) + len(p.stores.Expected())
 	}
 	return missing
+}
+
+// isOverQuota reports whether the keepers that refused for that would have made three copies, and those that may yet be willing would not.
+func (p *put) isOverQuota() bool {
+	mayYet := p.refusals[intake.Silent] + p.refusals[intake.Busy] + p.refusals[intake.NoBody] + p.refusals[intake.Doubtful]
+	missing := placement.SafeCopies - len(p.holders)
+	over := p.refusals[intake.OverQuota]
+	return over >= missing && (mayYet < missing || over > 2*mayYet) // or else a few dead keepers would hide the cause for ever
 }
 
 // metACrowd reports whether a tiny put, which has waited in no line, had better pause than go round busy keepers.

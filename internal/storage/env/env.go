@@ -111,6 +111,9 @@ var (
 	ErrGone     = errors.New("the blob was taken down by the network's authority")
 )
 
+// ErrOverQuota is a put's, if only its publisher's quota keeps it from three copies.
+var ErrOverQuota = errors.New("the publisher has reached its quota")
+
 // NeedsNoCopy reports whether err says that a blob was taken down, or never acknowledged.
 func NeedsNoCopy(err error) bool { return errors.Is(err, ErrGone) || errors.Is(err, ErrNotFound) }
 

@@ -35,6 +35,7 @@ type Parts struct {
 	Partners  *partners.Table
 	Fetcher   *fetch.Fetcher
 	Role      *role.Role
+	Quotas    *tag.Quotas
 	// MayRecord guesses whether a partition can record a key.
 	MayRecord func(partition.ID) bool
 }
@@ -55,6 +56,7 @@ type Intake struct {
 
 	arriving map[blob.Key][]*arrival
 	putBy    map[blob.Key]ring.ID  // of the copies whose put has yet to end
+	incoming map[ring.ID]int64     // the room of each publisher's puts that are on their way
 	loads    [traffic.Classes]load // what is under way
 	line     []*batch
 	claims   claims
@@ -136,7 +138,7 @@ var (
 
 // New begins to serve.
 func New(parts Parts) *Intake {
-	n := &Intake{Parts: parts, Abandoned: map[blob.Key]bool{}, arriving: map[blob.Key][]*arrival{}, putBy: map[blob.Key]ring.ID{}}
+	n := &Intake{Parts: parts, Abandoned: map[blob.Key]bool{}, arriving: map[blob.Key][]*arrival{}, putBy: map[blob.Key]ring.ID{}, incoming: map[ring.ID]int64{}}
 	for class := range n.loads {
 		n.loads[class].senders = map[ring.ID]int{}
 	}
@@ -152,6 +154,8 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, put Put, respond rp
 	switch refusal := n.refusal(r); {
 	case r.Reason != placement.Put || !from.MayPublish || !n.Index.MayFile(r.Key, from.ID):
 		respond(now, NoRight)
+	case (refusal == Stored || refusal == NoRoom) && !n.isWithinQuota(from, r.Key):
+		respond(now, OverQuota)
 	case refusal != Stored:
 		respond(now, refusal)
 	case r.IfRecordable && !n.MayRecord(partition.Of(r.Key)):
@@ -160,8 +164,37 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, put Put, respond rp
 		respond(now, Busy)
 	default:
 		n.Peers.Processor.Serve(now, traffic.Body(r.Size))
-		a := n.take(now, from, r, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
+		ended := n.expect(from.ID, r)
+		a := n.take(now, from, r, func(now peer.Time, receipt Receipt) {
+			ended()
+			respond(now, receipt)
+		})
 		respond(now, rpc.Progress(a.progress))
+	}
+}
+
+// isWithinQuota counts the publisher's puts that are on their way. A copy that is here already takes no room, so no tag is refused.
+func (n *Intake) isWithinQuota(from peer.Identity, key blob.Key) bool {
+	charged := n.Inventory.Charged(from.ID, key.IsNote())
+	if !key.IsNote() {
+		charged += n.incoming[from.ID]
+	}
+	_, limit := n.Bodies.Space()
+	isRepeat := slices.ContainsFunc(n.arriving[key], func(a *arrival) bool { return a.sender == from.ID })
+	return n.Inventory.Has(key) || isRepeat || n.Quotas.Of(from.ID, from.MayStore).Admits(limit, charged, key.IsNote())
+}
+
+// expect notes the room of a publisher's new copy, until the result is called.
+func (n *Intake) expect(publisher ring.ID, r Request) (ended func()) {
+	room := placement.Footprint(r.Size)
+	if n.Inventory.Has(r.Key) {
+		room = 0
+	}
+	n.incoming[publisher] += room
+	return func() {
+		if n.incoming[publisher] -= room; n.incoming[publisher] == 0 {
+			delete(n.incoming, publisher)
+		}
 	}
 }
 

@@ -245,15 +245,26 @@ const (
 	Banned
 	NoBody
 	Doubtful
+	OverQuota // it is sent as NoRoom and one more byte, which older programs pass over
 
 	// Receipts counts the kinds.
 	Receipts
 )
 
-func (m Receipt) Write(w *wire.Writer) { w.U8(uint8(m)) }
-func (m *Receipt) Read(r *wire.Reader) { *m = min(Receipt(r.U8()), Doubtful) }
+func (m Receipt) Write(w *wire.Writer) {
+	if m == OverQuota {
+		w.U8(uint8(NoRoom))
+	}
+	w.U8(uint8(m))
+}
+
+func (m *Receipt) Read(r *wire.Reader) {
+	if *m = min(Receipt(r.U8()), Doubtful); *m == NoRoom && r.More() && Receipt(r.U8()) == OverQuota {
+		*m = OverQuota
+	}
+}
 
 func (m Receipt) String() string {
 	return [Receipts]string{"silent", "stored", "full or failing", "busy", "not storing", "refusing this publisher",
-		"refusing a blob that was taken down", "unable to fetch it", "doubting that it can be recorded"}[m]
+		"refusing a blob that was taken down", "unable to fetch it", "doubting that it can be recorded", "holding this publisher's quota"}[m]
 }

@@ -130,11 +130,15 @@ func (m vouchRequest) Write(w *wire.Writer) {
 			w.U64(uint64(id))
 		}
 	}
-	var tags wire.Writer
-	if m.tags.Write(&tags); len(tags) > 0 {
+	if tags := m.encodedTags(); len(tags) > 0 {
 		w.Raw(make([]byte, len(m.keys)-len(m.holders))) // empty lists, which say no more than none
 		w.Raw(tags)
 	}
+}
+
+func (m vouchRequest) encodedTags() (w wire.Writer) {
+	m.tags.Write(&w)
+	return w
 }
 
 func (m *vouchRequest) Read(r *wire.Reader) {
@@ -249,7 +253,7 @@ func (r *Repairer) pledge(key blob.Key, to ring.ID) (stays bool) {
 
 func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest, respond rpc.Respond) {
 	if m.trims {
-		r.Calls.Wasted(now, trimCallBytes+len(m.keys)*trimKeyBytes)
+		r.Calls.Wasted(now, trimCallBytes+len(m.keys)*trimKeyBytes+len(m.encodedTags()))
 	}
 	vouch := func(now peer.Time, stays func(blob.Key) bool) {
 		staying := m.keys.Where(stays)

@@ -72,7 +72,7 @@ func (b *batch) trim(now peer.Time, key blob.Key, others []placement.Copy) {
 	}
 	calls := len(b.vouches)
 	b.giveUp(now, key, others, placement.Copies)
-	bytes := (len(b.vouches)-calls)*trimCallBytes + len(others)*trimKeyBytes
+	bytes := (len(b.vouches)-calls)*trimCallBytes + len(others)*(trimKeyBytes+len(b.Inventory.Tags(key)))
 	if b.Calls.Wasted(now, bytes); !b.isPressed() && b.Inventory.IsExtra(key) {
 		bytes *= extrasLeisure
 	} else if !b.isPressed() {

@@ -1,0 +1,78 @@
+// Package census lists every course that holds space, for the operator.
+package census
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood/client"
+)
+
+// atOnce is how many keepers are asked together.
+const atOnce = 16
+
+// A List has each course once, the largest first.
+type List struct {
+	// A course's bytes are what all its publishers pay for. They are zero if a sample has missed it.
+	Courses        []client.CourseUsage `json:"courses"`
+	UnchargedBytes int64                `json:"uncharged_bytes"`
+	Exact          bool                 `json:"exact"`
+	// Silent counts the keepers that did not name their courses.
+	Silent int `json:"silent"`
+}
+
+// Take completes what UsageByCourse has answered. If that was a sample, it asks every keeper whose records it holds.
+func Take(ctx context.Context, node *client.Client, warrant []byte, usage client.SpaceUsage, patience time.Duration) (List, error) {
+	list, bytes := List{Courses: []client.CourseUsage{}, UnchargedBytes: usage.UnchargedBytes, Exact: usage.Exact}, map[string]int64{}
+	for _, publisher := range usage.Publishers {
+		for _, course := range publisher.Courses {
+			bytes[course.Name] += course.Bytes
+		}
+	}
+	var keepers []client.Peer
+	var err error
+	if !usage.Exact {
+		keepers, err = client.Retry(ctx, patience, func() ([]client.Peer, error) { return node.Keepers(ctx) })
+	}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(atOnce)
+	for _, keeper := range keepers {
+		calls.Go(func() error {
+			names, err := namesAt(ctx, node, client.NameQuery{Warranted: client.Warranted{Warrant: warrant}, Keeper: keeper.ID, Addr: keeper.Addr}, patience)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, name := range names {
+				bytes[name] += 0
+			}
+			if err != nil {
+				list.Silent++
+			}
+			return ctx.Err()
+		})
+	}
+	err = cmp.Or(err, calls.Wait())
+	for name, size := range bytes {
+		list.Courses = append(list.Courses, client.CourseUsage{Name: name, Bytes: size})
+	}
+	slices.SortFunc(list.Courses, func(a, b client.CourseUsage) int {
+		return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name))
+	})
+	return list, err
+}
+
+func namesAt(ctx context.Context, node *client.Client, query client.NameQuery, patience time.Duration) (names []string, _ error) {
+	const mostPages = 1000 // of a keeper that makes them up
+	for range mostPages {
+		page, err := client.Retry(ctx, patience, func() (client.CourseNames, error) { return node.CourseNames(ctx, query) })
+		if names, query.From = append(names, page.Names...), page.Next; page.Next == "" {
+			return names, err
+		}
+	}
+	return names, client.ErrTooLarge
+}
