@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/placement"
@@ -312,6 +313,9 @@ func TestADrainEndsAmongFullStores(t *testing.T) {
 }
 
 func TestAFewEmptyMachinesLetAFullFleetTakePutsAgain(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 6, Of: 40, Symptom: `only \d+ of 100 puts were acknowledged`}) {
+		return
+	}
 	university(t, 54, 3, func(t *testing.T, s *storm) {
 		each(s.Machines, func(m *whole.Machine) { m.StoreSize = 16 * stockedBlob })
 		s.stocked(54 * 16)
