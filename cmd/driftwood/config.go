@@ -42,7 +42,14 @@ func (nodeSettings) BeforeResolve(line *kong.Context) error {
 		if value := fromEnvironment(flag.Name); value != "" {
 			return value, nil
 		}
-		return configured[flag.Name], nil
+		value := configured[flag.Name]
+		if value != nil { // the parser's own complaint would name only the flag, which nobody gave
+			scan := kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: value})
+			if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scan}, reflect.New(flag.Target.Type()).Elem()); err != nil {
+				return nil, fmt.Errorf("as set in %s: %w", path, err)
+			}
+		}
+		return value, nil
 	}))
 	return nil
 }

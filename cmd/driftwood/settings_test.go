@@ -158,3 +158,13 @@ func TestADamagedTokenIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestABadValueIsTracedToTheFile(t *testing.T) {
+	const config = `log-level = "loud"`
+	if _, err := parseNode(t, config); err == nil || !strings.Contains(err.Error(), "config.toml") {
+		t.Error(err)
+	}
+	if _, err := parseNode(t, config, "--log-level", "warn"); err != nil {
+		t.Error("a flag does not overrule it:", err)
+	}
+}
