@@ -8,6 +8,8 @@
 
 **Fix.** A read of a begun answer gets its 15 s anew whenever the node had no datagram for four of them. A client that takes nothing for a minute has its parts released, and keeps its connection for a day. The sum of the file so far is kept, so a manifest that lies is still caught.
 
+Measured once each on real processes: VLC plays on after the gap, and after a pause of 270 s ffmpeg has all 900 frames, where v0.3.1 gave it 87.
+
 | Option | Why not |
 |---|---|
 | Wait for ever, whatever the cause | A lost part would hang its reader, and an overloaded network would be asked without end. |

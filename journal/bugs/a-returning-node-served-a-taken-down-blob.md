@@ -60,6 +60,10 @@ A followed key now waits for one second after the first call (`Gossip.Unanswered
 A file's sum is no blob's key, so the question about it carries its manifest's key. Shortening the wait for every key that the node lacks would have let a taken-down file through on a slow link.
 The name's lookup took another 1.5 s for every file. It is now skipped for a followed course while nobody is in reach.
 
+The first file then came after 1.5 and 1.8 s (measured, one run of each of two set-ups).
+
+**A wrong guess.** The second first ran from the first call of the link, or else ended after three. A node that remembers nobody makes no such call until a join address has answered its enquiry, and so took 3.0 s. It now runs from the start until there is a call.
+
 **The price.** A laptop whose Wi-Fi returns over a second after it wakes serves a followed file that was taken down meanwhile, until then. It did so before if that took six seconds.
 
 **Tests.** `TestANodeWithNoNetworkServesItsUserWithinTwoSeconds`, no longer marked, `TestOnALinkThatWorksAFollowedCourseWaitsForTakedowns` and `TestAFollowedCourseOpensBeforeItsNodeCanTellThatItIsOffline`.
