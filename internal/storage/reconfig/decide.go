@@ -76,10 +76,8 @@ func (l *leader) propose(now peer.Time, p proposal) {
 	env.Assert(len(p.pieces) > 0 && len(p.next.Members) >= quorum.MinMembers, "a proposal replaces something, and could record keys")
 	l.change.step(now, madeProposal)
 	l.stirredAt = now
-	if id := p.soleChange(); id == l.restless {
-		l.restlessFor++
-	} else {
-		l.restless, l.restlessFor = id, 1
+	if l.restless, l.restlessFor = p.changed(l.restless), l.restlessFor+1; len(l.restless) > maxRestless {
+		l.restless, l.restlessFor = p.changed(nil), 1
 	}
 	shared := inLine(p.next, p.pieces)
 	for _, each := range p.pieces {

@@ -27,7 +27,7 @@ type deputy struct {
 	restartedAt peer.Time // when the leader was last seen to restart
 	troubledAt  peer.Time // since when either sign has shown, or zero
 	waitingAt   peer.Time // since when a change has waited, or zero
-	stalledAt   peer.Time // since when a rebooted member has waited for leaders in crash loops, or zero
+	stalledAt   peer.Time // since when a change has waited for leaders in crash loops, or zero
 	until       peer.Time // it stands in until then, or zero
 	restedAt    peer.Time // dead members may be beyond any leader's help, so they count again only from then
 
@@ -123,16 +123,16 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 type signs struct {
 	changeWaits bool // a well leader would soon change one
 	heirWaits   bool // and a member of that one has rebooted
-	stalled     bool // and all those ahead keep restarting
+	stalled     bool // a change waits, and all those ahead keep restarting
 	mute        bool // a change waits, and none of those ahead answers
 }
 
 func (r *Reconfigurer) signsOfTrouble(now peer.Time) (s signs) {
 	for _, own := range r.Role.Ranges() {
 		able, h := neighbours.WithSoundDisks(r.ahead(own)), r.Index.Vote(own.Last).History
-		if len(able) > 0 && r.awaitsChange(h, len(own.Keepers)-len(able)) {
+		if len(able) > 0 && r.awaitsChange(now, h, len(own.Keepers)-len(able)) {
 			s.changeWaits, s.heirWaits = true, s.heirWaits || r.HasRebooted(h)
-			s.stalled = s.stalled || r.HasRebooted(h) && !slices.ContainsFunc(able, r.deputy.staysUp)
+			s.stalled = s.stalled || !slices.ContainsFunc(able, r.deputy.staysUp)
 			s.mute = s.mute || !slices.ContainsFunc(able, r.deputy.answers) && !r.Peers.Congested(now)
 		}
 	}
@@ -215,9 +215,10 @@ func (r *Reconfigurer) neglected(now peer.Time, own placement.Range) bool {
 }
 
 // awaitsChange reports whether a well leader would soon replace the current configuration: a member has rebooted,
-// a few labs have gone, it has fewer members than so many keepers, or a change is half done.
-func (r *Reconfigurer) awaitsChange(h quorum.History, keepers int) bool {
+// a few labs have gone, it has fewer members than so many keepers, nobody has told this newcomer of it, or a change is half done.
+func (r *Reconfigurer) awaitsChange(now peer.Time, h quorum.History, keepers int) bool {
 	gone := r.CountGone(h.Current().Members)
 	return r.HasRebooted(h) || r.Role.Stable && gone > 0 && gone <= deadMembers ||
-		r.Growth.Small && len(h.Current().Members) < keepers || r.deputy.until != 0 && !h.Newest().Open
+		(r.Growth.Small || h.Empty() && !r.Growth.Lately(now, neighbours.GrowthTime)) && len(h.Current().Members) < keepers ||
+		r.deputy.until != 0 && !h.Newest().Open
 }

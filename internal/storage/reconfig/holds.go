@@ -41,11 +41,14 @@ func (l *leader) holdOn(now peer.Time, p proposal) hold {
 	return noHold
 }
 
-// isRestless reports whether the last proposals were all for one member, and nothing waits for another. A change for each reboot in a crash loop
+// maxRestless members in crash loops are too few for a quorum.
+const maxRestless = 2
+
+// isRestless reports whether the last proposals were all for a member or two, and nothing waits for another. A change for each reboot in a crash loop
 // would leave no room for those that matter.
 func (l *leader) isRestless(now peer.Time, p proposal) bool {
-	id := p.soleChange()
-	return !l.counts.any() && id != 0 && id == l.restless && l.restlessFor >= 2 && now-l.change.proposedAt < 2*budget.Settle
+	isTheSame := len(p.changed(nil)) > 0 && len(p.changed(l.restless)) == len(l.restless) && len(l.restless) <= maxRestless
+	return !l.counts.any() && isTheSame && l.restlessFor >= 2*len(l.restless) && now-l.change.proposedAt < 2*budget.Settle
 }
 
 // keepsCampus reports whether a proposal would give up some margin for a campus that has only just fallen silent, while nothing waits for it.

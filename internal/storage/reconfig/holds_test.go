@@ -61,7 +61,9 @@ func TestEachHoldOnAChangeAndWhatEndsIt(t *testing.T) {
 		l.Meet(next.Members[1])
 	}
 	var (
-		crashLoop   scene = func(l *leader, _ *quorum.Config) { l.restless, l.restlessFor, l.change.proposedAt = all[1].ID, 2, now }
+		crashLoop scene = func(l *leader, _ *quorum.Config) {
+			l.restless, l.restlessFor, l.change.proposedAt = []ring.ID{all[1].ID}, 2, now
+		}
 		moving      scene = func(l *leader, _ *quorum.Config) { l.move(now, l.Waits) }
 		putsWait    scene = func(l *leader, _ *quorum.Config) { l.counts.refusing = 1 }
 		twoCampuses       = silence(func(m quorum.Member) bool { return m.Campus > 1 })

@@ -38,8 +38,8 @@ type leader struct {
 	callingUp    bool      // see callUpFor
 	refusedEpoch uint32    // its next proposal must be newer: see listener.Refused
 
-	restless    ring.ID // the one node for which its last proposals were made
-	restlessFor int     // how many
+	restless    []ring.ID // the nodes for which its last proposals were made
+	restlessFor int       // how many
 }
 
 // counts are how many of a leader's partitions refuse puts, cannot prove a key absent, and wait for a vouch.

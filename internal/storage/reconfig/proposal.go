@@ -61,21 +61,18 @@ func (l *leader) isAboutToResign(f *follower) bool {
 	return f.report != nil && f.report.Obeyed < l.Index.Orders.Gone[f.ID]
 }
 
-// soleChange is the one node in which a proposal differs from the newest configurations, or zero.
-func (p proposal) soleChange() (id ring.ID) {
+// changed adds to some nodes those in which a proposal differs from the newest configurations.
+func (p proposal) changed(besides []ring.ID) []ring.ID {
+	ids := slices.Clone(besides)
 	for _, piece := range p.pieces {
 		old := piece.history().Newest().Members
 		for _, m := range slices.Concat(old, p.next.Members) {
-			switch {
-			case slices.Contains(old, m) && slices.Contains(p.next.Members, m):
-			case id != 0 && id != m.ID:
-				return 0
-			default:
-				id = m.ID
+			if slices.Contains(old, m) != slices.Contains(p.next.Members, m) && !slices.Contains(ids, m.ID) {
+				ids = append(ids, m.ID)
 			}
 		}
 	}
-	return id
+	return ids
 }
 
 // differsLittle reports whether a proposal made on old reports is harmless: whatever leaves it in doubt
