@@ -210,7 +210,7 @@ func TestADrainedMachineIsNotMissedWhenACampusIsLost(t *testing.T) {
 // The other two do not believe them, and are too few for a list that would outbid it.
 func TestADrainThatLeavesThreeKeepersEndsDespiteAProposalThatNobodyBelieves(t *testing.T) {
 	university(t, 4, 1, func(t *testing.T, s *storm) {
-		keepers := s.Keepers()
+		keepers := s.byRank()
 		leader, going := keepers[0], keepers[3]
 		proposal := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}}
 		each(keepers, func(m *whole.Machine) { proposal.Members = append(proposal.Members, m.Process.Storage.Index.Member) })

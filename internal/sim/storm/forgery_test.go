@@ -176,15 +176,17 @@ func TestNoListThatARogueLeaderMakesOutlastsIt(t *testing.T) {
 					each(s.onCampus(campus), func(m *whole.Machine) { runs = append(runs, m.Process.Storage.Index.Member) })
 					return runs
 				}
-				reimaged, forger := runsOn(0), s.onCampus(2)[0]
-				s.reimage(s.onCampus(0))
+				forger := s.byRank()[0]
+				lost, rest := (forger.Campus+1)%3, (forger.Campus+2)%3
+				reimaged, desk := runsOn(lost), s.onCampus(rest)[0]
+				s.reimage(s.onCampus(lost))
 				s.Run(20 * time.Second)
-				s.Machines[1].Process.WriteOff(idsOf(s.onCampus(0)))
+				desk.Process.WriteOff(idsOf(s.onCampus(lost)))
 				s.Run(20 * time.Second)
-				forged := forge(forger.Process.Storage.Index.Member, runsOn(1), reimaged)
+				forged := forge(forger.Process.Storage.Index.Member, runsOn(rest), reimaged)
 				forged.Epoch = 1000
 				if s.forge(forger, quorum.Found(forged)); forged.Fixed.Margin > 0 { // only a write-off stands in for a vote
-					s.Machines[1].Process.WriteOff([]ring.ID{forger.ID})
+					desk.Process.WriteOff([]ring.ID{forger.ID})
 				}
 				s.Run(time.Minute)
 				s.mustAnswerAbsent(env.ErrNotFound)
@@ -196,12 +198,13 @@ func TestNoListThatARogueLeaderMakesOutlastsIt(t *testing.T) {
 // The machines have died, and a write-off has left no gap. The others still remember having met them.
 func TestARogueLeadersListOfDeadKeepersLeavesNoGap(t *testing.T) {
 	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
-		three := slices.Clone(s.Machines[6:])
+		leader := s.byRank()[0]
+		three := append(slices.DeleteFunc(s.onCampus(leader.Campus), func(m *whole.Machine) bool { return m == leader }), leader)
 		forged := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}}
 		each(three, func(m *whole.Machine) { forged.Members = append(forged.Members, m.Process.Storage.Index.Member) })
 		each(three[:2], destroy)
 		s.Run(20 * time.Second)
-		s.Machines[0].Process.WriteOff(idsOf(three[:2]))
+		s.onCampus((leader.Campus + 1) % 3)[0].Process.WriteOff(idsOf(three[:2]))
 		s.Run(10 * time.Second)
 		s.forge(three[2], quorum.Found(forged))
 		s.Run(time.Minute)

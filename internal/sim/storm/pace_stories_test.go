@@ -36,8 +36,9 @@ func TestListsFollowRebootsBesideTwoCrashLoops(t *testing.T) {
 
 func (s *storm) rebootBesideLoops(t *testing.T, up time.Duration) {
 	s.mustPut(s.Machines, 50)
-	stops := []func(){s.loop(s.Machines[0], up), s.loop(s.Machines[1], up)}
-	others := s.Machines[2:]
+	loopers := s.byRank()[:2]
+	stops := []func(){s.loop(loopers[0], up), s.loop(loopers[1], up)}
+	others := s.Select(func(m *whole.Machine) bool { return !slices.Contains(loopers, m) })
 	stops = append(stops, s.Poisson(5, func() {
 		s.Pick(func(m *whole.Machine) bool { return member(m) && slices.Contains(others, m) }).Put(s.NewBlob(100), func(whole.Answer) {})
 	}))

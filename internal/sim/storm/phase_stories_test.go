@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/blob"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/reconfig"
 )
@@ -21,7 +20,7 @@ func (s *storm) phasesOf(m *whole.Machine, d time.Duration) (phases []reconfig.P
 func TestALeaderGoesThroughItsPhasesAsLabsDie(t *testing.T) {
 	university(t, 12, 1, func(t *testing.T, s *storm) {
 		s.Run(time.Minute)
-		keepers := s.recordersFrom(blob.Key{})
+		keepers := s.byRank()
 		leader := keepers[0]
 		keepers[5].Destroy()
 		phases := s.phasesOf(leader, time.Minute)

@@ -3,6 +3,7 @@ package storm
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,8 +146,8 @@ func TestRebootsTenSecondsApartNeedNoOperatorBesideTwoCrashLoops(t *testing.T) {
 	for _, layout := range [][]int{{16}, {4, 4, 4, 4}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
-				loopers := s.Machines[14:]
-				for _, m := range s.Machines[:14] {
+				loopers := s.byRank()[:2]
+				for _, m := range s.Select(func(m *whole.Machine) bool { return !slices.Contains(loopers, m) }) {
 					each([]*whole.Machine{m}, shutDown, start)
 					for began := s.Now(); s.Now()-began < 10*time.Second && s.Broken == nil; {
 						each(loopers, kill, start)

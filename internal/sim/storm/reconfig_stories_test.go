@@ -158,9 +158,7 @@ func TestALeaderInACrashLoopIsPassedOver(t *testing.T) {
 	for _, up := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
 		t.Run(fmt.Sprint("up for ", up), func(t *testing.T) {
 			university(t, 16, 4, func(t *testing.T, s *storm) {
-				looper := slices.MaxFunc(s.Machines[3:], func(a, b *whole.Machine) int {
-					return a.Process.Storage.Stats().Reconfig.Partitions - b.Process.Storage.Stats().Reconfig.Partitions
-				})
+				looper := s.byRank()[0]
 				others := s.Select(func(m *whole.Machine) bool { return m != looper })[3:]
 				for _, m := range others[:7] {
 					for began := s.Now(); s.Now()-began < 25*time.Second; s.Run(up) {

@@ -188,7 +188,8 @@ func TestAKeeperWhoseJournalFailsResignsUntilItWorks(t *testing.T) {
 func TestALeaderWhoseJournalHangsMakesWayForTheNext(t *testing.T) {
 	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
 	s.Run(time.Minute)
-	first, leader := slices.Clone(s.Machines), s.Machines[0]
+	first := s.byRank()
+	leader := first[0]
 	leader.JournalHangs = true
 	s.putSome(5)
 	s.addMachines(6)

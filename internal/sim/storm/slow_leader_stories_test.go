@@ -20,11 +20,12 @@ func TestALabOnASlowLinkHoldsUpNoOtherLabsVotes(t *testing.T) {
 
 func TestALabOnASlowLinkHoldsUpNoOtherLabsDrain(t *testing.T) {
 	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
-		s.Machines[8].Lag = 2 * time.Second
+		labs := s.byRank()
+		labs[0].Lag = 2 * time.Second
 		s.Run(30 * time.Second)
-		s.Machines[3].Process.Drain()
+		labs[4].Process.Drain()
 		s.demand(DrainEnds, s.Await(serviceTime, func() error {
-			if !s.Machines[3].Process.Storage.Released() {
+			if !labs[4].Process.Storage.Released() {
 				return errors.New("its votes are still needed")
 			}
 			return nil
@@ -36,9 +37,10 @@ func TestADeadLabHoldsUpNoOtherLabsVotes(t *testing.T) { rebootBeside(t, destroy
 
 func rebootBeside(t *testing.T, trouble func(*whole.Machine)) {
 	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
-		trouble(s.Machines[8])
+		leader := s.byRank()[0]
+		trouble(leader)
 		s.Run(30 * time.Second)
-		s.rebootInTurn(s.Machines[3:6], serviceTime)
+		s.rebootInTurn(s.onCampus((leader.Campus+2)%3), serviceTime)
 	})
 }
 
@@ -60,7 +62,7 @@ func TestTwoLabsOnSlowLinksHoldUpNoOtherLab(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
 				s.mustPut(s.Machines, 20)
-				labs := s.Keepers()
+				labs := s.byRank()
 				labs[0].Lag, labs[1].Lag = time.Second, time.Second
 				s.Run(30 * time.Second)
 				play(s, labs[5])
@@ -73,7 +75,7 @@ func TestTwoLabsOnSlowLinksHoldUpNoOtherLab(t *testing.T) {
 func TestTwoLabsOnTheSlowestLinksCostNoVouch(t *testing.T) {
 	known.Issue(t, "has no votes")
 	campuses(t, []int{9}, func(t *testing.T, s *storm) {
-		labs := s.Keepers()
+		labs := s.byRank()
 		labs[0].Lag, labs[1].Lag = 2500*time.Millisecond, 2500*time.Millisecond
 		s.rebootInTurn(labs[2:], serviceTime)
 	})

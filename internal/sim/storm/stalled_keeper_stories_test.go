@@ -53,15 +53,7 @@ func TestTwoNeighboursInACrashLoopArePassedOver(t *testing.T) {
 	for _, up := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
 		t.Run(fmt.Sprint("up for ", up), func(t *testing.T) {
 			university(t, 16, 4, func(t *testing.T, s *storm) {
-				keepers, spared := s.Keepers(), s.Machines[:3]
-				at := -1
-				for i, m := range keepers[:len(keepers)-1] {
-					if !slices.Contains(spared, m) && !slices.Contains(spared, keepers[i+1]) &&
-						(at < 0 || m.Process.Storage.Stats().Reconfig.Partitions > keepers[at].Process.Storage.Stats().Reconfig.Partitions) {
-						at = i
-					}
-				}
-				loopers := keepers[at : at+2]
+				loopers := s.byRank()[:2]
 				others := s.Select(func(m *whole.Machine) bool { return !slices.Contains(loopers, m) })[3:]
 				for _, m := range others[:7] {
 					for began := s.Now(); s.Now()-began < 25*time.Second; s.Run(up) {

@@ -91,6 +91,9 @@ func (s *storm) recordersFrom(key blob.Key) []*whole.Machine {
 	return slices.Concat(keepers[first:], keepers[:first])
 }
 
+// byRank lists the keepers of a fleet that has one list: its leader, and then its deputies.
+func (s *storm) byRank() []*whole.Machine { return s.recordersFrom(blob.Key{}) }
+
 // listOf is the keepers of a blob's record, in a fleet with a full list of them.
 func (s *storm) listOf(b *whole.Blob) []*whole.Machine {
 	return s.recordersFrom(b.Key)[:peer.WindowSize]
