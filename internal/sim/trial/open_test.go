@@ -135,11 +135,8 @@ func TestUpkeepSettlesBehindACutThatOneKeeperBridges(t *testing.T) {
 	})
 }
 
-// The busiest node is close to the limit, so on some deals no seed passes it.
 func TestUpkeepStaysUnderItsLimitThroughPowerCuts(t *testing.T) {
 	t.Parallel()
-	const most = 5500 // B/s
-	var misses []known.Miss
 	search(t, func(f *fleet) error {
 		f.labs(5, 5, 5)
 		p := f.begin("power cuts")
@@ -151,11 +148,11 @@ func TestUpkeepStaysUnderItsLimitThroughPowerCuts(t *testing.T) {
 			f.Run(20 * time.Second)
 		}
 		if p.over > 0 {
-			misses = append(misses, known.Miss{What: fmt.Sprint("the busiest node of seed ", f.Seed), Figure: p.busiest.Rate(), Bound: most})
+			return fmt.Errorf("the busiest node takes %.0f B/s", p.busiest.Rate())
 		}
+		t.Logf("seed %d: %.0f B/s", f.Seed, p.busiest.Rate())
 		return nil
 	})
-	known.Bounded(t, "known issue", false, misses)
 }
 
 func TestAnOverloadedNodeAnswersWithinTenSeconds(t *testing.T) {

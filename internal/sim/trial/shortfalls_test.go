@@ -34,8 +34,8 @@ func (s shortfall) kind() string {
 
 // Most trials begin in one of two ways.
 var (
-	assembled = bounds{"cold start": 6600}
-	stocked   = bounds{"cold start": 6600, "the keepers restart with full stores": 11_000}
+	assembled = bounds{"cold start": 5700}
+	stocked   = bounds{"cold start": 5700, "the keepers restart with full stores": 5700}
 )
 
 func (b bounds) and(more bounds) bounds {
@@ -61,26 +61,24 @@ var shortfalls = map[string][]shortfall{
 	"quiet":           {upkeepOver(assembled)},
 	"days":            {upkeepOver(assembled)},
 	"full-index":      {upkeepOver(assembled)},
-	"boot":            {upkeepOver(bounds{"cold start": 6900})},
-	"rush":            {upkeepOver(bounds{"cold start": 7400})},
+	"boot":            {upkeepOver(assembled)},
+	"rush":            {upkeepOver(assembled)},
 	"first-day":       {upkeepOver(assembled)},
 	"drafted":         {upkeepOver(assembled)},
 	"roll-out":        {upkeepOver(assembled)},
-	"young":           {upkeepOver(bounds{"cold start": 7600})},
+	"young":           {upkeepOver(assembled)},
 	"busy-split":      {upkeepOver(bounds{"cold start": 16_000})},
-	"consortium":      {upkeepOver(assembled.and(bounds{"a split": 5300}))},
-	"full-stores":     {upkeepOver(assembled.and(bounds{"the keepers restart with full stores": 8000}))},
+	"consortium":      {upkeepOver(assembled)},
+	"full-stores":     {upkeepOver(stocked)},
 	"three-addresses": {upkeepOver(stocked)},
 	"floods":          {upkeepOver(stocked)},
 	"refusals":        {upkeepOver(stocked)},
-	"prices":          {upkeepOver(stocked.and(bounds{"a split": 6800}))},
-	"lab-restart":     {upkeepOver(stocked.and(bounds{"labs restart": 6500, "later": 6500}))},
-	"lab-reboot":      {upkeepOver(stocked.and(bounds{"labs restart": 6500, "later": 6500}))},
-	"shocks": {upkeepOver(stocked.and(bounds{
-		"a fifth lost": 5400, "it returns": 5600, "a split": 5600, "healed": 7200, "labs restart": 6500, "later": 6500,
-	}))},
+	"prices":          {upkeepOver(stocked)},
+	"lab-restart":     {upkeepOver(stocked)},
+	"lab-reboot":      {upkeepOver(stocked)},
+	"shocks":          {upkeepOver(stocked)},
 	"ample-hosts": {
-		upkeepOver(stocked.and(bounds{"a fifth lost": 6300, "it returns": 6700, "a split": 6500, "healed": 7800})),
+		upkeepOver(stocked),
 		{timesTheWork, onEverySeed, bounds{"a crowd": 2.3, "a fifth lost": 3.4, "it returns": 3.6, "a split": 3.6, "healed": 4.4}},
 	},
 	"busy-hosts": {

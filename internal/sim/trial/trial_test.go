@@ -72,13 +72,13 @@ func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 func isPatchNightUpkeep(v verdict) bool { return v.of == upkeepRate && v.phase == "a patch night" }
 
 // Seeds differ by half, so all eight are judged: neither their mean nor their worst may pass its bound.
-// The mean is about 6,100, since giving votes back never waits for the limit.
+// The mean is about 5,300, since giving votes back never waits for the limit.
 func TestUpkeepStaysUnderItsLimitOnAPatchNight(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("it simulates minutes")
 	}
-	const seeds, meanBound, worstBound = 8, 6500, 7151 // B/s
+	const seeds, meanBound, worstBound = 8, 5900, 6900 // B/s
 	outages := All[slices.IndexFunc(All, func(trial Trial) bool { return trial.Name == "outages" })]
 	var played [seeds][]verdict
 	var playing sync.WaitGroup
