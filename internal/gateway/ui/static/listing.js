@@ -28,7 +28,7 @@ export class Listing {
     const filter = html('input', { type: 'search', 'aria-label': 'Find in this folder', placeholder: 'Find in this folder', oninput: () => this.#filter(filter.value) });
     const zipName = path.length === 1 && !isKey(path[0]) ? `&filename=${join([shorten(path[0])])}` : '';
     const caution = html('p', { class: 'caution', role: 'status' });
-    const onclick = () => show(caution, isCutOff() && 'This machine has no network, so the zip will fail unless you follow this course. Try again once you are online.');
+    const onclick = () => show(caution, isCutOff() && 'This machine reaches no other, so the zip will fail unless you follow this course, or read through the public site. Try again once you are online.');
     this.element = html('section', { class: 'card stack listing' },
       html('nav', { class: 'crumbs', 'aria-label': 'Folders' }, path.map((name, i) => html('a', { href: courseLink(path.slice(0, i + 1)) }, i > 0 ? name : shorten(name)))),
       folder.entries.length > filterFrom && filter, this.#earlier, this.#list, this.#later,
