@@ -91,8 +91,9 @@ func (w *World) countedAway(holder *Machine, b *Blob, since time.Duration) (coun
 	return count
 }
 
-// hasRoomForStranded reports whether a copy fits the twentieth of a store that such copies may take. No reserve is over two thirds.
+// hasRoomForStranded reports whether a copy fits the twentieth of a store that such copies may take, outside its reserve and short of overfull.
 func (m *Machine) hasRoomForStranded(b *Blob) bool {
-	room := placement.Footprint(b.Size)
-	return m.Process.Storage.Inventory.ExtraRoom()+room <= m.storeLimit()/20 && m.disk.used+room <= m.storeLimit()/3
+	room, storage := placement.Footprint(b.Size), m.Process.Storage
+	return storage.Inventory.ExtraRoom()+room <= m.storeLimit()/20 && m.disk.used+room <= m.storeLimit()-storage.Health.Reserve() &&
+		float64(m.disk.used+room) < placement.Overfull*float64(m.storeLimit())
 }
