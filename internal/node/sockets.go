@@ -34,7 +34,7 @@ func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) 
 	}
 	transfers.Socket = s.main
 	s.bulk = bulk.New(transfers)
-	s.main.Runs = s.bulk.ReceiveBatch
+	s.main.Runs, s.main.Rest = s.bulk.ReceiveBatch, s.bulk.Rest
 	return s, nil
 }
 

@@ -137,6 +137,18 @@ func (t *Transport) ReceiveBatch(waited time.Duration, datagrams []byte, size in
 	}
 }
 
+// Rest is for Socket.Rest. A node that is sending bodies must not keep their pulls waiting.
+func (t *Transport) Rest() time.Duration {
+	const shortRest = 2 * time.Millisecond
+	rest := t.downloads.rest()
+	t.uploads.do(func(peer.Time) {
+		if len(t.batches) > 0 {
+			rest = min(rest, shortRest)
+		}
+	})
+	return rest
+}
+
 // Stats returns the present figures.
 func (t *Transport) Stats() (s Stats) {
 	t.uploads.do(func(now peer.Time) { s.Sent, s.Uplink = t.server.BytesSent(), t.server.Rate(now) })

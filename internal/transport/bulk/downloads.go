@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -59,6 +60,14 @@ func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Re
 	})
 	err := c.run(ctx, request.Sources)
 	return c.finish(), err
+}
+
+// rest is pull.Reader's, with the timer put off as far.
+func (d *downloads) rest() (rest time.Duration) {
+	d.do(func(now peer.Time) {
+		rest, d.alarm = d.reader.Rest(now), peer.Never
+	})
+	return rest
 }
 
 // deliver runs a step that receives datagrams, and writes the pieces that they complete while those are in this processor's cache.

@@ -107,6 +107,9 @@ func (w *Window) Rate(now peer.Time) float64 {
 	return w.capacity.peak * (1 + leastHeadroom)
 }
 
+// TakesBursts reports whether no buffer has overflowed since it was idle.
+func (w *Window) TakesBursts() bool { return w.cutAt < w.wokeAt && !w.brim.shallow }
+
 // Level is that of the latest datagrams.
 func (w *Window) Level() Level { return w.brim.level }
 

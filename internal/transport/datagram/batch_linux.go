@@ -107,8 +107,8 @@ func (m *message) call(number, fd uintptr) bool {
 }
 
 // read's bytes are valid until the next.
-func (s *system) read() (batch, error) {
-	m, err := s.receive()
+func (s *system) read(rest func() time.Duration) (batch, error) {
+	m, err := s.receive(rest)
 	if err != nil {
 		return batch{}, err
 	}
@@ -137,7 +137,7 @@ func (s *system) read() (batch, error) {
 	return b, nil
 }
 
-func (s *system) receive() (*message, error) {
+func (s *system) receive(rest func() time.Duration) (*message, error) {
 	m := newMessage(s.buffer[:], s.control[:])
 	var ready bool
 	try := func(fd uintptr) { ready = m.call(unix.SYS_RECVMSG, fd) }
@@ -147,7 +147,7 @@ func (s *system) receive() (*message, error) {
 			return m, m.err
 		}
 		if err == nil {
-			err = s.bell.wait()
+			err = s.bell.wait(rest)
 		}
 		if err != nil {
 			return nil, net.ErrClosed

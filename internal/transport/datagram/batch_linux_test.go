@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const napTime = 2 * time.Millisecond
+
 func TestABatchThatTheKernelWillNotCutUpArrivesAllTheSame(t *testing.T) {
 	sender, _ := serve(t, "127.0.0.1:0")
 	var refused error
@@ -43,7 +45,7 @@ func offloads(t *testing.T, sender *Socket) bool {
 	defer receiver.Close()
 	sent := []byte(strings.Join(threeDatagrams, ""))
 	sender.SendBatch(receiver.Addr(), sent)
-	got, err := receiver.system.read()
+	got, err := receiver.system.read(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,11 +93,11 @@ func TestAReaderWakesAgainAfterAStreamHasEnded(t *testing.T) {
 	for i := range 2 * streamReads {
 		bell.noteSingle(time.Unix(0, int64(i)*100_000))
 	}
-	if err := bell.wait(); err != nil || !bell.muted {
+	if err := bell.wait(func() time.Duration { return napTime }); err != nil || !bell.muted {
 		t.Fatalf("it took no nap: %v", err)
 	}
 	time.AfterFunc(10*napTime, func() { sender.Send(receiver.Addr(), []byte("a message")) })
-	if got, err := receiver.system.read(); string(got.bytes) != "a message" {
+	if got, err := receiver.system.read(nil); string(got.bytes) != "a message" {
 		t.Errorf("got %q, %v", got.bytes, err)
 	}
 }

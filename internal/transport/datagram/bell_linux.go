@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// napTime gathers twenty datagrams at 100 Mbit/s, each of which would else wake the process.
-	napTime = 2 * time.Millisecond
 	// A body streams if streamReads of single datagrams come at 12 to 250 Mbit/s. A faster one could overflow a small buffer in a nap.
 	streamReads, fastestStream, slowestStream = 16, 600 * time.Microsecond, 13 * time.Millisecond
 )
@@ -74,14 +72,14 @@ func (b *bell) noteSingle(arrived time.Time) {
 }
 
 // wait is for a reader that has found the socket empty. It returns when there may be more, and fails once the bell is closed.
-func (b *bell) wait() error {
-	nap := b.streaming && b.heard
+func (b *bell) wait(rest func() time.Duration) error {
+	nap := b.streaming && b.heard && rest != nil
 	b.heard = false
 	if nap != b.muted {
 		b.mute(nap)
 	}
 	if nap {
-		time.Sleep(napTime)
+		time.Sleep(rest())
 		return nil
 	}
 	return b.raw.Read(rung)

@@ -52,6 +52,9 @@ type Socket struct {
 	tunnels *tunnels // nil without AddTunnels
 	// Runs, if it is set before Serve, takes runs of bulk datagrams in one call.
 	Runs BulkHandler
+	// Rest, likewise, says for how long the socket may be left alone while a body streams in, whose every datagram would else wake the process.
+	// Only Linux does that.
+	Rest func() time.Duration
 }
 
 // Listen binds addr. An unspecified address takes both IPv4 and IPv6, and port 0 takes any.
@@ -127,7 +130,7 @@ func (s *Socket) Serve(link, bulk Handler) {
 		defer s.tunnels.workers.Wait()
 	}
 	for {
-		b, err := s.system.read()
+		b, err := s.system.read(s.Rest)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}

@@ -41,29 +41,29 @@ type Reader struct {
 	// SendByTCP may be nil. It does not keep the datagram, and reports false if it has no tunnel to that address yet.
 	SendByTCP func(to netip.AddrPort, datagram []byte) bool
 
-	carrier    carrier
-	send       func(to netip.AddrPort, datagram []byte)
-	limit      float64 // the operator's, in datagrams a second, or else infinite
-	limited    congestion.Pacer
-	near, far  *congestion.Window
-	floors     congestion.Floors
-	reordering reordering
-	queue      traffic.Queue
-	spare      spare
-	fetches    []*Fetch // by when they are due
-	streams    map[uint32]*stream
-	lastStream uint32 // odd ones come from other campuses, which shows even after they have ended
-	heardAt    peer.Time
-	tickedAt   peer.Time
-	lag        time.Duration // how far behind the socket is being read
-	inBurst    bool
-	crowding   time.Duration // see noteCrowding
-	backlog    int           // datagrams that would pile up in the socket if this process were held up
-	arrivals   int           // since the last tick
-	asked      int64         // chunks
-	crossed    int64
-	received   int64
-	scratch    [peer.MaxDatagram]byte
+	carrier          carrier
+	send             func(to netip.AddrPort, datagram []byte)
+	limit            float64 // the operator's, in datagrams a second, or else infinite
+	limited          congestion.Pacer
+	near, far        *congestion.Window
+	floors           congestion.Floors
+	reordering       reordering
+	queue            traffic.Queue
+	spare            spare
+	fetches          []*Fetch // by when they are due
+	streams          map[uint32]*stream
+	lastStream       uint32 // odd ones come from other campuses, which shows even after they have ended
+	heardAt          peer.Time
+	tickedAt, tickBy peer.Time
+	lag              time.Duration // how far behind the socket is being read
+	inBurst          bool
+	crowding         time.Duration // see noteCrowding
+	backlog          int           // datagrams that would pile up in the socket if this process were held up
+	arrivals         int           // since the last tick
+	asked            int64         // chunks
+	crossed          int64
+	received         int64
+	scratch          [peer.MaxDatagram]byte
 }
 
 // NewReader sends with a function that does not keep the datagram. The limit is in bytes a second, and zero is none.
@@ -187,7 +187,7 @@ func (r *Reader) Tick(now peer.Time) {
 	if r.arrivals == 0 {
 		r.lag /= 2
 	}
-	r.tickedAt, r.arrivals, r.backlog = now, 0, 0
+	r.tickedAt, r.tickBy, r.arrivals, r.backlog = now, now+tickEvery, 0, 0
 	open := r.openBytes()
 	for _, f := range r.fetches {
 		if f.inLine = f.firstByte == 0 && open[f.class]+f.size > mostUnpaid; f.inLine {
@@ -244,7 +244,7 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 // Deadline is when Tick must next be called. Tick should also follow AddSource at once.
 func (r *Reader) Deadline() peer.Time {
 	if slices.ContainsFunc(r.fetches, (*Fetch).active) {
-		return r.tickedAt + tickEvery
+		return r.tickBy
 	}
 	return peer.Never
 }

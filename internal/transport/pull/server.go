@@ -389,7 +389,11 @@ func (s *Server) Tick(now peer.Time) {
 	s.trim(now)
 	for u := s.next(now); u != nil; u = s.next(now) {
 		out := s.outletFor(now, u.grant)
-		batch := u.dequeue(min(int(math.Ceil(out.Rate(now)*batchTime.Seconds())), MaxBatch))
+		span := batchTime
+		if len(s.uploads) == 1 && out.Rate(now) > busyRate { // it holds up nobody, and has been asked for all of that at once
+			span = longestRest
+		}
+		batch := u.dequeue(min(int(math.Ceil(out.Rate(now)*span.Seconds())), MaxBatch))
 		out.take(now, u.class, batch.count)
 		s.hog.take(now, u.grant.reader.ID, batch.count)
 		s.sent += int64(batch.Size)
