@@ -21,9 +21,13 @@ type consortium struct {
 	load           float64 // the part of the uplinks that the gets' bodies need
 	size           int
 	uneven         bool // bodies have from a quarter to seven quarters of that size
-	holders        int  // in reach
+	holders        int  // of each body
+	away           int  // further campuses, which have their part of the holders and are out of reach
 	asked          int  // of those at first. The rest are asked once the get is slow
 	loss           float64
+	lag            time.Duration // the mean wait of each node for a core
+	jitter         time.Duration // of the network, beyond the usual
+	narrowed       bool          // the uplinks had no limit until the hour began
 	random         *rand.Rand // of the workload, which is thus the same whatever the transport does
 
 	tcp    int           // campuses that have an endless TCP download
@@ -72,6 +76,9 @@ func (c consortium) build(n *network) (members []*member) {
 		for range laptops {
 			m.laptops = append(m.laptops, m.add(laptop))
 		}
+		for _, h := range slices.Concat(m.labs, m.laptops) {
+			h.starved = c.lag
+		}
 		members = append(members, m)
 	}
 	return members
@@ -79,9 +86,12 @@ func (c consortium) build(n *network) (members []*member) {
 
 // holdersFor picks a lab on each of some other campuses, the nearest first.
 func (c consortium) holdersFor(home *node, members []*member) (holders []*node) {
-	for _, i := range c.random.Perm(len(members)) {
-		if m := members[i]; m.campus != home.site && len(holders) < c.holders {
-			holders = append(holders, m.labs[c.random.IntN(len(m.labs))])
+	others := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.campus == home.site })
+	for len(holders) == 0 {
+		for _, i := range c.random.Perm(len(others) + c.away)[:c.holders] {
+			if i < len(others) {
+				holders = append(holders, others[i].labs[c.random.IntN(c.labs)])
+			}
 		}
 	}
 	slices.SortStableFunc(holders, func(a, b *node) int { return cmp.Compare(home.distance(a), home.distance(b)) })
@@ -137,10 +147,11 @@ func (c consortium) get(m *member, members []*member, size int, begun func(*tran
 			})
 		}
 	}
-	ask(holders[:c.asked])
+	asked := min(c.asked, len(holders))
+	ask(holders[:asked])
 	m.after(slowAfter, func() {
 		if crossing == nil || !crossing.over {
-			ask(holders[c.asked:])
+			ask(holders[asked:])
 		}
 	})
 }
@@ -149,7 +160,7 @@ func (c consortium) get(m *member, members []*member, size int, begun func(*tran
 func (c consortium) run(seed uint64, span time.Duration) (h hour) {
 	const warmUp, grace = 4 * time.Second, 10 * time.Second
 	n := newNetwork(seed)
-	n.loss, n.jitter, c.random = c.loss, ms, rand.New(rand.NewPCG(seed, 1))
+	n.loss, n.jitter, c.random = c.loss, ms+c.jitter, rand.New(rand.NewPCG(seed, 1))
 	members := c.build(n)
 	var bytes float64
 	var gets []*time.Duration
@@ -169,7 +180,12 @@ func (c consortium) run(seed uint64, span time.Duration) (h hour) {
 			})
 		}
 	}
-	offer(c.load/2, warmUp)
+	if c.narrowed {
+		setUplinks(members, lab)
+		offer(2*c.load, time.Second)
+		setUplinks(members, c.uplink)
+	}
+	offer(c.load/2, n.now+warmUp)
 	copies, downloads := c.addRivals(members)
 	n.runFor(time.Second)
 	for _, m := range members {
@@ -198,12 +214,21 @@ func (c consortium) run(seed uint64, span time.Duration) (h hour) {
 	return h
 }
 
+func setUplinks(members []*member, rate float64) {
+	for _, m := range members {
+		m.trunk.rate, m.out.rate = rate, rate
+	}
+}
+
 func (c consortium) addRivals(members []*member) (copies *flow, downloads []*cubic) {
 	copies, c.random = new(flow), members[0].random
 	for i, m := range members {
 		for _, keeper := range m.labs {
 			for range c.copies {
-				copies.addFrom(keeper, c.class, func() *node { return c.holdersFor(keeper, members)[c.random.IntN(c.holders)] })
+				copies.addFrom(keeper, c.class, func() *node {
+					holders := c.holdersFor(keeper, members)
+					return holders[c.random.IntN(len(holders))]
+				})
 			}
 		}
 		if i < c.tcp {
