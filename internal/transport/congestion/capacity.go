@@ -19,6 +19,7 @@ type capacity struct {
 	peak     float64
 	headroom float64 // how far above that the pace goes, to find out whether there is more
 
+	proof proof
 	short time.Duration // for how long the peak has been asked for in vain
 	best  float64       // in that time
 	from  ring.ID       // the one source in that time, or zero if there were several
@@ -73,5 +74,12 @@ func (c *capacity) fall(took time.Duration, lossy bool) {
 	}
 	if c.peak, c.short = max(min(c.best, c.peak), leastCapacity), 0; !lossy {
 		c.headroom = mostHeadroom
+	}
+}
+
+// heedProof takes an overflow only if several sources have had it.
+func (c *capacity) heedProof(carried float64, took time.Duration, overflowed bool) {
+	if c.proof.note(carried, took); overflowed {
+		c.peak = max(c.proof.bound(c.peak), leastCapacity)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	leastHeadroom, mostHeadroom = 0.125, 1.0
 	// drainGain is the lowest pace, as a share of the peak. Yielding further is up to the windows.
 	drainGain = 0.875
+	// flushGain empties a full buffer within feedbackTime.
+	flushGain = 0.75
 	// drainTime is enough to drain a queue of the node's own making. One that outlasts it is somebody
 	// else's, and to go on yielding to it would be to starve.
 	drainTime = time.Second
@@ -41,6 +43,7 @@ type Gauge struct {
 	mark       float64       // the peak when the headroom was last set
 	queue      time.Duration // the mean of the last sample
 
+	proof          proof
 	sample         tally
 	queueSum       time.Duration
 	heardAt        peer.Time
@@ -49,6 +52,8 @@ type Gauge struct {
 	troubled       bool      // the last sample shows a full link
 	bindsUntil     peer.Time // before this, what is observed may be the pace's doing
 	contendedUntil peer.Time // see Contend
+	owesUntil      peer.Time // see aim
+	lossyUntil     peer.Time
 	drainedAt      peer.Time // when the queue was last short
 	loweredAt      peer.Time
 }
@@ -72,10 +77,21 @@ func (g *Gauge) gain(now peer.Time, headroom float64) float64 {
 	if now < g.contendedUntil { // the classes' shares hold only while the queue is this node's, so it tries again and again
 		stood %= drainTime + feedbackTime
 	}
+	if now < g.contendedUntil && now < g.lossyUntil { // transfers that have begun in a full buffer see no queue, and it would never drain
+		return flushGain
+	}
 	if now-g.heardAt < feedbackTime && stood < drainTime {
-		return max(1+headroom*(1-float64(g.queue)/float64(gaugeQueue)), drainGain)
+		return max(1+headroom*(1-float64(g.queue)/float64(g.aim(now))), drainGain)
 	}
 	return 1 + headroom
+}
+
+// aim is shorter while a blob at risk is owed its share. Its reader gives way to a queue that the usual aim can exceed, for reports understate it.
+func (g *Gauge) aim(now peer.Time) time.Duration {
+	if now < g.owesUntil {
+		return gaugeQueue / 3
+	}
+	return gaugeQueue
 }
 
 func (g *Gauge) capped(rate float64) float64 {
@@ -159,10 +175,21 @@ func (g *Gauge) learn(now peer.Time) {
 	case g.peak > g.mark*(1+g.headroom*2/3):
 		g.headroom, g.mark = min(2*g.headroom, mostHeadroom), g.peak
 	}
+	if g.sample.lost > g.sample.arrived/32 {
+		g.lossyUntil = now + feedbackTime
+	}
+	g.heedProof(shown, now-g.sample.began, overflows)
 	due := contended || binds && now-g.loweredAt > feedbackTime
 	if due && swamped && g.lastSwamped {
 		g.peak, g.loweredAt = max(min(g.peak, max(rate, g.lastRate)), g.peak/4, leastPeak), now
 		g.mark, g.drainedAt = g.peak, now
 	}
 	g.lastRate, g.lastSwamped = rate, swamped
+}
+
+func (g *Gauge) heedProof(shown float64, took time.Duration, overflows bool) {
+	if g.proof.note(shown, took); overflows {
+		g.peak = max(g.proof.bound(g.peak), leastPeak)
+		g.mark = min(g.mark, g.peak)
+	}
 }

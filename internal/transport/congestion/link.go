@@ -88,7 +88,7 @@ func (l *Link) doubtGuess(now peer.Time) {
 // AtRisk follows a Report on a copy of a blob at risk. Where others fill the link it is owed its share: see Contend.
 func (l *Link) AtRisk(now peer.Time, lost int) {
 	w, other := &l.latest[0], &l.latest[1]
-	if lost > 0 || other.current(now) && min(w.queue, other.queue) > 2*gaugeQueue {
+	if l.owesUntil = now + feedbackTime; lost > 0 || other.current(now) && min(w.queue, other.queue) > 2*gaugeQueue {
 		l.Contend(now)
 	}
 }

@@ -20,6 +20,10 @@ const (
 	patienceCycle = 40 * time.Second
 	// Last copies compete as lastFlows TCP flows, which is their weight beside clients, and gain at least lastGrowth of their rate in a second.
 	lastFlows, lastGrowth = 4, 0.75
+	// It is a busy hour for busyMemory after a queue has stood for busyAfter, or has held up a get of slowGet.
+	busyAfter, slowGet, busyMemory = 150 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second
+	// Copies that can wait then have strandedShare of what they carried alone, and leastSpared of the peak if they never were alone.
+	leastSpared = 0.02
 	// leastAtRisk is 2 Mbit/s. A source learns that it must make room for a blob at risk only from the losses that it reports.
 	leastAtRisk = 200
 )
@@ -32,6 +36,9 @@ type Demand struct {
 	Classes         traffic.Set
 	Defers          bool          // a get from afar is due sooner and meets a queue, in which short round trips would starve it
 	Oldest          time.Duration // the age of the oldest get, or zero if there is none
+
+	forGets int           // the part of Wanted that those need
+	latest  time.Duration // the greatest age at which one of them will end
 }
 
 func (d Demand) clients() bool { return d.Classes[traffic.Client] }
@@ -54,14 +61,30 @@ func (w *Window) Squeezed() bool {
 	return w.usual < cubicBeta*w.best && 4*w.demand.Repairs > w.demand.Flying
 }
 
+// Spared is the rate of copies that can wait, or zero if they may have all that is idle. The gaps of a busy hour are too short for that:
+// a get would find each one taken, and spend its first round trips on winning it back.
+func (w *Window) Spared(now peer.Time) float64 {
+	if now >= w.busyUntil {
+		return 0
+	}
+	return max(strandedShare*w.idleRate, leastSpared*w.capacity.peak)
+}
+
+func (w *Window) noteBusyHour() {
+	if w.queue > standingQueue && (w.stood > busyAfter || w.demand.Oldest > slowGet) {
+		w.busyUntil = w.heardAt + busyMemory
+	}
+}
+
 // wait ends a sample.
 func (w *Window) wait(took time.Duration, filled bool) {
+	w.noteBusyHour()
 	if w.queue > standingQueue || w.blind {
 		w.stood = (w.stood + took) % patienceCycle
 	} else {
 		w.stood = max(w.stood-forgiveness*took, 0)
 	}
-	if !w.demand.clients() && w.stood == 0 && filled {
+	if !w.demand.clients() && w.stood == 0 && w.heardAt >= w.busyUntil && filled {
 		w.idleRate += (w.carried - w.idleRate) * min(took.Seconds(), 1)
 	}
 	if w.demand.atRisk() && w.rtt < bloatedQueue {

@@ -26,6 +26,8 @@ const (
 	blindWindow, blindTime = 128, 500 * time.Millisecond
 	// An overflow leaves overflowBeta of what was carried. The next round adds leastGrowth at most, which doubles in each that loses little.
 	overflowBeta, leastGrowth = 0.7, 1.0 / 16
+	// Gets are over before that has healed, and most overflows that they meet are of a moment. So they are cut less, unless the window is blind.
+	getsBeta, getsGrowth = 0.9, 1.0 / 4
 	// Once others' queue has gone, a get's window is back at vacatedShare of the peak within vacatedCount datagrams.
 	vacatedShare, vacatedCount = 0.25, 16
 	// policedLoss is more than the worst radio's. Without a queue it shows a link that drops its excess, whose rate is learnt policedHaste times as fast.
@@ -58,6 +60,7 @@ type Window struct {
 	blindUntil     peer.Time
 	blindRate      float64
 	contestedUntil peer.Time // other nodes have lately filled the way
+	busyUntil      peer.Time // see Spared
 
 	fair       cubic
 	long       bool
@@ -127,7 +130,7 @@ func (w *Window) meet(now peer.Time, p *Path, unknown bool) {
 	if p.queue < allowedQueue && p.floor.foundAt < w.wokeAt { // this offer has surely met no queue
 		w.blind = false
 	}
-	if p.class == traffic.Client && !w.demand.clients() && w.demand.Flying > 0 { // nor does a client inherit repair's troubles
+	if p.class == traffic.Client && !w.demand.clients() && w.demand.Wanted > 0 { // nor does a client inherit repair's troubles
 		w.repairSize, w.growth = min(w.size, w.demand.Load), 1
 		w.usual, w.loss, w.capacity.short, w.capacity.headroom = w.capacity.peak, 0, 0, mostHeadroom
 	}
@@ -250,6 +253,9 @@ func (w *Window) learn(now peer.Time, s tally, from ring.ID) {
 func (w *Window) learnCapacity(now peer.Time, s tally, from ring.ID, took time.Duration, overflowed bool) {
 	c, queued, lossy := &w.capacity, overflowed || w.queue > allowedQueue/2, s.lost > s.arrived/8+1
 	c.rise(min(w.carried, w.Rate(now)), from, queued, lossy)
+	if w.demand.clients() { // repair may be holding back
+		c.heedProof(w.carried, took, overflowed && from == 0)
+	}
 	if (overflowed || queued && w.demand.clients() && w.strains()) && (w.carried < c.peak || lossy) {
 		c.fall(took, lossy)
 	}
@@ -269,7 +275,13 @@ func (w *Window) learnGrowth(now peer.Time, s tally, from ring.ID, overflowed bo
 	switch {
 	case now-w.cutAt < w.rtt:
 	case overflowed:
-		w.cut(now, overflowBeta*w.carried*w.rtt.Seconds()/(w.rtt-w.queue+allowedQueue).Seconds(), from)
+		drained := w.carried * w.rtt.Seconds() / (w.rtt - w.queue + allowedQueue).Seconds()
+		if w.demand.Oldest > 0 && !w.blind {
+			w.cut(now, getsBeta*drained, from)
+			w.growth = getsGrowth
+		} else {
+			w.cut(now, overflowBeta*drained, from)
+		}
 		w.depth = w.queue
 		if now-w.fair.cutAt > drainRounds*w.rtt {
 			w.fair.cut(now, min(w.fair.size, float64(w.demand.Flying)), pacedBeta)

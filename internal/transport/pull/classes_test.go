@@ -115,7 +115,7 @@ func shareOf(link bottleneck, class, rival traffic.Class, rivals int, readOnly b
 }
 
 func TestABlobAtRiskHasItsShareOfALinkThatACrowdFills(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 20, Symptom: `of it, and is due`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 20, Symptom: `of it, and is due`, Never: `class \d has 0\.(0\d|1[0-4]) of it`}) {
 		return
 	}
 	const clients = 40

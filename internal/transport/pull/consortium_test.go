@@ -28,7 +28,7 @@ type consortium struct {
 	lag            time.Duration // the mean wait of each node for a core
 	jitter         time.Duration // of the network, beyond the usual
 	narrowed       bool          // the uplinks had no limit until the hour began
-	random         *rand.Rand // of the workload, which is thus the same whatever the transport does
+	random         *rand.Rand    // of the workload, which is thus the same whatever the transport does
 
 	tcp    int           // campuses that have an endless TCP download
 	copies int           // that each lab fetches at once, without end

@@ -62,7 +62,7 @@ func TestSurvey(t *testing.T) {
 func TestGetsAreInTimeWithUplinksSixtyPercentFull(t *testing.T) {
 	t.Parallel()
 	h := busiestHour.runOn(2, 15*time.Second)
-	if t.Log(h); h.inTime() < 0.98 { // as many gets again do not cross, and are all in time
+	if t.Log(h); h.inTime() < 0.99 { // as many gets again do not cross, and are all in time
 		t.Error("too many gets were late")
 	}
 }
@@ -78,7 +78,7 @@ func TestALinkThatDropsItsExcessIsNotFlooded(t *testing.T) {
 				endsWithin(t, reader.get(twoMB, a, b), wireTime(twoMB, rate)*3/2)
 			}
 			sent := float64(a.server.BytesSent()+b.server.BytesSent()) / (2 * twoMB)
-			if t.Logf("at %.1f Mbit/s and %v the sources sent %.2f times the bodies", rate/1e6, rtt, sent); sent > 1.6 {
+			if t.Logf("at %.1f Mbit/s and %v the sources sent %.2f times the bodies", rate/1e6, rtt, sent); sent > 1.5 {
 				t.Error("it is flooded")
 			}
 		}

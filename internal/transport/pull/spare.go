@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 )
 
@@ -16,14 +17,27 @@ const (
 
 // spare keeps spare copies from filling a link that the machine's user may want. Only a full link shows how much half of it is,
 // and there may be no other traffic to fill it, so they probe now and then.
+// At a busy hour it also holds them, and stranded copies, to the little that their window spares.
 type spare struct {
 	congestion.Pacer
+	busy     congestion.Pacer
 	probedAt peer.Time
 	best     float64 // that a probe has carried
 }
 
+// allows reports whether a fetch may ask for more.
+func (s *spare) allows(now peer.Time, f *Fetch) bool {
+	return (f.class != traffic.Background || s.Ready(now)) && (!canWait(f.class) || f.owed || s.busy.Ready(now))
+}
+
 // take pays for n chunks that come through a window, under the operator's limit.
-func (s *spare) take(now peer.Time, n int, w *congestion.Window, limit float64) {
+func (s *spare) take(now peer.Time, class traffic.Class, n int, w *congestion.Window, limit float64) {
+	if rate := w.Spared(now); rate > 0 && canWait(class) {
+		s.busy.Spend(now, n, rate)
+	}
+	if class != traffic.Background {
+		return
+	}
 	switch carried := w.Carried(now); {
 	case w.Queue(now) > fullQueue && carried > w.Peak()*3/4:
 		s.probedAt, s.best = min(s.probedAt, now-probeTime), w.Peak()
@@ -35,4 +49,8 @@ func (s *spare) take(now peer.Time, n int, w *congestion.Window, limit float64) 
 	} else {
 		s.Spend(now, n, spareShare*min(w.Peak(), limit))
 	}
+}
+
+func canWait(class traffic.Class) bool {
+	return class == traffic.Background || class == traffic.Stranded
 }

@@ -82,7 +82,7 @@ func (f *Fetch) weigh(now peer.Time, window *congestion.Window, d *congestion.De
 	if f.class != traffic.Client {
 		d.Repairs += flying
 	} else if f.size <= largestGet {
-		d.Oldest = max(d.Oldest, now-f.began, 1)
+		window.AddGet(d, now-f.began, f.missing*pieceChunks)
 	}
 	return true
 }
@@ -172,7 +172,7 @@ func (r *Reader) hasRoom(now peer.Time) bool { return r.backlog < maxBacklog && 
 
 func (r *Reader) mayAsk(now peer.Time, f *Fetch) bool {
 	unopened := f.inLine && f.begun // more would only come in a burst
-	return f.active() && !unopened && (f.class != traffic.Background || r.spare.Ready(now))
+	return f.active() && !unopened && r.spare.allows(now, f)
 }
 
 // ask has a stream, which may be nil, ask for up to most chunks. It returns how many.
@@ -190,8 +190,6 @@ func (r *Reader) ask(now peer.Time, s *stream, most int) int {
 	s.path.Take(now, asked)
 	r.limited.Spend(now, asked, r.limit)
 	r.queue.Charge(now, f.class, asked)
-	if f.class == traffic.Background {
-		r.spare.take(now, asked, s.window, r.limit)
-	}
+	r.spare.take(now, f.class, asked, s.window, r.limit)
 	return asked
 }
