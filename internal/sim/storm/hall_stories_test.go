@@ -372,3 +372,23 @@ func TestAClassIsToldThatABlobDoesNotExist(t *testing.T) {
 		h.awaitAnswers(&waiting)
 	}
 }
+
+// The student is its own home. Its link has just proved fast, so it is not what the bytes need their time on.
+func TestAGetThatCrossesAChokedUplinkByItselfIsAnsweredInTime(t *testing.T) {
+	h := hallOf(t, 0, 2, whole.Spec{})
+	second := h.NewBlob(lecture)
+	student := h.homeOf(h.students[0], second)
+	if err := h.answerOf(h.Machines[0].Put, second); err != nil {
+		t.Fatal(err)
+	}
+	h.read(student)
+	h.Uplinks = make([]whole.Uplinks, hallCampus+1)
+	h.Uplinks[hallCampus].In.Rate = lecture / 30
+	waiting := 1
+	student.Get(second, func(a whole.Answer) {
+		if waiting--; a.Wait > 12*time.Second {
+			t.Errorf("after %v: %v", a.Wait, a.Err)
+		}
+	})
+	h.awaitAnswers(&waiting)
+}

@@ -32,6 +32,7 @@ type deadline struct {
 
 	inLine           bool          // see downlink.admits
 	waited           time.Duration // behind the node's other gets, if it is in line
+	passedBy         int64         // the bytes that those have had meanwhile
 	carried, counted int64         // by the downlink, and by this get, when that was last reckoned
 }
 

@@ -5,7 +5,11 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/fetch"
 )
+
+// The gets of a burst of over fewGets are likely to be in each other's way, whatever the link seems to be.
+const fewGets = 8
 
 // A downlink is the line of this node's gets that are slow.
 type downlink struct {
@@ -30,6 +34,7 @@ func (g *get) noteWait(now peer.Time) {
 		return
 	}
 	if d.inLine && g.fetch.Size > 0 {
+		d.passedBy += l.carried - d.carried
 		d.waited = min(d.waited+timeFor(l.carried-d.carried, slowestRate), took)
 	}
 	received := g.fetch.Received()
@@ -46,9 +51,12 @@ func (g *get) waitsForCampus() bool {
 // linkTime is what the body may need on the wire, with the others that this node's link has carried meanwhile.
 // A campus that is short of its uplink keeps no client waiting for bytes that only crawl. They go on arriving, and serve the retry.
 func (g *get) linkTime() time.Duration {
-	own := g.wireTime()
-	if g.waitsForCampus() {
+	own, waited, beyond := g.wireTime(), g.deadline.waited, g.Campus.Limit == 0 && g.downlink.room <= fewGets && g.visit.WaitsForUplink()
+	if beyond || g.waitsForCampus() {
 		own = min(own, max(time.Second, timeFor(g.fetch.Received(), crawlRate)))
 	}
-	return own + g.deadline.waited
+	if beyond {
+		waited = min(waited, timeFor(g.deadline.passedBy, fetch.GoodRate))
+	}
+	return own + waited
 }

@@ -1,15 +1,18 @@
 package campus
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 )
 
 // pace is how a visit's transfer is doing.
 type pace struct {
 	servedAt     peer.Time
 	waitedAt     peer.Time // when a step last ended in which the node's other gets had bytes
+	linkIsClear  bool      // see WaitsForUplink
 	crawls       int       // steps in a row
 	beforeCrawls int64     // the bytes that it had then
 }
@@ -36,12 +39,31 @@ func (v *Visit) watch(now peer.Time) {
 		v.watch(now)
 		v.noteStep(crawling)
 		v.hedge(now)
+		v.soundLink(now)
 		switch {
 		case v.stage == onCampus && !v.calling:
 			v.askHome(now, crawling && !v.fetch.HasPromptOffer()) // or else it may be about to leave
 		case v.stage == onRing && v.seated && v.home.ID != v.Self.ID && (v.fetch.Transferring() || !v.Peers.Lagging(now)):
 			v.tell(now, v.home, have{reading: true})
 		}
+	})
+}
+
+// WaitsForUplink reports whether a late get is held up beyond this node's own link, which was fast before and has no queue now.
+func (v *Visit) WaitsForUplink() bool { return v.pace.linkIsClear && v.fetch.MayWaitForUplink() }
+
+// soundLink times a few calls to a machine of the campus, shortly before a late get's client is due its answer.
+func (v *Visit) soundLink(now peer.Time) {
+	const from = 6 * time.Second
+	if age := now - v.fetch.Since; age < from || age >= from+3*stepTime || !v.fetch.MayWaitForUplink() {
+		return
+	}
+	homes := slices.DeleteFunc(slices.Clone(v.Overlay.Homes(v.key.Position())), func(h peer.Info) bool { return h.ID == v.Self.ID || v.shuns(now, h.ID) })
+	if len(homes) == 0 {
+		return
+	}
+	rpc.CallNear(v.Calls, now, homes[0].Contact, rpc.Hail, fullPatience, rpc.Raw{}, func(then peer.Time, _ rpc.Raw, reply rpc.Reply) {
+		v.pace.linkIsClear = v.pace.linkIsClear || reply.OK && then-now < promptCall
 	})
 }
 

@@ -67,6 +67,8 @@ func (f *Fetch) width() int {
 	switch {
 	case f.deserted:
 		return 2 * placement.Copies
+	case f.narrow && f.ForOthers:
+		return placement.Copies
 	case len(f.ranked) > 0 && f.ranked[0].Stable && !f.late && !f.narrow:
 		return 1
 	}

@@ -260,9 +260,10 @@ func TestAfterASlowGetFromAfarTheNextAsksTwoLabsAtOnce(t *testing.T) {
 	for id := range ring.ID(4) {
 		labs = append(labs, peer.Info{Contact: peer.Contact{ID: id + 1}, Campus: far + peer.Campus(id), Role: peer.Role{Stable: true}})
 	}
+	var forOthers bool
 	widthAt := func(now peer.Time) int {
 		f := n.New(blob.Key{}, env.ForClient)
-		f.Dry = func(peer.Time) {}
+		f.Dry, f.ForOthers = func(peer.Time) {}, forOthers
 		f.Guess(now, labs)
 		defer f.asks.Close()
 		return f.width()
@@ -274,5 +275,8 @@ func TestAfterASlowGetFromAfarTheNextAsksTwoLabsAtOnce(t *testing.T) {
 	n.Alarms.Ring(1 + stepTime)
 	if soon, later := widthAt(time.Second), widthAt(time.Second+narrowFor); before != 1 || soon != 2 || later != 1 {
 		t.Errorf("a get asks %d before, %d soon after and %d later", before, soon, later)
+	}
+	if forOthers = true; widthAt(time.Second) != len(labs) {
+		t.Error("a home does not ask them all")
 	}
 }

@@ -23,10 +23,12 @@ const (
 	stepTime = 200 * time.Millisecond
 	// A get aims to end within aimTime, which leaves the rest of its two seconds for a change of source.
 	aimTime = 1200 * time.Millisecond
-	// For narrowFor after a get from another campus has been slow, the next ones draw on two holders from the start.
+	// For narrowFor after a get from another campus has been slow, the next ones draw on two holders from the start, and a home's on all.
 	narrowFor = 5 * time.Second
 	// At goodRate even 8 MB come in time. It is in bytes a second, as is crawlRate.
 	goodRate, crawlRate = 40e6 / 8, 200 << 10
+	// GoodRate is the least that a link carries of which MayWaitForUplink holds.
+	GoodRate = goodRate
 )
 
 // OthersReceived counts the bytes that this node's other gets have brought, up to each one's latest step.
@@ -35,6 +37,16 @@ func (f *Fetch) OthersReceived() int64 { return f.n.intake - f.counted }
 // fills reports whether so many bytes in a time are about all that other sources could bring this node. They count in whole pieces.
 func (n *Fetcher) fills(bytes int64, in time.Duration) bool {
 	return float64(bytes+blob.PieceSize) >= min(goodRate, float64(n.reach)*2/3)*in.Seconds()
+}
+
+// MayWaitForUplink reports whether the body comes from another campus to a node whose own link had goodRate shortly before the get.
+func (f *Fetch) MayWaitForUplink() bool { return f.Since < f.n.fastUntil && f.FromAfar() }
+
+// noteWhole takes a client's body that has come.
+func (f *Fetch) noteWhole(now peer.Time) {
+	if f.received > smallBody && float64(f.received) >= goodRate*(now-f.Since).Seconds() {
+		f.n.fastUntil = now + peakLife
+	}
 }
 
 // IsSlow reports whether the transfer will be late, and the node's gets together bring little.

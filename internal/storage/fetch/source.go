@@ -45,6 +45,7 @@ type Fetcher struct {
 	strikes     map[ring.ID]strike
 	intake      int64
 	narrowUntil peer.Time // see narrowFor
+	fastUntil   peer.Time // see MayWaitForUplink
 	reach       int64     // the most that its gets can hope for together, in bytes a second
 }
 

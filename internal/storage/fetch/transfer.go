@@ -291,6 +291,7 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	f.leaveLine(now)
 	if f.purpose == env.ForClient {
 		f.count(now)
+		f.noteWhole(now)
 		f.n.reach = max(f.n.reach, int64(float64(f.received)/max(now-f.Since, stepTime/4).Seconds()))
 	}
 	last := f.attempts >= maxAttempts && len(successors) == 0
