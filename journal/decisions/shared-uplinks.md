@@ -83,4 +83,4 @@ At 1% loss the p99 of first reads was 796 ms against 744, which one run cannot t
 - That repair may compete once a queue has stood for five seconds. Its own queue then kept it standing.
 - That the code would shrink. There is one controller at the reader where there were three, but congestion grew from 1,392 lines to 1,579, and pull by 156.
 
-A get's wake-ups on a fast link are as many as they were.
+[The next entry](uplinks-at-the-peak.md) goes on from here.
