@@ -55,6 +55,8 @@ func newSystem(conn *net.UDPConn) (*system, error) {
 	})
 }
 
+func (s *system) restBy(rest func() time.Duration) { s.bell.rest = rest }
+
 func (s *system) close() error { return errors.Join(s.bell.file.Close(), s.socket.Close()) }
 
 func (s *system) send(to netip.AddrPort, datagram []byte) { _ = s.write(to, datagram, nil) }
@@ -107,8 +109,8 @@ func (m *message) call(number, fd uintptr) bool {
 }
 
 // read's bytes are valid until the next.
-func (s *system) read(rest func() time.Duration) (batch, error) {
-	m, err := s.receive(rest)
+func (s *system) read() (batch, error) {
+	m, err := s.receive()
 	if err != nil {
 		return batch{}, err
 	}
@@ -137,7 +139,7 @@ func (s *system) read(rest func() time.Duration) (batch, error) {
 	return b, nil
 }
 
-func (s *system) receive(rest func() time.Duration) (*message, error) {
+func (s *system) receive() (*message, error) {
 	m := newMessage(s.buffer[:], s.control[:])
 	var ready bool
 	try := func(fd uintptr) { ready = m.call(unix.SYS_RECVMSG, fd) }
@@ -147,7 +149,7 @@ func (s *system) receive(rest func() time.Duration) (*message, error) {
 			return m, m.err
 		}
 		if err == nil {
-			err = s.bell.wait(rest)
+			err = s.bell.wait()
 		}
 		if err != nil {
 			return nil, net.ErrClosed

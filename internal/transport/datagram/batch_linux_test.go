@@ -45,7 +45,7 @@ func offloads(t *testing.T, sender *Socket) bool {
 	defer receiver.Close()
 	sent := []byte(strings.Join(threeDatagrams, ""))
 	sender.SendBatch(receiver.Addr(), sent)
-	got, err := receiver.system.read(nil)
+	got, err := receiver.system.read()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,14 +90,15 @@ func TestAReaderWakesAgainAfterAStreamHasEnded(t *testing.T) {
 	}
 	defer receiver.Close()
 	bell := receiver.system.bell
+	bell.rest = func() time.Duration { return napTime }
 	for i := range 2 * streamReads {
 		bell.noteSingle(time.Unix(0, int64(i)*100_000))
 	}
-	if err := bell.wait(func() time.Duration { return napTime }); err != nil || !bell.muted {
+	if err := bell.wait(); err != nil || !bell.muted {
 		t.Fatalf("it took no nap: %v", err)
 	}
 	time.AfterFunc(10*napTime, func() { sender.Send(receiver.Addr(), []byte("a message")) })
-	if got, err := receiver.system.read(nil); string(got.bytes) != "a message" {
+	if got, err := receiver.system.read(); string(got.bytes) != "a message" {
 		t.Errorf("got %q, %v", got.bytes, err)
 	}
 }

@@ -55,7 +55,9 @@ func (s *system) sendOffloaded(netip.AddrPort, []byte) bool { return false }
 
 func (s *system) answerFromCalledAddress() {}
 
-func (s *system) read(func() time.Duration) (batch, error) {
+func (s *system) read() (batch, error) {
 	n, from, err := s.conn.ReadFromUDPAddrPort(s.buffer[:])
 	return batch{bytes: s.buffer[:max(n, 0)], size: n, from: from}, err
 }
+
+func (s *system) restBy(func() time.Duration) {}

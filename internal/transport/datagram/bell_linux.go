@@ -22,6 +22,7 @@ type bell struct {
 	file   *os.File // an epoll instance
 	raw    syscall.RawConn
 	socket int
+	rest   func() time.Duration // see Socket.Rest
 
 	reads     int // of a body's datagrams, since the first of them came
 	since     time.Time
@@ -72,14 +73,14 @@ func (b *bell) noteSingle(arrived time.Time) {
 }
 
 // wait is for a reader that has found the socket empty. It returns when there may be more, and fails once the bell is closed.
-func (b *bell) wait(rest func() time.Duration) error {
-	nap := b.streaming && b.heard && rest != nil
+func (b *bell) wait() error {
+	nap := b.streaming && b.heard && b.rest != nil
 	b.heard = false
 	if nap != b.muted {
 		b.mute(nap)
 	}
 	if nap {
-		time.Sleep(rest())
+		time.Sleep(b.rest())
 		return nil
 	}
 	return b.raw.Read(rung)

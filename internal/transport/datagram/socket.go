@@ -129,8 +129,9 @@ func (s *Socket) Serve(link, bulk Handler) {
 		s.tunnels.start(func(from netip.AddrPort, datagram []byte) { deliver(from, 0, datagram) })
 		defer s.tunnels.workers.Wait()
 	}
+	s.system.restBy(s.Rest)
 	for {
-		b, err := s.system.read(s.Rest)
+		b, err := s.system.read()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
