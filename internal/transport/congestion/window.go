@@ -26,7 +26,7 @@ const (
 	blindWindow, blindTime = 128, 500 * time.Millisecond
 	// An overflow leaves overflowBeta of what was carried. The next round adds leastGrowth at most, which doubles in each that loses little.
 	overflowBeta, leastGrowth = 0.7, 1.0 / 16
-	// Gets are over before that has healed, and most overflows that they meet are of a moment. So they are cut less, unless the window is blind.
+	// Gets are over before that has healed, and most overflows that they meet are of a moment. So they are cut less, unless the window is blind or the link has no queue.
 	getsBeta, getsGrowth = 0.9, 1.0 / 4
 	// Once others' queue has gone, a get's window is back at vacatedShare of the peak within vacatedCount datagrams.
 	vacatedShare, vacatedCount = 0.25, 16
@@ -276,7 +276,7 @@ func (w *Window) learnGrowth(now peer.Time, s tally, from ring.ID, overflowed bo
 	case now-w.cutAt < w.rtt:
 	case overflowed:
 		drained := w.carried * w.rtt.Seconds() / (w.rtt - w.queue + allowedQueue).Seconds()
-		if w.demand.Oldest > 0 && !w.blind {
+		if w.demand.Oldest > 0 && !w.blind && w.queue > allowedQueue {
 			w.cut(now, getsBeta*drained, from)
 			w.growth = getsGrowth
 		} else {

@@ -389,7 +389,7 @@ func (s *Server) Tick(now peer.Time) {
 	s.trim(now)
 	for u := s.next(now); u != nil; u = s.next(now) {
 		out := s.outletFor(now, u.grant)
-		batch := u.dequeue(s.batchSize(now, out, u))
+		batch := u.dequeue(min(int(math.Ceil(out.Rate(now)*batchTime.Seconds())), MaxBatch))
 		out.take(now, u.class, batch.count)
 		s.hog.take(now, u.grant.reader.ID, batch.count)
 		s.sent += int64(batch.Size)
@@ -402,16 +402,6 @@ func (s *Server) Tick(now peer.Time) {
 		*u.turn() += int64(batch.count)
 		s.host.Transmit(u, batch)
 	}
-}
-
-// batchSize lets a wired node's only upload send at once what a reader asks for after its rest, unless that would add to a queue.
-func (s *Server) batchSize(now peer.Time, out *outlet, u *Upload) int {
-	const firstFlight = 4 * blob.PieceSize // which is asked for at once, and so must be paced here
-	rate, span := out.Rate(now), batchTime
-	if len(s.uploads) == 1 && u.sent > firstFlight && s.beyond != nil && rate > busyRate && !out.Full(now) {
-		span = longestRest
-	}
-	return min(int(math.Ceil(rate*span.Seconds())), MaxBatch)
 }
 
 // next picks an upload for an outlet that is free.
