@@ -31,7 +31,7 @@ const (
 	// Once others' queue has gone, a get's window is back at vacatedShare of the peak within vacatedCount datagrams.
 	vacatedShare, vacatedCount = 0.25, 16
 	// policedLoss is more than the worst radio's. Without a queue it shows a link that drops its excess, whose rate is learnt policedHaste times as fast.
-	policedLoss, policedHaste = 0.27, 4
+	policedLoss, policedHaste = 0.27, 8
 	// A download is long if it keeps the window busy for over longTime, which a get of a usual blob does not.
 	longTime = 1200 * time.Millisecond
 )
