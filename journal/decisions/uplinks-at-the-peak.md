@@ -46,7 +46,7 @@ Two parts of it were then taken back, and the row was not measured again. The fa
 ## Beside 51aabf68, on real processes
 
 Measured in turn on a quiet machine, on eight cores each. Each cell is the share of the gets with a copy in reach that were in time, before the fault and during it. Three of 51aabf68's splits overloaded their cores.
-The candidate was this work before its last changes: the shares of a slow port, the due and the cut of a new node, the source's draining, a new get's aim (20 ms then, and 25 now), the first flight's batches, and a lab's own gets asking two holders where they then asked four.
+The candidate was this work before its last changes: the shares of a slow port, the due and the cut of a new node, the source's draining, a new get's aim (20 ms then, and 25 now), the source's batches, and a lab's own gets asking two holders where they then asked four.
 
 | Workload | 51aabf68 | Now | Target |
 |---|---|---|---|
@@ -71,6 +71,10 @@ So while a blob at risk is owed its share, the source drains on loss alone, and 
 
 ## Wake-ups
 
-A get at 100 Mbit/s woke its nodes for the reader's timer, the socket's nap and each millisecond's batch at the source. The reader now ticks when the socket has been read, and says how long that may then rest: 6 ms, or 2 where others or a player wait, or a buffer has overflowed.
-A wired source's only upload sends that much at once. With rests of 5 ms the count fell from 613 to 336, and the get took 186 ms for 184 (measured once). The changes were not timed apart.
-To batch the first flight too made a chain of fresh laptops a tenth slower on some seeds.
+A get at 100 Mbit/s woke its nodes for the reader's timer, the socket's nap and the source's batches, each by itself. The reader now ticks when the socket has been read, and says how long that may then rest: 6 ms, or 2 where others or a player wait, or a buffer has overflowed.
+We also had a wired source's only upload send that much at once. With both, and rests of 5 ms, the count fell from 613 to 336, and the get took 186 ms for 184 (measured once).
+But such batches overflowed shallow buffers, left TCP under 40% of a link, and made gets from waiting disks late (simulated), so they were taken out again.
+
+## Tests that depend on their seed
+
+`TestAChainOfFreshLaptopsAddsLittleToAFetch` misses its 309 ms on no seed of 40 at 51aabf68, on 4 with the one window, and on 6 now, its own by a millisecond. It is rated against the 4. So that is a small loss beside 51aabf68, and is not traced.

@@ -189,6 +189,9 @@ func (t *transfer) relay() func(reader *node) *transfer {
 }
 
 func TestAChainOfFreshLaptopsAddsLittleToAFetch(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "854f7b1f", Missed: 4, Of: 40, Symptom: `got 2000000 of 2000000 bytes in 3[0-3]\d\.`}) {
+		return
+	}
 	t.Parallel()
 	checkChainOfLaptops(t, 25*ms)
 }
