@@ -43,6 +43,9 @@ func (j *Judge) HasSay(theirs *report.Report) bool {
 	if !view.Arc.Contains(first.Anchor) {
 		return j.hasSayBeyondView(theirs)
 	}
+	if view.Copied && j.InView(teller.ID) && j.isAwaitedIn(theirs) { // a copy has no cards, so the blocks may be finer than it shows
+		return true
+	}
 	leads := func(id ring.ID) bool {
 		r := first
 		for neighbours.IsAmongFirst(id, r) && r.Last < span.Last && view.Arc.Contains(r.Anchor) {
@@ -58,13 +61,16 @@ func (j *Judge) HasSay(theirs *report.Report) bool {
 
 // hasSayBeyondView is for partitions whose leader this node cannot know. It hears anybody on the histories that it has, or that wait for it.
 func (j *Judge) hasSayBeyondView(theirs *report.Report) bool {
-	awaitsSelf := func(told report.Run) bool {
-		return neighbours.HasID(told.Value.History.Pending(), j.Self.ID) || neighbours.HasID(told.Value.History.Succeeded(), j.Self.ID)
-	}
 	// A new keeper's first view shows only those after it, and its leaders are before it.
 	view, near := j.Overlay.Keepers(), ring.Arc{First: theirs.Span.First.Start(), Last: j.Self.ID}
 	mayFollow := view.Copied && j.Role.Current().Keeper && near.Contains(theirs.Member.ID) && near.Share() < 2*view.Arc.Share()
-	return mayFollow || slices.ContainsFunc(theirs.Runs, awaitsSelf) || !j.AnyHistory(theirs.Span, quorum.History.Empty)
+	return mayFollow || j.isAwaitedIn(theirs) || !j.AnyHistory(theirs.Span, quorum.History.Empty)
+}
+
+func (j *Judge) isAwaitedIn(theirs *report.Report) bool {
+	return slices.ContainsFunc(theirs.Runs, func(told report.Run) bool {
+		return neighbours.HasID(told.Value.History.Pending(), j.Self.ID) || neighbours.HasID(told.Value.History.Succeeded(), j.Self.ID)
+	})
 }
 
 // present lists the keepers of a partition as this node has met them, all but one. Those that give its leader

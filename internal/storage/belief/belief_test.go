@@ -151,3 +151,15 @@ func TestWhoHasASayOnABlock(t *testing.T) {
 		}
 	}
 }
+
+// The keepers remember blocks from when they were more. A former one that did not hear their leaders would never hand off.
+func TestAFormerKeeperHearsTheLeaderOfABlockThatItsCopyDoesNotShow(t *testing.T) {
+	j := judgeWith(quorum.History{}, 0)
+	view := j.Overlay.Keepers()
+	view.Copied, view.Cards = true, nil
+	j.Overlay, j.Self.ID = fixedView{view: view}, memberOf(9).ID
+	block := partition.Block(partition.At(memberOf(10).ID), 512)
+	if !j.HasSay(reportOf(11, block, quorum.Found(configOf(2, 9, 10, 11)))) || j.HasSay(reportOf(11, block, quorum.Found(configOf(2, 10, 11, 12)))) {
+		t.Error("it should hear just the history that waits for it")
+	}
+}
