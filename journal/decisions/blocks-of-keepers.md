@@ -50,6 +50,53 @@ A liar can make the blocks around it finer, which costs the upkeep of v0.3.1 the
 Heads, with their turns, shares and sparse configurations. The pairing of reports on the ring's two ends, which is only served now. The leaders' five priorities, their floors, and the hold "upkeep has no room".
 Only a routine comparison waits for room, for a minute at most, and a former keeper's reports have a quota.
 
+## What it gains
+
+Among 1,200 nodes on five campuses, with 400 copies on each of 240 labs. Both columns are from before receipts, the roster on disk and the larger waves. In brackets are the labs over 5,000.
+
+| | Before, seed 1 | Seed 2 | Blocks, seed 1 | Seed 2 |
+|---|---|---|---|---|
+| `shocks`: cold start | 5,791 (8) | 6,370 (10) | 5,752 (1) | 5,441 (2) |
+| A restart with full stores | 5,726 (66) | 5,948 (193) | 5,867 (11) | 5,825 (16) |
+| A fifth is lost | 4,614 (0) | 4,888 (0) | 4,450 (0) | 4,140 (0) |
+| It returns | 5,314 (3) | 6,389 (6) | 5,076 (1) | 4,978 (0) |
+| A split | 8,487 (49) | 7,350 (62) | 5,942 (10) | **7,537** (4) |
+| It heals | 10,299 (118) | 9,006 (116) | 6,483 (19) | 8,055 (15) |
+| All labs reboot, and a vouch | 18,229 (all) | 22,571 (all) | 18,457 (all) | 17,233 (all) |
+| The mean lab's lists, in the heal | 1,539 | 1,527 | 279 | 296 |
+| `consortium`: cold start | 5,896 (10) | | 4,813 (0) | |
+| A site is lost | 4,606 (0) | | 4,041 (0) | |
+| A split | 7,007 (17) | | 5,628 (1) | |
+| It heals | 5,648 (15) | | 5,138 (1) | |
+
+The reboot is the bringing of records, which receipts are for. A patch night's mean over eight seeds falls from 6,120 to 5,300, and the worst seed from 6,866 to 6,012. Power cuts 20 s apart take 3,400 at most, and lose their mark, as do three other tests.
+Among 70 nodes no event of `shocks`, `consortium`, `lab-restart`, `lab-reboot` or `prices` passes 4,300 on six seeds.
+
+Each step by itself, in `shocks` among 600 nodes on one seed. Cards were not measured alone.
+
+| | A fifth is lost | It returns | A split | It heals |
+|---|---|---|---|---|
+| Before | 4,643 | 5,037 | 5,616 | 6,512 |
+| Cards and blocks, without heads | 4,152 | 4,751 | 4,643 | 5,214 |
+| And no change waits | 3,779 | 4,778 | 4,840 | 5,156 |
+
+So the gain is the blocks', and not waiting then costs nothing that one seed can show.
+Heads are not missed in `drafted` among 1,200 nodes, the case that they were for. Every partition now takes puts after 55 s, where 3,674 did not. Its worst minute is 14,017, and was 13,219.
+
+## The price
+
+**The worst node is now a leader.** In seed 2's heal it spends 2,150 on the keepers' view, 1,400 on its list, and 1,460 on what is wasted in serving a dozen newcomers their records. It alone serves those, where seven leaders did.
+For the same reason a replacement fetches a full index more slowly: among 12 keepers 1.6 million records take **55 s, and took 29**. A night's 8,000 take 5 s, and took 2. Upkeep stays under 2,900 meanwhile.
+And all followers search that one leader for the locations that they have missed. One storm with 20,000 blobs was still at that after seven minutes of calm, at 11 KB/s.
+Any member could serve most of those pulls, and the leader only the rest. That is the next step, and it is not built. Nor was anything taken from the keepers' view, which is now the largest part in most events.
+
+A read that may end in a 404 asks 1.8 more keepers on average. A rogue that leads has a say on a whole block, which is the whole ring among 24 keepers or fewer.
+
+## An upgrade, on real processes
+
+[The script](../runs/mixed-fleet.py) starts 60 labs of v0.3.1 on five campuses, and upgrades one at a time, under 20 gets and 4 puts a second through an old laptop and a new one. A lab that was off then returns with the old program, and is upgraded, and at last a campus goes off.
+In one run of ten minutes all 11,705 gets were in time, all 2,341 puts were taken, all 1,399 absent keys got 404, and both laptops read every blob back. The lists merged by themselves within 150 s of the last upgrade.
+
 ## Wrong guesses
 
 - **That a 404 could go by the preference list alone,** since the six that it lacks are no quorum. That is safe against crashes, and we had built a second round for when it was not enough. But the contract excuses a 404 after an untrue vouch only if every recorder is silent or rolled back, and a live one off the list was never asked.
@@ -58,6 +105,8 @@ Only a routine comparison waits for room, for a minute at most, and a former kee
 - **That old reports would do for a small change.** In a split a leader saw the first three deaths, took its list for endangered, and proposed on the word of members that were already beyond the cut. A change that does not wait for a still list now asks everybody first.
 - **That every lab knows what its partitions wait for.** `status` and a write-off's list of machines came from the node's own leaders, and now most have none. They go by the view and its cards there.
 - **That nothing else lived on the leaders' calls.** Every keeper used to poll its list, and so knew who was silent. Without that, repair spent a try on a dead keeper that a lagging view still had. A blob at risk now goes first to keepers that have been answering.
+- **That the stories still tested leaders.** A dozen picked any machine for their unfit leader, and passed. Aimed again, and on 36 seeds, they showed that a newcomer with no history never stood in for two leaders in crash loops, and that two loops brought about a change every half second.
+- **That a laptop can work out the blocks of a small fleet.** Its copy has no cards. After a fleet had shrunk, a former keeper took the ring for one block, refused the other leaders, and never handed off, which left a doubt for good. A storm found it. It now hears any keeper whose history waits for it.
 
 ## A test that the new deal of seeds broke
 
