@@ -46,6 +46,9 @@ type Status struct {
 	Round    uint64 `json:"round"`              // gossip rounds since it started
 	RoundMS  int64  `json:"round_ms"`
 
+	// Login is set if a person has signed in on this machine.
+	Login *Login `json:"login,omitempty"`
+
 	// CatchingUp says that calls wait, since the node has yet to compare the authority's orders with others.
 	CatchingUp bool `json:"catching_up,omitempty"`
 
@@ -82,6 +85,23 @@ type Status struct {
 	Warnings []string `json:"warnings,omitempty"` // troubles, each a sentence for a person
 	Troubles []string `json:"troubles,omitempty"` // a code for each warning, such as "clock"
 }
+
+// Login is who has signed in on a machine, and how long that makes it a member.
+type Login struct {
+	Name  string    `json:"name"`
+	Until time.Time `json:"until"`
+	State string    `json:"state"`
+	// SignedOut says that Until was brought forward, since the person has signed in on too many other machines.
+	SignedOut bool `json:"signed_out,omitempty"`
+}
+
+// The states of a Login.
+const (
+	SignedIn     = "signed-in"
+	LoginDue     = "due" // it is time to sign in again
+	LoginLapsed  = "lapsed"
+	LoginRevoked = "revoked"
+)
 
 // Listening is the line that `driftwood node --json` prints once it listens.
 type Listening struct {

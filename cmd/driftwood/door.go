@@ -140,7 +140,7 @@ func (c doorCommand) inWords(r doorReport) (text string) {
 		text = fmt.Sprintf("Door keys handed out: %d of %d. Ended: %d.\n", r.Latest, member.MaxDoors, r.Ended)
 	}
 	if c.Stolen {
-		text += fmt.Sprintf("The keys up to %d are ended. Their readers need new tokens, and `driftwood join TOKEN --replace`.\n", r.Ended)
+		text += fmt.Sprintf("The keys up to %d are ended. Their readers need new tokens, and `driftwood join TOKEN --replace`, or to sign in again.\n", r.Ended)
 	}
 	if r.Moved > 0 {
 		text += fmt.Sprintf("Open invitations for readers that have moved there: %d. Once the folder is in place, run `driftwood authority reopen` on it.\n", r.Moved)

@@ -13,6 +13,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/member/authority"
+	"driftwood/internal/member/signin"
 )
 
 // Scripts rely on these exit codes, which docs/reference/commands.md lists.
@@ -39,7 +40,7 @@ func exitCodeOf(err error) int {
 		return exitNotFound
 	case errors.Is(err, client.ErrRetryLater):
 		return exitRetryLater
-	case errors.As(err, new(authority.Refusal)), errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthorized),
+	case errors.As(err, new(authority.Refusal)), errors.As(err, new(signin.Refusal)), errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthorized),
 		errors.Is(err, client.ErrTooLarge), errors.Is(err, client.ErrGone), errors.Is(err, client.ErrConflict), errors.Is(err, errUnsafe):
 		return exitRefused
 	case errors.Is(err, client.ErrUnreachable):

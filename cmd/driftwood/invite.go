@@ -42,9 +42,16 @@ Example:
 	driftwood authority invite ./authority --campus north --uses 300 --server driftwood.example.edu:7472`
 }
 
+func checkServerFlag(flag, server string) error {
+	if _, _, err := net.SplitHostPort(server); err != nil {
+		return usageError{fmt.Errorf("%s: %q is not HOST:PORT, such as driftwood.example.edu:7472", flag, server)}
+	}
+	return nil
+}
+
 func (c inviteCommand) Run() error {
-	if _, _, err := net.SplitHostPort(c.Server); err != nil {
-		return usageError{fmt.Errorf("--server: %q is not HOST:PORT, such as driftwood.example.edu:7472", c.Server)}
+	if err := checkServerFlag("--server", c.Server); err != nil {
+		return err
 	}
 	issuer, err := authority.OpenToAdmit(c.Dir)
 	if err != nil {

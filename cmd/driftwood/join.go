@@ -21,10 +21,12 @@ type joinCommand struct {
 	// Replace lets a member join again, as with more rights; there is no gain to measure. It is off because the names of its courses stay with
 	// the old key. Turn it on for a new invitation, and restart the node (journal/bugs/renewal-overwrites-a-credential.md).
 	Replace bool `help:"Give up this machine's present membership for the new one."`
+	browserFlag
 }
 
 func (joinCommand) Help() string {
 	return `Makes this machine a member, and runs its node. Its private key is made here and never leaves.
+With your university's public token, a browser opens for you to sign in.
 From then on "driftwood node" needs no flags, and "driftwood service install" starts it at every login.
 
 Example:
@@ -33,30 +35,18 @@ Example:
 }
 
 func (c joinCommand) Run(ctx context.Context) error {
-	obtain, err := c.source(ctx)
+	path := folders.Default().Credential()
+	obtain, keepsMember, err := c.source(ctx, path)
 	if err != nil {
 		return usageError{err}
 	}
-	path := folders.Default().Credential()
-	c.Replace = c.Replace || isSameMember(c.Token, path) // a new key gives nothing up
+	c.Replace = c.Replace || keepsMember
 	if err := c.checkPlace(path); err != nil {
 		return err
 	}
-	credential, err := obtain()
-	if err != nil {
+	if err := obtain(); err != nil {
 		return err
 	}
-	if old, err := os.ReadFile(path); err == nil && !bytes.Equal(old, credential.Marshal()) { // it may be the only key to some courses
-		kept := fmt.Sprintf("%s.before-%v-%x", path, credential.ID, credential.Key[:4]) // an id may have several keys
-		if err := keyfile.Create(kept, old); err != nil {
-			return err
-		}
-		fmt.Fprintln(os.Stderr, "The old credential is kept in", kept)
-	}
-	if err := keyfile.Save(path, credential); err != nil {
-		return err
-	}
-	fmt.Printf("Joined network %s as node %s on campus %s. It may %s.\n", credential.Network, credential.ID, credential.Campus, credential.Rights())
 	if c.NoStart {
 		return nil
 	}
@@ -68,17 +58,58 @@ func (c joinCommand) Run(ctx context.Context) error {
 	return run(ctx, []string{"node"})
 }
 
-// source returns the way to the credential that the argument stands for.
-func (c joinCommand) source(ctx context.Context) (func() (member.Credential, error), error) {
+// source returns the way to put the credential that the argument stands for at path, and whether that gives nothing up.
+func (c joinCommand) source(ctx context.Context, path string) (obtain func() error, keepsMember bool, _ error) {
 	if info, err := os.Stat(c.Token); err == nil && info.Mode().IsRegular() {
 		credential, err := keyfile.Load(c.Token)
-		return func() (member.Credential, error) { return credential, nil }, err
+		return func() error { return install(path, credential) }, isSameMember(c.Token, path), err
 	}
 	token, err := enrol.ParseToken(c.Token)
 	if err != nil && !strings.HasPrefix(c.Token, "dw1_") {
 		err = fmt.Errorf("%w; nor is it a file", err)
 	}
-	return func() (member.Credential, error) { return enrol.Join(ctx, token) }, err
+	if token.Secret.IsPublic() {
+		old, _ := keyfile.Load(path) // checkPlace refuses one that cannot be read
+		isRepeat := !c.Replace && old.Network == token.Network && old.Login().Exists()
+		return func() error { return c.signIn(ctx, token, path, old, isRepeat) }, isRepeat, nil
+	}
+	return func() error {
+		credential, err := enrol.Join(ctx, token)
+		if err != nil {
+			return err
+		}
+		return install(path, credential)
+	}, false, err
+}
+
+// signIn lets a machine that has signed in before keep its key, so that it counts as the same one.
+func (c joinCommand) signIn(ctx context.Context, token enrol.Token, path string, old member.Credential, isRepeat bool) error {
+	key := member.NewKey()
+	if isRepeat {
+		key = old.PrivateKey
+	}
+	login, err := enrol.JoinByLogin(ctx, token, key)
+	if err != nil {
+		return err
+	}
+	return c.await(ctx, login, func(credential member.Credential) error { return install(path, credential) })
+}
+
+func install(path string, credential member.Credential) error {
+	there, _ := keyfile.Load(path) // what cannot be read is kept too
+	isRepeat := there.Key == credential.Key && credential.Login().Exists()
+	if old, err := os.ReadFile(path); err == nil && !isRepeat && !bytes.Equal(old, credential.Marshal()) { // it may be the only key to some courses
+		kept := fmt.Sprintf("%s.before-%v-%x", path, credential.ID, credential.Key[:4]) // an id may have several keys
+		if err := keyfile.Create(kept, old); err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, "The old credential is kept in", kept)
+	}
+	if err := keyfile.Save(path, credential); err != nil {
+		return err
+	}
+	_, err := fmt.Printf("Joined network %s as node %s on campus %s. It may %s.\n", credential.Network, credential.ID, credential.Campus, credential.Rights())
+	return err
 }
 
 func isSameMember(file, other string) bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"driftwood/client"
+	"driftwood/internal/member/signin"
 )
 
 // commands is the command line. A command's Run method may ask for a context.Context, which ends on
@@ -38,6 +39,7 @@ type commands struct {
 	Where     whereCommand     `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`
 	Dev       devCommand       `cmd:"" group:"network" help:"Run a whole network on this machine, and watch it work."`
 	Join      joinCommand      `cmd:"" group:"network" help:"Become a member with a token, and run a node."`
+	Login     loginCommand     `cmd:"" group:"network" help:"Sign in again, to stay a member."`
 	Node      nodeCommand      `cmd:"" group:"network" help:"Run a node."`
 	Status    statusCommand    `cmd:"" group:"network" help:"Show how a node is doing."`
 	Health    healthCommand    `cmd:"" group:"network" help:"Show how the whole network is doing, and say what to do."`
@@ -62,7 +64,7 @@ func newParser() *kong.Kong {
 	return kong.Must(&commands{},
 		kong.Name("driftwood"),
 		kong.Description(description),
-		kong.Vars{"version": "driftwood " + version(), "default_api": client.DefaultAddr},
+		kong.Vars{"version": "driftwood " + version(), "default_api": client.DefaultAddr, "default_redirect": signin.DefaultRedirect},
 		folderVars(),
 		kong.NamedMapper("path", kong.MapperFunc(mapPath)),
 		kong.NamedMapper("filled", kong.MapperFunc(mapFilled)),

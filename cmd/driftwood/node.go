@@ -24,6 +24,7 @@ import (
 	"driftwood/internal/gateway/follows"
 	"driftwood/internal/gateway/lecturer"
 	"driftwood/internal/gateway/lfs"
+	"driftwood/internal/gateway/logins"
 	"driftwood/internal/gateway/s3"
 	"driftwood/internal/gateway/search"
 	"driftwood/internal/gateway/ui"
@@ -151,6 +152,9 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 		} else if isSaved { // a door has given it an id that it may certify
 			running.AskToReopen()
 		}
+		if isSaved {
+			running.SetLogin(saved.Login())
+		}
 		if isSaved && len(c.Join) == 0 && len(saved.Join) > 0 {
 			running.SetJoin(saved.Join)
 		}
@@ -215,10 +219,25 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 	s3.Register(server, courses)
 	lfs.Register(server, courses)
 	ui.Register(server)
+	c.loginDesk(running).Register(ctx, server)
 	if c.DevControl != nil {
 		dev.Register(server, c.DevControl)
 	}
 	return server, courses, follows.Start(ctx, running, follower, data, files.InProcess(reader, running), courses.Names())
+}
+
+// loginDesk leaves each login in the credential's file, where enrol.KeepRenewed finds it.
+func (c nodeCommand) loginDesk(running *node.Node) *logins.Desk {
+	return &logins.Desk{
+		Begin: func(ctx context.Context) (*enrol.Login, error) {
+			old, err := keyfile.Load(c.Credential)
+			if err != nil {
+				return nil, err
+			}
+			return enrol.LoginAgain(ctx, old, running.Doors())
+		},
+		Keep: func(renewed member.Credential) error { return enrol.SaveOver(c.Credential, renewed) },
+	}
 }
 
 // serve answers clients until there is a reason to stop. Only being refused by the network is an error.

@@ -29,6 +29,8 @@ type revokeCommand struct {
 	authorityDir
 	NodeIDs []string `arg:"" optional:"" name:"node-id" sep:"none" help:"The members to expel, as \"driftwood status\" and DIR/members.log show them."`
 	From    string   `placeholder:"FILE" help:"Also expel those in this file: a list of ids, a CSV file with one in each row, or lines of members.log. - is standard input."`
+	Person  string   `once:"" placeholder:"NAME" help:"Expel somebody who has signed in: all their machines, and they can sign in no more. \"driftwood authority people\" lists the names."`
+	Door    string   `placeholder:"HOST:PORT" help:"With --person: the door's server, or its folder. By default it is the folder that \"driftwood authority door\" made, if that is still there."`
 	// Now gains up to revokePatience. It is off because keepers that are revoked in quick succession can leave a permanent gap.
 	// Turn it on for a member that is doing harm (journal/bugs/revoking-keepers-in-quick-succession.md).
 	Now bool `help:"Expel it at once, even if the other keepers cannot yet do without it."`
@@ -45,10 +47,14 @@ Name many members in one command: their orders then spread many times as fast.
 Examples:
 
 	driftwood authority revoke authority 5c1e09a4b2d37f60
-	driftwood authority revoke authority --from graduates.csv`
+	driftwood authority revoke authority --from graduates.csv
+	driftwood authority revoke authority --person ada --door driftwood.example.edu:7472`
 }
 
 func (c revokeCommand) Run(ctx context.Context) error {
+	if c.Person != "" || c.Door != "" {
+		return c.revokePerson(ctx)
+	}
 	ids, err := c.members()
 	if err != nil {
 		return usageError{fmt.Errorf("nobody was revoked: %w", err)}
@@ -57,6 +63,11 @@ func (c revokeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return c.expel(ctx, issuer, status, ids)
+}
+
+// expel hands its orders to the node that has this status.
+func (c revokeCommand) expel(ctx context.Context, issuer *authority.Authority, status client.Status, ids []ring.ID) error {
 	if slices.ContainsFunc(ids, func(id ring.ID) bool { return id.String() == status.ID }) {
 		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", c.API)}
 	}
@@ -132,7 +143,7 @@ func (c revokeCommand) members() (ids []ring.ID, err error) {
 		ids = append(ids, found...)
 	}
 	if len(ids) == 0 {
-		return nil, errors.New("give the members' ids, or a file of them with --from")
+		return nil, errors.New("give the members' ids, a file of them with --from, or a --person")
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), nil

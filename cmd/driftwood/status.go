@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"driftwood/client"
 )
@@ -33,6 +34,9 @@ func (c statusCommand) Run(ctx context.Context) error {
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "node\t%s at %s, on campus %s\n", status.ID, status.Addr, status.Campus)
+	if login := status.Login; login != nil {
+		fmt.Fprintf(table, "login\t%s\n", describeLogin(*login))
+	}
 	fmt.Fprintf(table, "state\t%s\n", describeState(status))
 	fmt.Fprintf(table, "network\tabout %d nodes, after %d rounds of gossip\n", status.Population, status.Round)
 	if len(status.Successors) > 0 {
@@ -51,8 +55,17 @@ func (c statusCommand) Run(ctx context.Context) error {
 	return table.Flush()
 }
 
+func describeLogin(login client.Login) string {
+	if login.State == client.LoginLapsed || login.State == client.LoginRevoked {
+		return login.Name + ", " + login.State
+	}
+	return login.Name + ", until " + login.Until.Local().Format(time.DateOnly)
+}
+
 func describeState(status client.Status) string {
 	switch {
+	case status.Login != nil && status.Login.State == client.LoginLapsed:
+		return "no longer a member, until you sign in again"
 	case !status.Ready:
 		return "still looking for its place on the ring"
 	case status.CatchingUp:

@@ -60,7 +60,7 @@ const (
 
 // concerns maps a node's troubles to the checks that they overrule.
 var concerns = map[string]string{
-	"refused": "credential", "cloned": "credential", "rights": "credential", "unrenewed": "credential", "clock": "clock", "disk": "disk", "full": "disk",
+	"refused": "credential", "cloned": "credential", "rights": "credential", "unrenewed": "credential", "lapsed": "credential", "clock": "clock", "disk": "disk", "full": "disk",
 	"unreachable": "reachability", "mtu": "reachability", "alone": "ring", "unfounded": "ring", "doubt": "quorum", "vouch": "reboots",
 }
 
@@ -85,6 +85,9 @@ func Examine(ctx context.Context, p Patient, now time.Time) []Finding {
 		findings[0] = finding("credential", Bad, "it is that of %v, but the node that runs is %s: restart the node, or name its credential with --credential", c.ID, status.ID)
 	}
 	for i, code := range status.Troubles[:min(len(status.Troubles), len(status.Warnings))] {
+		if code == "login" { // nothing is wrong yet, and checkCredential gives notice
+			continue
+		}
 		trouble := finding(cmp.Or(concerns[code], code), Bad, "%s", status.Warnings[i])
 		if at := slices.IndexFunc(findings, func(f Finding) bool { return f.Check == trouble.Check }); at >= 0 {
 			findings[at] = trouble
@@ -122,6 +125,10 @@ func checkCredential(path string, now time.Time) Finding {
 	switch {
 	case err != nil:
 		return finding(check, Bad, "%v", err)
+	case c.Login().HasLapsed(now):
+		return finding(check, Bad, "%s", c.Login().Advice(now))
+	case c.Login().IsDue(now):
+		return finding(check, Notice, "%s", c.Login().Advice(now))
 	case c.Expires.Passed(now) && c.Authority != "":
 		return finding(check, Bad, "it expired at %v: keep it, since the node renews it once %s answers, and tell the network's operator if that lasts", c.Expires, c.Authority)
 	case c.Expires.Passed(now):

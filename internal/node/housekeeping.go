@@ -94,7 +94,8 @@ func (h *housekeeper) doChores() {
 		}
 		troubles, ready = h.troubles(now), h.core.Overlay.Ready()
 		h.steerTunnels()
-		if link := h.core.Link.Stats(); alone && !ready && link.Refusals >= refusalsToGiveUp && len(h.refused) == 0 {
+		mayGiveUp := alone && !ready && !h.login.Exists() // or its page could not offer to sign in
+		if link := h.core.Link.Stats(); mayGiveUp && link.Refusals >= refusalsToGiveUp && len(h.refused) == 0 {
 			h.refused <- link.Refusal
 		}
 	})

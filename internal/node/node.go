@@ -99,6 +99,7 @@ type Node struct {
 	workers     sync.WaitGroup
 	close       func() error
 	refused     chan error
+	login       member.Login // belongs to the loop
 	counts      counts
 	followed    atomic.Pointer[pinned.Folder]
 	banFollowed atomic.Pointer[func([]blob.Key)]
@@ -134,6 +135,7 @@ func start(config Config, left legacy) (_ *Node, err error) {
 		log:      cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		loop:     new(loop),
 		refused:  make(chan error, 1),
+		login:    config.Credential.Login(),
 		moved:    make(chan struct{}),
 		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus}, bannedStubs: map[blob.Key]bool{},
 	}

@@ -45,6 +45,7 @@ func (n *Node) Status() (status client.Status) {
 			Predecessors:    n.describeAll(ring.Predecessors),
 			Fingers:         n.describeAll(ring.Fingers),
 			Population:      int(math.Round(ring.Population)),
+			Login:           n.describeLogin(now),
 			Night:           n.describeNight(),
 			Margin:          n.core.Storage.Margin(),
 			Missing:         idStrings(n.core.Storage.Missing()),
@@ -121,14 +122,26 @@ func (n *Node) shunned(now peer.Time) (trouble, bool) {
 	if n.core.Revoked {
 		return trouble{"revoked", "the authority has revoked this node: ask the network's operator for a new credential"}, true
 	}
+	if why, _ := n.loginTrouble(now); why.code == "lapsed" {
+		return why, true
+	}
+	refusal := n.refusal(now)
+	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", refusal)}, refusal != 0
+}
+
+// refusal is what the orders say of this node's certificate, or else what others do, once they have cut it off. It is zero for a member in good standing.
+func (n *Node) refusal(now peer.Time) link.Refusal {
 	if ruling := n.core.Link.RulingOn(n.core.Link.Credential.Certificate); ruling != 0 {
-		return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", ruling)}, true
+		return ruling
 	}
 	stats := n.core.Link.Stats()
 	// Those that are revoked together still hear each other. Any other refusal may be a stranger's, at a dead keeper's address.
 	isOutcast := stats.Refusal == link.Revoked && len(n.core.Storage.Missing()) > len(n.core.Overlay.Keepers().List)
 	isCutOff := func() bool { return n.isLost(now) || now-n.heard > shunnedAfter || isOutcast || n.isAloneOnRing() }
-	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", stats.Refusal)}, stats.Refusals > 0 && isCutOff()
+	if stats.Refusals > 0 && isCutOff() {
+		return stats.Refusal
+	}
+	return 0
 }
 
 // isAloneOnRing can hold though gossip still comes, since a hello carries some before its sender learns who has answered.
@@ -229,7 +242,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("records", "this node has nearly as many key records as it has room for, and will then take over no keys from other keepers, so that absent keys get 503: "+
 			"add lab machines, or give this one more memory, up to 8 GB")
 	}
-	if expires := n.core.Link.Credential.Expires; n.config.Credential.IsOverdue(expires, time.Now()) && now-n.started > joinPatience {
+	if why, exists := n.loginTrouble(now); why.code == "login" {
+		found = append(found, why)
+	} else if expires := n.core.Link.Credential.Expires; !exists && n.isOverdue(expires) && now-n.started > joinPatience {
 		add("unrenewed", "this node's credential ends at %v, and has not been renewed: keep it, and check that `driftwood authority serve` runs at %s", expires, n.config.Credential.Authority)
 	}
 	if n.config.AlwaysOn && !n.config.Credential.MayStore {

@@ -3,7 +3,7 @@
 **Problem.** One key admitted members and signed every order, and renewals kept it on a server. Whoever broke in could erase everything.
 A lecturer who lost a laptop could only be revoked, and then nobody could change their courses. An independent trial by users found both.
 
-This page gives the construction, so that it can be read against the code. It has had no outside review.
+This page gives the construction, so that it can be read against the code. One who did not write it has [read it against the design](#a-second-reading). It has had no other review.
 
 ## The construction
 
@@ -70,6 +70,24 @@ A `Rekey` that lifts a revocation was considered, for those who were revoked bef
 - A thief chooses its readers' places on the ring. With the server's address too, it can take a newcomer's token, since a token cannot know of later orders.
 - After `replace`, a lecturer's machine that kept copies is a lab that has vanished. At first its write-off did not last, since any message from the id counted as a sign that it had run on. Only one from a key that may store does now.
 - One id in a million from before this ends in the doors' bits. A thief could pose as that member, with no rights.
+
+## A second reading
+
+The author of [logins](logins.md) read the table above against the design, and against `member/{door,certificate,credential,keyring}.go`, `authority/{doors,invitations,receipts,rekey,revocations}.go`, `enrol` and `link/{chain,refusal}.go`.
+That was by reading, and by building on it. It did not cover the spreading of the orders, or what storage does after a `Rekey`.
+
+**Verdict: the code is what this page says, and the invariant holds. I found nothing to mend.**
+
+- A door's signature becomes a certificate only through `SignerOf`, which checks the rights and the id's bits. The signer's number is in the signed bytes. `Certified` passes no door keys, and `Ordered` has only the root.
+- No key launders another's work. The root's number is 0, so `checkRenewable` has it refuse every door's certificate. A receipt counts only under the key that signed the certificate, and for that id.
+- The client checks the door's order under the pinned root before it sends anything, and refuses an answer from another door than the one that it spoke to.
+- It departs from the design in three ways, each for the better: `--stolen` ends all earlier doors, a door's order is separate from the bare list, and old readers get a new id.
+
+Three things are true and were not said.
+
+- "Each statement begins with a text of its own" leaves out that the root and the door keys also sign an X.509 envelope and TLS 1.3 handshakes. Those begin with `0x30` and with 64 spaces, and ours with `driftwood`, so none can pass for another.
+- A door's thief can certify a key of its own for **any** reader's id. So nothing of value may ever be given to a reader for its id.
+- After a routine change the old key stays valid for ever, and can sign certificates that never expire. The guide says that this is no answer to a theft, yet advises it when an administrator leaves. It does not shut out one who kept a copy.
 
 ## What logins will need
 

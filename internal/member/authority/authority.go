@@ -9,10 +9,14 @@
 //	seals/X          what shows that the invitation's folder, or the whole, is no older copy
 //	unfounded        there until the network is founded
 //	members/ID       the invitation that a member came by
+//	logins/X         in a door: how the people of a campus sign in
+//	people/X         in a door: somebody who has signed in, and their machines
+//	barred/X         a person who was revoked
+//	last-door        where the last door key was put
 //	orders/          every order that was signed, the founding among them
 //	orders/ended/    the revocations that nodes no longer need, which still forbid renewals
 //
-// Any number of processes may use one folder at once, but only one to redeem invitations. They need no lock,
+// Any number of processes may use one folder at once, but only one to redeem invitations and take logins. They need no lock,
 // since a file is either created whole by exactly one of them, or appended to a line at a time.
 package authority
 
@@ -42,8 +46,9 @@ type Authority struct {
 	issuer member.Issuer // nil in a door
 	signer member.Signer
 
-	spending sync.Mutex     // from the check of an invitation's seal to its next
-	spent    map[string]int // the uses that this process has seen of each invitation
+	spending sync.Mutex      // from the check of an invitation's seal to its next
+	spent    map[string]int  // the uses that this process has seen of each invitation
+	people   [256]sync.Mutex // each guards the records of some, from reading to saving
 }
 
 // Init makes a network's key in dir. It never replaces one.

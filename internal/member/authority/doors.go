@@ -190,16 +190,14 @@ func (a *Authority) checkPlaceForDoor(out string, stolen bool) error {
 func (a *Authority) furnish(door *Authority, revoked []ring.ID, now time.Time) (moved int, _ error) {
 	ended := filepath.Join("orders", endedDir)
 	for _, part := range []struct{ from, to, prefix string }{
-		{"campuses", "campuses", ""}, {"members", "members", ""}, {"orders", ended, "revo"}, {ended, ended, "revo"},
+		{"campuses", "campuses", ""}, {"members", "members", ""}, {barredDir, barredDir, ""}, {"orders", ended, "revo"}, {ended, ended, "revo"},
 	} {
 		if err := copyFiles(filepath.Join(a.dir, part.from), filepath.Join(door.dir, part.to), part.prefix); err != nil {
 			return 0, err
 		}
 	}
-	for _, id := range revoked { // the name says all
-		if _, err := createOrRead(filepath.Join(door.dir, ended, member.Revocation(id).Name()), nil); err != nil {
-			return 0, err
-		}
+	if err := errors.Join(door.noteRevoked(revoked), a.noteLastDoor(door.dir)); err != nil {
+		return 0, err
 	}
 	dirs, err := a.openInvitations(now, Invitation.isForReaders)
 	for _, dir := range dirs {
@@ -209,6 +207,16 @@ func (a *Authority) furnish(door *Authority, revoked []ring.ID, now time.Time) (
 		moved++
 	}
 	return moved, err
+}
+
+// noteRevoked has a door renew some members no more. The name of each file says all.
+func (a *Authority) noteRevoked(ids []ring.ID) error {
+	for _, id := range ids {
+		if _, err := createOrRead(filepath.Join(a.dir, "orders", endedDir, member.Revocation(id).Name()), nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // move leaves an invitation open in one folder only, so that no use is spent twice. One that was on hold stays so.

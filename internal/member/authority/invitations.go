@@ -32,6 +32,8 @@ type Invitation struct {
 	Lease time.Duration `json:"lease_ns"`
 	// Until, if set, is when renewing stops.
 	Until time.Time `json:"until,omitzero"`
+	// Login is set in the receipt of a machine on which a person has signed in.
+	Login member.Login `json:"login,omitzero"`
 }
 
 func (i Invitation) isForReaders() bool { return !i.MayPublish && !i.MayStore }
@@ -106,7 +108,8 @@ func (a *Authority) Redeem(secret Secret, key member.PublicKey, now time.Time) (
 // Renew extends the certificate of a member that has proved to hold its key. The old one may have
 // expired, as it will on a laptop that spent the summer in a drawer.
 // A door gives a reader that the root has admitted the nearest id that it may certify.
-func (a *Authority) Renew(old member.Certificate, now time.Time) (Grant, error) {
+// The receipt stands in for a record that the folder lacks.
+func (a *Authority) Renew(old member.Certificate, receipt []byte, now time.Time) (Grant, error) {
 	if err := a.checkRenewable(old); err != nil {
 		return Grant{}, err
 	}
@@ -115,6 +118,13 @@ func (a *Authority) Renew(old member.Certificate, now time.Time) (Grant, error) 
 		return Grant{}, refuse("this credential was revoked")
 	} else if err != nil {
 		return Grant{}, err
+	}
+	if signed, isGenuine := a.readReceipt(old, receipt); isGenuine && signed.Login.Exists() {
+		return a.renewLogin(old, signed, now)
+	} else if isGenuine {
+		if err := a.recall(old.ID, signed); err != nil {
+			return Grant{}, err
+		}
 	}
 	invitation, err := readInvitation(a.memberPath(old.ID), "the authority has no record of this member")
 	if err != nil {

@@ -25,21 +25,19 @@ func receiptStatement(id ring.ID, record []byte) []byte {
 	return w
 }
 
-// Recall writes a member's record again from its receipt, if the record is missing and the certificate's signer made the receipt.
-func (a *Authority) Recall(c member.Certificate, receipt []byte) error {
-	id := c.ID
+// readReceipt returns the record in a receipt that the signer of a genuine certificate has made for its id.
+func (a *Authority) readReceipt(c member.Certificate, receipt []byte) (invitation Invitation, isGenuine bool) {
+	r := wire.NewReader(receipt)
+	signer, _ := a.Network().SignerOf(c, a.signer.Doors.Doors())
+	signature, record := r.Raw(ed25519.SignatureSize), r.Rest()
+	isGenuine = r.OK() && ed25519.Verify(signer[:], receiptStatement(c.ID, record), signature) && json.Unmarshal(record, &invitation) == nil
+	return invitation, isGenuine
+}
+
+// recall writes a member's record again, if it is missing.
+func (a *Authority) recall(id ring.ID, invitation Invitation) error {
 	if _, err := os.Stat(a.memberPath(id)); !errors.Is(err, fs.ErrNotExist) {
 		return err
-	}
-	if err := a.checkRenewable(c); err != nil {
-		return err
-	}
-	r := wire.NewReader(receipt)
-	signer, _ := a.Network().SignerOf(c, a.signer.Doors.Doors()) // which exists, since it is renewable
-	signature, record := r.Raw(ed25519.SignatureSize), r.Rest()
-	var invitation Invitation
-	if !r.OK() || !ed25519.Verify(signer[:], receiptStatement(id, record), signature) || json.Unmarshal(record, &invitation) != nil {
-		return nil
 	}
 	if err := a.registerCampus(invitation.Campus); err != nil {
 		return err

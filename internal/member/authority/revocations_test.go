@@ -65,9 +65,9 @@ func TestARevocationOutlastsEveryCredentialDespiteAWrongClockOrABackup(t *testin
 		a := found(t)
 		first, path := enrolled(t, a, now), filepath.Join(a.dir, logFile)
 		backup, _ := os.ReadFile(path)
-		latest, err := a.Renew(first, now.Add(c.renewedAt))
+		latest, err := a.Renew(first, nil, now.Add(c.renewedAt))
 		if err == nil {
-			_, err = a.Renew(first, now)
+			_, err = a.Renew(first, nil, now)
 		}
 		if err == nil && c.isRestored {
 			err = os.WriteFile(path, backup, 0o600)
@@ -86,13 +86,13 @@ func TestAMemberWhoseRevocationHasEndedIsNeverRenewed(t *testing.T) {
 		if _, err := a.Order(member.RevocationsOf([]ring.ID{7, leaver.ID}[2-count:], end)[0], now); err != nil {
 			t.Fatal(err)
 		}
-		_, err := a.Renew(leaver, now)
+		_, err := a.Renew(leaver, nil, now)
 		expectError(t, err, "revoked")
 		lapse, err := a.Lapse(end, now.Add(100*day))
 		if final, _ := a.Final(); err != nil || len(final) != 1 || final[0] != lapse.Name() {
 			t.Errorf("it would give the orders %v again: %v", final, err)
 		}
-		_, err = a.Renew(leaver, now.Add(100*day))
+		_, err = a.Renew(leaver, nil, now.Add(100*day))
 		expectError(t, err, "revoked")
 	}
 }

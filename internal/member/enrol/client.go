@@ -18,9 +18,7 @@ import (
 
 // Join makes a key, and has the token's authority certify it. A final "no" is an authority.Refusal.
 func Join(ctx context.Context, token Token) (member.Credential, error) {
-	applicant := member.Credential{Network: token.Network, PrivateKey: member.NewKey()}
-	applicant.Authority = token.Server
-	return apply(ctx, applicant, member.Doors{}, joinPath, token.Secret[:])
+	return apply(ctx, token.applicant(member.NewKey()), member.Doors{}, joinPath, token.Secret[:])
 }
 
 // Renew returns the credential with a later expiry, and with the authority's latest members to join.
@@ -111,6 +109,8 @@ func post(ctx context.Context, c member.Credential, path string, body []byte, ve
 		return answer, err
 	case response.StatusCode == http.StatusForbidden:
 		return nil, authority.Refusal(text)
+	case response.StatusCode == http.StatusBadGateway:
+		return nil, fmt.Errorf("%s: try again later, or tell the network's operator", text)
 	default:
 		return nil, fmt.Errorf("the authority at %s failed (%s): tell the network's operator", c.Authority, text)
 	}

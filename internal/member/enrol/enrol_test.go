@@ -28,7 +28,7 @@ func noDoors() member.Doors { return member.Doors{} }
 // office is a running server whose clock the test can move.
 type office struct {
 	Server
-	t     *testing.T
+	t     testing.TB
 	addr  string
 	stop  context.CancelFunc
 	ahead atomic.Int64
@@ -40,6 +40,10 @@ func openOffice(t *testing.T) *office {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return serveFolder(t, a)
+}
+
+func serveFolder(t testing.TB, a *authority.Authority) *office {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

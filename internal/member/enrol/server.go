@@ -16,6 +16,7 @@ import (
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
+	"driftwood/internal/member/signin"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
@@ -30,11 +31,13 @@ const (
 	maxConnections = 1024
 	// renewalsPerMinute keeps one member from filling the authority's disk with the record of them. A lab of clones tries again.
 	renewalsPerMinute = 10
+	// loginsPerMinute does the like for one person.
+	loginsPerMinute = 20
 )
 
 var errTooOften = errors.New("this credential is renewed too often: try again in a minute")
 
-// Server redeems invitations and renews certificates.
+// Server redeems invitations and logins, and renews certificates.
 type Server struct {
 	Authority *authority.Authority
 	Join      []netip.AddrPort // the members that every credential names
@@ -43,9 +46,12 @@ type Server struct {
 	Now  func() time.Time
 	Log  *slog.Logger
 
-	pool    [PoolSize]atomic.Pointer[draw]
-	named   quota[netip.Addr] // each naming has cost a use of a token
-	renewed quota[ring.ID]
+	pool     [PoolSize]atomic.Pointer[draw]
+	named    quota[netip.Addr] // each naming has cost a use of a token, or a login
+	renewed  quota[ring.ID]
+	signedIn quota[string]
+
+	providers providers
 }
 
 // Serve answers on listener until ctx ends, and then finishes the calls that it has begun.
@@ -61,6 +67,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+joinPath, s.granting("joined", s.join))
 	mux.Handle("POST "+renewPath, s.granting("renewed", s.renew))
+	mux.Handle("POST "+termsPath, s.answering(s.terms))
+	mux.Handle("POST "+loginPath, s.granting("signed in", s.login))
+	mux.Handle("POST "+barPath, s.answering(s.bar))
 	server := &http.Server{
 		Handler: mux, ReadTimeout: requestTimeout, WriteTimeout: answerPatience, MaxHeaderBytes: maxBody,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), // port scanners, mostly
@@ -77,29 +86,52 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (s *Server) join(key member.PublicKey, r *wire.Reader) (authority.Grant, error) {
-	var secret authority.Secret
-	r.Fill(secret[:])
-	return s.Authority.Redeem(secret, key, s.Now())
+// A call is a whole request, from whoever has proved to hold a key.
+type call struct {
+	*http.Request
+	key  member.PublicKey
+	body []byte
 }
 
-func (s *Server) renew(key member.PublicKey, r *wire.Reader) (authority.Grant, error) {
+func (s *Server) join(c call) (authority.Grant, error) {
+	var secret authority.Secret
+	wire.NewReader(c.body).Fill(secret[:])
+	return s.Authority.Redeem(secret, c.key, s.Now())
+}
+
+func (s *Server) renew(c call) (authority.Grant, error) {
+	r := wire.NewReader(c.body)
 	old := member.ReadCertificate(r)
-	if !r.OK() || old.Key != key {
+	if !r.OK() || old.Key != c.key {
 		return authority.Grant{}, authority.Refusal("that is not the certificate of the key that was shown")
 	}
 	if s.Authority.Admitted(old) && !s.renewed.take(s.Now(), old.ID, renewalsPerMinute) {
 		return authority.Grant{}, errTooOften
 	}
-	if r.More() {
-		if err := s.Authority.Recall(old, r.Rest()); err != nil {
-			return authority.Grant{}, err
-		}
-	}
-	return s.Authority.Renew(old, s.Now())
+	return s.Authority.Renew(old, r.Rest(), s.Now())
 }
 
-func (s *Server) granting(event string, decide func(member.PublicKey, *wire.Reader) (authority.Grant, error)) http.HandlerFunc {
+func (s *Server) granting(event string, decide func(call) (authority.Grant, error)) http.HandlerFunc {
+	return s.answering(func(c call) ([]byte, error) {
+		grant, err := decide(c)
+		if err != nil {
+			return nil, err
+		}
+		s.Log.Info(event, "node", grant.ID.String(), "campus", grant.Campus, "from", c.RemoteAddr)
+		secret := s.Authority.Signer().Secret
+		answer := wire.Writer(secret[:])
+		grant.Write(&answer)
+		enrolment := member.Enrolment{RenewAfter: grant.RenewAfter, Join: s.Join}
+		if c.URL.Path != renewPath && s.Draw != nil { // A node that renews remembers members of its own.
+			enrolment.Sample = s.sample(c.Context())
+		}
+		enrolment.Write(&answer)
+		answer.Raw(grant.Receipt)
+		return answer, nil
+	})
+}
+
+func (s *Server) answering(decide func(call) ([]byte, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		key, ok := shown(r.TLS)
 		body, err := io.ReadAll(io.LimitReader(r.Body, maxBody))
@@ -107,31 +139,20 @@ func (s *Server) granting(event string, decide func(member.PublicKey, *wire.Read
 			http.Error(w, "show an Ed25519 key, and send the whole request", http.StatusBadRequest)
 			return
 		}
-		grant, err := decide(key, wire.NewReader(body))
-		if errors.Is(err, errTooOften) { // which is not logged, for the same reason
+		switch answer, err := decide(call{r, key, body}); {
+		case err == nil:
+			_, _ = w.Write(answer) // If this fails there is nobody to tell.
+		case errors.Is(err, errTooOften): // which is not logged, for the same reason
 			http.Error(w, err.Error(), http.StatusForbidden)
-			return
-		}
-		if refusal, ok := errors.AsType[authority.Refusal](err); ok {
-			s.Log.Info("refused", "from", r.RemoteAddr, "why", refusal)
-			http.Error(w, refusal.Error(), http.StatusForbidden)
-			return
-		}
-		if err != nil {
+		case errors.As(err, new(authority.Refusal)), errors.As(err, new(signin.Refusal)):
+			s.Log.Info("refused", "from", r.RemoteAddr, "why", err)
+			http.Error(w, err.Error(), http.StatusForbidden)
+		case errors.Is(err, signin.ErrUnavailable):
+			s.Log.Warn("cannot check a login", "error", err)
+			http.Error(w, err.Error(), http.StatusBadGateway)
+		default:
 			s.Log.Error("cannot use the authority's folder", "error", err)
 			http.Error(w, "it cannot use its records", http.StatusServiceUnavailable)
-			return
 		}
-		s.Log.Info(event, "node", grant.ID.String(), "campus", grant.Campus, "from", r.RemoteAddr)
-		secret := s.Authority.Signer().Secret
-		answer := wire.Writer(secret[:])
-		grant.Write(&answer)
-		enrolment := member.Enrolment{RenewAfter: grant.RenewAfter, Join: s.Join}
-		if r.URL.Path == joinPath && s.Draw != nil { // A node that renews remembers members of its own.
-			enrolment.Sample = s.sample(r.Context())
-		}
-		enrolment.Write(&answer)
-		answer.Raw(grant.Receipt)
-		_, _ = w.Write(answer) // If this fails there is nobody to tell.
 	}
 }

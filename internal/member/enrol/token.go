@@ -1,7 +1,7 @@
 // Package enrol lets a machine become a member with a token, and stay one, without its private key
 // ever leaving it.
 //
-// It is two HTTP calls over TLS 1.3, in which each side shows a bare Ed25519 key: the client its own, and the server the
+// It is a few HTTP calls over TLS 1.3, in which each side shows a bare Ed25519 key: the client its own, and the server the
 // root, which the token pins, or a door key from the root's list, which it shows too. No certificate authority is involved.
 package enrol
 
@@ -28,11 +28,14 @@ const (
 
 	joinPath  = "/v1/join"
 	renewPath = "/v1/renew"
+	termsPath = "/v1/login/terms"
+	loginPath = "/v1/login"
+	barPath   = "/v1/bar"
 	// maxBody is far more than any request or answer.
 	maxBody = 32 << 10
 )
 
-// Token is all that a newcomer needs.
+// Token is all that a newcomer needs, but for a login if its Secret is public.
 type Token struct {
 	Network member.Network
 	Secret  authority.Secret
@@ -47,6 +50,11 @@ func (t Token) String() string {
 	w.Bytes([]byte(t.Server))
 	w.U32(crc32.ChecksumIEEE(w))
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(w)
+}
+
+// applicant knows which server to show a key to.
+func (t Token) applicant(key ed25519.PrivateKey) member.Credential {
+	return member.Credential{Network: t.Network, PrivateKey: key, Enrolment: member.Enrolment{Authority: t.Server}}
 }
 
 // ParseToken reads what String wrote.

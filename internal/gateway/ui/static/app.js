@@ -5,6 +5,7 @@ import { leaveCourse, showCourse } from './course.js';
 import { icon, show } from './dom.js';
 import { watchHealth } from './health.js';
 import { showHome } from './home.js';
+import { watchLogin } from './login.js';
 import { showManage } from './manage.js';
 import { showNetwork } from './network.js';
 import { showTeach } from './teach.js';
@@ -51,6 +52,7 @@ function offerThemes() {
 offerThemes();
 if (!isPublic) {
   watchHealth(document.getElementById('health'), document.getElementById('fleet'));
+  watchLogin(document.getElementById('login'));
   mayPublish().then(may => (document.querySelector('[data-view=teach]').hidden = !may));
 }
 onOpened(link => {

@@ -75,7 +75,9 @@ export class Results {
       await pause(delayMs);
       await search('&hurry');
       await pause(delayMs && restingMs);
-      return await search('');
+      const found = await search('');
+      if (!text && !found.complete && found.total === 0) this.#ask(text, limit, retryMs); // as just after signing in, before the node is back in touch
+      return found;
     } catch (refusal) {
       if (signal.aborted) return null;
       refresh(this.#doubt, plainly(refusal));
