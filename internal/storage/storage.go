@@ -222,6 +222,7 @@ func (n *Node) beat(now peer.Time) {
 		return
 	}
 	n.relay.Flush(now)
+	n.operator.RenewReceipts(now)
 	n.Health.GiveWord(now, n.isEmpty())
 	n.Health.CompareLabs(now)
 	if n.Role.TakesCopies() || n.Inventory.Len() > 0 || n.Role.Narrow() {

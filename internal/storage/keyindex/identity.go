@@ -122,6 +122,7 @@ func (x *Index) beginRun() {
 		return
 	}
 	x.states = partition.Map[State]{} // a history that may have lost records is worse than none
+	clear(x.receipts)
 	x.disinherit()
 	x.log.Rewrite()
 }

@@ -59,11 +59,12 @@ type Index struct {
 	room    int // see FitTo
 
 	survivors survivors
+	receipts  receipts
 }
 
 // New returns an empty index, which the log then restores.
 func New(e *env.Env, log *wal.Log) *Index {
-	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}, survivors: survivors{}}
+	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}, survivors: survivors{}, receipts: receipts{}}
 	x.Orders = quorum.Orders{Gone: quorum.WriteOffs{}, Revoked: map[ring.ID]bool{}, Vouched: map[uint32]bool{}}
 	x.Latest.records = &x.records
 	log.Attach(x)
@@ -176,6 +177,7 @@ func (x *Index) put(r Record) {
 func (x *Index) remove(span partition.Span) {
 	x.records.RemoveArc(span.Arc())
 	x.Latest.keys = nil
+	x.receipts.void(span)
 	maps.DeleteFunc(x.proofs, func(key blob.Key, _ string) bool { return span.Contains(partition.Of(key)) })
 }
 
@@ -315,6 +317,8 @@ func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
 		x.identity.read(r)
 	case wal.Brought:
 		x.brought.restore(r)
+	case wal.Receipt:
+		x.receipts.restore(r)
 	case wal.Records:
 		var records Records
 		records.Read(r)
@@ -346,6 +350,7 @@ func (x *Index) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, fou
 func (x *Index) Snapshot(emit func(wire.Writer)) {
 	emit(x.identity.entry())
 	x.brought.snapshot(emit)
+	x.receipts.snapshot(emit)
 	for _, run := range x.states.In(partition.Everything) {
 		emit(StateEntry(wal.History, run.Span, run.Value))
 	}

@@ -21,11 +21,21 @@ import (
 // So under a vouch a former keeper brings them its records, whatever the histories say:
 // at a call-up, and whenever it may have missed one.
 
-// A receipt answers rpc.Bring. With neither flag, the keeper is still pulling.
-type receipt struct{ taken, refused bool }
+// A receipt answers rpc.Bring. With neither flag, the keeper is still pulling, or wants the prints of some lots.
+type receipt struct {
+	taken, refused bool
+	wanted         keyset.Bits
+}
 
-func (m receipt) Write(w *wire.Writer) { w.Flags(m.taken, m.refused) }
-func (m *receipt) Read(r *wire.Reader) { r.Flags(&m.taken, &m.refused) }
+func (m receipt) Write(w *wire.Writer) {
+	w.Flags(m.taken, m.refused)
+	w.Raw(m.wanted)
+}
+
+func (m *receipt) Read(r *wire.Reader) {
+	r.Flags(&m.taken, &m.refused)
+	m.wanted = r.Rest()
+}
 
 const (
 	// bringTries is how often a list may fail to take some records, before it counts as out of reach.
@@ -42,16 +52,17 @@ func (o *Operator) bringForCallUp(now peer.Time, done func(peer.Time)) {
 
 // bringFrom has the leaders pull this node's records of all that it does not keep, from a partition on.
 func (o *Operator) bringFrom(now peer.Time, from partition.ID, tries int, done func(peer.Time)) {
-	first, has := o.firstUnkept(from)
+	first, has := o.firstToBring(from)
 	if !has {
 		done(now)
 		return
 	}
 	span := partition.Span{First: first, Last: o.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Last}
-	var to peer.Info
+	to, vouchedUntil := peer.Info{}, o.vouchedUntil
 	next := func(now peer.Time, m receipt, reply rpc.Reply) {
 		if m.taken {
 			o.lastTaker = to.ID
+			o.taken.Put(span, vouchedUntil == o.vouchedUntil)
 		} else if !reply.OK || m.refused {
 			tries++
 		}
@@ -83,18 +94,19 @@ func (o *Operator) bringFrom(now peer.Time, from partition.ID, tries int, done f
 		if o.bringing.ended < o.vitalRound {
 			priority = upkeep.Vital
 		}
-		mine := o.offerOf(led, priority)
-		span = mine.Span
-		rpc.Call(o.Calls, now, to.Contact, rpc.Bring, mine, next)
+		span = led
+		o.bring(now, to.Contact, span, priority, next)
 	}
 	o.Ceiling.Bill(func() { o.Directory.Range(now, first, take) })
 }
 
 // offerOf is a report of keys alone.
 func (o *Operator) offerOf(span partition.Span, priority upkeep.Priority) report.Report {
-	m := report.Of(o.Index, o.Role, span, nil).OfKeysAlone()
-	m.Priority = priority
-	return m
+	m := report.Of(o.Index, o.Role, span, nil)
+	if m.Priority = priority; m.Span != span { // its histories were too many, and it is to have none
+		m.Span, m.Keys = span, o.Index.Digest(span.Arc(), keyset.KeysAlone)
+	}
+	return m.OfKeysAlone()
 }
 
 // passOn answers for records that this keeper has taken once their leader has them too, if that is in reach. It is the leader that counts the heirs.
@@ -117,6 +129,23 @@ func (o *Operator) membersInReach(now peer.Time, p partition.ID) (keepers []peer
 		}
 	}
 	return keepers
+}
+
+// firstToBring passes over what has been taken since a plain vouch came, for the runs that it names had all begun by then.
+// Under a standing one, which a call-up also implies, any keeper may have been restored since.
+func (o *Operator) firstToBring(from partition.ID) (partition.ID, bool) {
+	first, has := o.firstUnkept(from)
+	if !has || o.Index.Orders.Standing || o.bringing.ended < o.vitalRound {
+		return first, has
+	}
+	for _, taken := range o.taken.Spans(true) {
+		if taken.Contains(first) && taken.Last == partition.Everything.Last {
+			return 0, false
+		} else if taken.Contains(first) {
+			return o.firstToBring(taken.Last + 1)
+		}
+	}
+	return first, true
 }
 
 // firstUnkept finds the next partition that this node has records of, though it is not on the preference list.
@@ -142,10 +171,26 @@ type pulled struct {
 func (o *Operator) serveBring(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {
 	namesNobody := func(partition.ID) *quorum.Known { return new(quorum.Known) } // an offer has no histories
 	theirs, ok := report.Read(body, from, namesNobody, nil)
+	lots, lotsOK := readLots(body, theirs)
+	if !ok || !lotsOK || !o.Keeps(theirs.Span.First) || !o.Keeps(theirs.Span.Last) {
+		respond(now, receipt{refused: true})
+		return
+	}
+	switch wanted, sufficient := o.checkLots(from.ID, theirs.Span, lots); {
+	case wanted != nil:
+		respond(now, receipt{wanted: wanted})
+	case theirs.Priority == upkeep.Routine: // a renewal
+		respond(now, receipt{taken: true})
+	case sufficient:
+		o.passOn(now, &theirs, respond)
+	default:
+		o.serveByPull(now, from, theirs, respond)
+	}
+}
+
+func (o *Operator) serveByPull(now peer.Time, from peer.Identity, theirs report.Report, respond rpc.Respond) {
 	these := pulled{theirs.Keys, o.Index.Serial}
 	switch has, tried := o.pulled[these]; {
-	case !ok || !o.Keeps(theirs.Span.First) || !o.Keeps(theirs.Span.Last):
-		respond(now, receipt{refused: true})
 	case has:
 		o.passOn(now, &theirs, respond)
 	case o.puller.Pulling(from.Contact, theirs.Span):

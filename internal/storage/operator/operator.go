@@ -1,5 +1,5 @@
 // Package operator carries out the operator's orders on votes: write-offs (writeoff.go) and vouches (vouch.go), with the roll call
-// that comes before either (roll.go, statement.go), and the call-up of former keepers under a standing vouch (callup.go, bring.go).
+// that comes before either (roll.go, statement.go), and the call-up of former keepers under a standing vouch (callup.go, bring.go, lots.go).
 // Package quorum says what the orders mean, and package reconfig changes the configurations accordingly.
 package operator
 
@@ -50,10 +50,12 @@ type Operator struct {
 	vitalRound       ticket  // the last of those for which a call-up waits
 	lastTaker        ring.ID // of its records
 	lastView         []peer.Info
-	vouchedUntil     peer.Time // see BringRecords
-	unsureUntil      peer.Time // until then it may have missed a call-up
+	vouchedUntil     peer.Time     // see BringRecords
+	taken            partition.Set // its records that a keeper has answered for since then
+	unsureUntil      peer.Time     // until then it may have missed a call-up
 	bringAt, awakeAt peer.Time
 	pulled           map[pulled]bool // what others have brought, and whether that was taken
+	renewal          renewal
 }
 
 // New begins to serve.

@@ -29,11 +29,12 @@ const (
 	Forgotten Kind = 13 // of package keyindex
 	Partner   Kind = 14 // of package partners
 	Survivor  Kind = 15 // of package keyindex
+	Receipt   Kind = 20 // of package keyindex
 	Grain     Kind = 24 // of package role
 	Tags      Kind = 28 // of package inventory
 )
 
-var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor, Tags}
+var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor, Receipt, Tags}
 
 const (
 	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.
