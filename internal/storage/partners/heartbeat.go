@@ -28,6 +28,7 @@ type pulse struct {
 	early     bool      // it fell silent in this node's first seconds, and has not been asked since
 	accord    accord
 	firstAt   peer.Time // see putsOff
+	presumed  bool      // see presumeFar. It has yet to answer, or to miss a heartbeat
 	inView    bool
 	young     bool // by its gossip, since it was last heard here
 	calling   bool
@@ -358,6 +359,7 @@ func (p *partner) agree(now peer.Time, digest keyset.Digest) {
 
 func (w watcher) missed(now peer.Time, p *partner) {
 	p.Missed(w.moment(now))
+	p.presumed = false
 	gap := min(max(3*(now-p.AbsentFrom), budget.Call), longestGap)
 	if p.inView {
 		gap = min(gap, w.gap)
@@ -429,7 +431,7 @@ func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, m heartbea
 	unsaved = unsaved || role.Stable && w.Wall(now).Sub(p.savedAnswer) > staleAnswer
 	p.Contact, p.Campus, p.Role, p.Off, p.Told, p.limit = from.Contact, from.Campus, role, off, m.told, m.limit
 	p.Heard(w.moment(now))
-	p.heldFrom = 0
+	p.heldFrom, p.presumed = 0, false
 	p.askedAt, p.owedFrom, p.young, p.doubted, w.heardAnyAt = now, 0, false, false, now
 	if unsaved {
 		w.save(now, p)

@@ -113,6 +113,7 @@ func (t *Table) Open(now peer.Time) {
 		}
 	}
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool { return t.Inventory.Shared(p.ID).Count == 0 })
+	t.presumeFar(now)
 }
 
 // startingWait is how long repair lets the machines that were switched on together with this one come up.
@@ -268,7 +269,7 @@ func (t *Table) LatelyLost() int { return t.lost }
 // Others appends a blob's other copies that are not Out. It is not sure until each of their holders has been tried.
 // If the blob may be short of live copies, those that have yet to be are asked whatever the room.
 func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Copy, sure bool) {
-	var unsure []*partner
+	var unsure, presumed []*partner
 	live := 1 // this node's
 	for _, id := range t.Inventory.Others(key) {
 		p := t.find(id)
@@ -276,6 +277,8 @@ func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Cop
 		case p == nil: // forgotten
 			t.Inventory.Note(key, id, false)
 			continue
+		case p.presumed:
+			presumed = append(presumed, p)
 		case !t.sure(p):
 			unsure = append(unsure, p)
 		case p.Worth >= placement.Leaving:
@@ -283,6 +286,12 @@ func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Cop
 		}
 		if p.Worth != placement.Out {
 			copies = append(copies, placement.Copy{Info: p.Info, State: p.Worth})
+		}
+	}
+	if len(unsure) == 0 {
+		unsure = t.inDoubt(presumed, live)
+		for _, p := range unsure {
+			p.doubt()
 		}
 	}
 	if live < placement.SafeCopies && t.settled() {
