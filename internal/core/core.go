@@ -94,6 +94,7 @@ func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
 	c.ID, c.Campus, c.MayStore, c.Owns, c.Tag = self.ID, self.Campus, self.MayStore, n.Link.Owns, n.Link.Tag
 	c.Rand, c.Ceiling, c.Peers, c.IPv6 = n.config.NewRand(), n.Mux.Ceiling, n.peers, n.Link.IPv6
 	c.Sender, c.Lookups, c.SendTap = n.sender(mux.Overlay), n.sender(mux.Lookups), n.config.Send
+	c.Date = n.Link.Wall(now)
 	c.Private = c.Private || n.config.Storage != nil && n.config.Storage.Private
 	if n.config.Storage != nil {
 		c.Young = func(id ring.ID) { n.Storage.Young(id) }

@@ -89,6 +89,9 @@ func (h *housekeeper) doChores() {
 		if spent, isNews := h.core.Statement(now); isNews {
 			h.memory.Spent, busy = spent, true
 		}
+		if labsChanged := h.core.Overlay.HasUnsavedLabs(now); labsChanged || due {
+			h.memory.Roster, busy = h.core.Overlay.SaveRoster(now, time.Now()), busy || labsChanged
+		}
 		if health := h.core.Storage.Health; health.LabsChanged {
 			h.memory.Labs, health.LabsChanged, busy = health.Labs(), false, true
 		}

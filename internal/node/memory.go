@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/health"
@@ -21,11 +22,12 @@ const (
 // memory is what a node remembers of itself and of others between runs. Losing it costs a restart its
 // head start and no more: what safety depends on is in the journal.
 type memory struct {
-	Saved   time.Time        `json:"saved"`
-	Uptime  placement.Uptime `json:"uptime"`
-	Members []acquaintance   `json:"members"`
-	Labs    []health.Lab     `json:"labs,omitempty"`
-	Spent   upkeep.Statement `json:"upkeep,omitzero"`
+	Saved   time.Time           `json:"saved"`
+	Uptime  placement.Uptime    `json:"uptime"`
+	Members []acquaintance      `json:"members"`
+	Labs    []health.Lab        `json:"labs,omitempty"`
+	Spent   upkeep.Statement    `json:"upkeep,omitzero"`
+	Roster  overlay.SavedRoster `json:"roster,omitzero"`
 	// BeganEmpty says that the journal may not tell of all the copies that the machine has had.
 	BeganEmpty bool `json:"began_empty,omitempty"`
 	// BeganNew says that the machine knew of no earlier run then.

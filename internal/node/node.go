@@ -214,7 +214,7 @@ func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config
 		},
 		Overlay: overlay.Config{
 			Listen: n.sockets.main.Addr(), Advertise: n.config.Advertise, SendProbe: n.sockets.probe.Send,
-			Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),
+			Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(), Roster: remembered.Roster,
 		},
 		Storage: &storage.Config{
 			Env:     env.Env{Bodies: n.shelf, Notary: notary.Notary{Self: credential}, RunNote: n.run},

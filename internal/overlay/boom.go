@@ -28,12 +28,18 @@ func (o *Overlay) Boom(now peer.Time) (b peer.Boom) {
 	known := o.around()
 	all := float64(len(known))
 	b.Waiting = slices.ContainsFunc(known, func(p peer.Info) bool { return p.Stable && !p.Keeper })
-	if b.Nodes = o.Population(); now-o.port.Started < sizingTime {
-		b.Nodes = max(b.Nodes, o.crowding())
-	}
+	b.Nodes = o.size(now)
 	b.Labs = b.Nodes * float64(len(slices.DeleteFunc(known, func(p peer.Info) bool { return !p.Stable }))) / all
 	b.Large = b.Labs > manyLabs || b.Nodes > largeFleet
 	return b
+}
+
+// size is Population, but also holds in a newcomer's first seconds.
+func (o *Overlay) size(now peer.Time) float64 {
+	if now-o.port.Started < sizingTime {
+		return max(o.Population(), o.crowding())
+	}
+	return o.Population()
 }
 
 // around is a fair sample of the members.

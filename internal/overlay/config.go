@@ -43,6 +43,9 @@ type Config struct {
 	Join       []netip.AddrPort
 	Sample     []netip.AddrPort // what a node that remembers nobody tries before Join
 	Remembered []peer.Info      // what Overlay.Remember returned in an earlier run
+	// Roster is what Overlay.SaveRoster returned then, and Date the calendar's time now.
+	Roster SavedRoster
+	Date   time.Time
 
 	Round time.Duration // zero is DefaultRound
 	Rand  *rand.Rand

@@ -146,3 +146,64 @@ func TestALaptopThatWakesBringsNoDeadHomesBack(t *testing.T) {
 	}))
 	w.within(80*time.Second, "the sleeper has caught up", w.homesRight)
 }
+
+// stop ends some nodes, and returns what starts them again on their disks.
+func (w world) stop(nodes []*fleet.Node) (start func()) {
+	var disks []fleet.Disk
+	for _, n := range nodes {
+		disks = append(disks, w.Save(n))
+	}
+	for _, n := range nodes {
+		w.Kill(n)
+	}
+	return func() {
+		for i, n := range nodes {
+			w.Restart(n, nil, disks[i])
+		}
+	}
+}
+
+func TestACampusThatRestartsHasItsHomesAtOnceAndCopiesNothing(t *testing.T) {
+	w := campuses(t, 1, *campusSize, 0.2)
+	w.within(10*time.Minute, "the rosters are right", w.homesRight)
+	start := w.stop(slices.Clone(w.Running()))
+	w.Run(time.Minute)
+	start()
+	if !w.homesRight() {
+		t.Error("the rosters are not right at the start")
+	}
+	mean, most := w.rosterBytes(time.Minute, w.Run)
+	if t.Logf("a lab's roster takes %.0f B/s, and the busiest node's %.0f", mean, most); mean > 300 || most > 800 {
+		t.Error("that is too much")
+	}
+	w.within(time.Minute, "the rosters are right", w.homesRight)
+}
+
+func TestASavedRosterIsPutRightAndBringsNoDeadHomeBack(t *testing.T) {
+	for name, down := range map[string]time.Duration{"after a restart": 2 * time.Minute, "after a restore": 21 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			w := campuses(t, 1, 40, 0.3)
+			w.within(80*time.Second, "the rosters are right", w.homesRight)
+			labs := slices.DeleteFunc(w.Members(), func(n *fleet.Node) bool { return !n.Role.Keeper })
+			back, dead := labs[len(labs)/2], labs[1]
+			start := w.stop([]*fleet.Node{back})
+			w.Kill(dead)
+			w.Run(down)
+			start()
+			w.throughout(30*time.Second, "nobody else lists the dead lab", w.all(func(n *fleet.Node) bool {
+				return n == back || !lists(dead.ID, n.Overlay.Homes(dead.ID))
+			}))
+			w.within(50*time.Second, "all have the lab that is back, and it has caught up", w.homesRight)
+		})
+	}
+}
+
+func TestLabsThatDoNotComeBackWithTheirCampusAreStruck(t *testing.T) {
+	w := campuses(t, 1, 40, 0.3)
+	w.within(80*time.Second, "the rosters are right", w.homesRight)
+	nodes := slices.Clone(w.Running())
+	dead := slices.IndexFunc(nodes, func(n *fleet.Node) bool { return n.Role.Keeper }) // the root
+	w.Kill(nodes[dead])
+	w.stop(slices.Delete(nodes, dead, dead+1))()
+	w.within(80*time.Second, "the rosters are right", w.homesRight)
+}

@@ -89,7 +89,8 @@ func New(now peer.Time, config Config) *Overlay {
 	o.samples = sampling.New(&o.port, wiring, &o.reservoir)
 	o.table = chord.New(now, &o.port, wiring)
 	o.keepers = keepers.New(&o.port, wiring, wiring.guide, config.Remembered)
-	o.roster = roster.New(now, &o.port, wiring.everybody, config.Private)
+	o.roster = roster.New(now, &o.port, wiring, config.Private)
+	o.roster.Recall(now, config.Date, config.Roster)
 	o.router = lookup.New(lookup.Config{
 		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
 		Ceiling: config.Ceiling, IPv6: config.IPv6,

@@ -8,7 +8,7 @@ import (
 
 // Prober prefers lab machines, and then keepers, as long as there are the two that it takes to make a guest.
 func (w *wiring) Prober(others []peer.Info) (peer.Info, bool) {
-	known, unfits := w.everybody(), []func(peer.Info) bool{func(p peer.Info) bool { return !p.Keeper }, func(p peer.Info) bool { return !p.Stable }}
+	known, unfits := w.Everybody(), []func(peer.Info) bool{func(p peer.Info) bool { return !p.Keeper }, func(p peer.Info) bool { return !p.Stable }}
 	if (*Overlay)(w).Boom(w.now).Large { // keepers are too few for all who would ask, and it has met its neighbours already
 		known, unfits = w.table.Ring.Members().Infos(), []func(peer.Info) bool{func(p peer.Info) bool { return p.Keeper }}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/roster"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -40,6 +41,17 @@ func (o *Overlay) Labs() []peer.Info { return o.roster.Labs() }
 
 // CountHomes is how many labs and laptops are homes on this node's campus.
 func (o *Overlay) CountHomes() (labs, laptops int) { return o.roster.Count() }
+
+// SavedRoster is the campus's homes, for a node's disk.
+type SavedRoster = roster.Saved
+
+// SaveRoster is for Config.Roster. A host saves it every few minutes, and sooner if HasUnsavedLabs.
+func (o *Overlay) SaveRoster(now peer.Time, date time.Time) SavedRoster {
+	return o.roster.Save(now, date)
+}
+
+// HasUnsavedLabs is explained at SaveRoster. It holds twice a minute at most.
+func (o *Overlay) HasUnsavedLabs(now peer.Time) bool { return o.roster.HasUnsavedLabs(now) }
 
 // Population estimates the number of members, without guests.
 func (o *Overlay) Population() float64 { return o.table.Population() }

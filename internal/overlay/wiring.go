@@ -10,7 +10,7 @@ import (
 	"driftwood/internal/ring"
 )
 
-// wiring is the overlay as its own layers see it: a tman.Host, a reach.Host and a clones.Host.
+// wiring is the overlay as its own layers see it: a tman.Host, a roster.Host, a reach.Host and a clones.Host.
 type wiring Overlay
 
 func (w *wiring) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
@@ -39,13 +39,21 @@ func (w *wiring) Known() []tman.Table {
 	return w.known[:]
 }
 
-// everybody lists all whom the node knows of, the likeliest to be alive first. Some come twice.
-func (w *wiring) everybody() []peer.Info {
+// Everybody lists all whom the node knows of, the likeliest to be alive first. Some come twice.
+func (w *wiring) Everybody() []peer.Info {
 	known := slices.Concat(w.keepers.Current().List, w.table.Ring.Members().Infos(), w.table.Fingers.Members().Infos())
 	for i := range w.samples.Len() {
 		known = append(known, w.samples.At(i).Info)
 	}
 	return known
+}
+
+func (w *wiring) CampusSize() float64 {
+	o := (*Overlay)(w)
+	around := o.around()
+	all := float64(len(around))
+	own := float64(len(slices.DeleteFunc(around, func(p peer.Info) bool { return p.Campus != w.port.Self.Campus })))
+	return o.size(o.now) * (own - 1) / max(1, all-1) // this node is no sample
 }
 
 // guide picks a neighbour on the ring, and if it can a keeper among the successors, which the node must meet anyway.

@@ -7,6 +7,7 @@ import (
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 // This file is a node's dealings with its parent.
@@ -18,6 +19,8 @@ const (
 	silentParents, shunTime = 3, time.Minute
 	// The stand-ins can take the followers of labsReplaced labs. On a larger campus the rest follow each other.
 	labsReplaced = 40
+	// A home has about followersEach at most. Where members are more than that, as while a campus starts, the rest follow each other.
+	followersEach = 24
 	// guestPause keeps a firewall open for the parent's news.
 	guestPause = 25 * time.Second
 	// slowestPace is that of a node that has no room.
@@ -30,6 +33,7 @@ const (
 
 type upstream struct {
 	parent     peer.Contact
+	silent     ring.ID // the last parent that was
 	drawnAt    peer.Time
 	lot        uint64 // is drawn again when the parent has no room
 	bookmark   bookmark
@@ -130,6 +134,7 @@ func (r *Roster) giveUpParent(now peer.Time) {
 	if s := r.suspect(now, u.parent.ID); s != nil {
 		s.failedAsParent = true
 	}
+	u.silent = u.parent.ID
 	u.parent, u.tries, u.failures = peer.Contact{}, 0, u.failures+1
 	if u.failures%(2*silentParents) == silentParents {
 		u.shunUntil = now + shunTime
@@ -167,6 +172,8 @@ func (r *Roster) chooseParent(now peer.Time) peer.Contact {
 		parent = r.anyLaptop()
 	case now < r.upstream.shunUntil:
 		parent = r.drawParent(labs, before)
+	case before >= labs && r.placesAt(labs) < 1:
+		parent = r.spareTheLabs(labs, before)
 	case r.hasEnoughLabs():
 		parent = r.drawParent(0, min(labs, before))
 	}
@@ -176,9 +183,48 @@ func (r *Roster) chooseParent(now peer.Time) peer.Contact {
 	return parent
 }
 
+// placesAt is the share of the campus that so many homes can take as followers.
+func (r *Roster) placesAt(homes int) float64 {
+	return float64(followersEach*homes) / max(1, r.host.CampusSize())
+}
+
+// spareTheLabs chooses for a node that is no lab, where labs are too few for all. Only the first stand-in needs one.
+func (r *Roster) spareTheLabs(labs, before int) (parent peer.Contact) {
+	if !r.list.has(r.port.Self.ID) {
+		parent = r.laptopAbove()
+	}
+	if parent.ID == 0 && (r.list.has(r.port.Self.ID) || !r.hasEnoughLabs()) {
+		parent = r.drawParent(labs, before)
+	}
+	return parent
+}
+
+// laptopAbove is the parent of a node for which the homes have no place, unless it knows no such laptop. All members stand in one order,
+// by lot, and each follows the first that it knows, so that none follow each other in a circle. About a tenth know none before them.
+func (r *Roster) laptopAbove() (parent peer.Contact) {
+	place := func(id ring.ID) uint64 { return gossip.Mix(uint64(id)) }
+	own := place(r.port.Self.ID)
+	if r.placesAt(r.list.len()) >= 2 {
+		return parent
+	}
+	if had := r.upstream.parent; had.ID != 0 && !r.list.has(had.ID) && place(had.ID) < own {
+		return had
+	}
+	for _, m := range r.laptops() {
+		if place(m.ID) < own && m.ID != r.upstream.silent && !r.list.has(m.ID) {
+			parent, own = m.Contact, place(m.ID)
+		}
+	}
+	return parent
+}
+
+func (r *Roster) laptops() []peer.Info {
+	return slices.DeleteFunc(r.host.Everybody(), func(m peer.Info) bool { return m.Campus != r.port.Self.Campus || m.Keeper || m.Stable })
+}
+
 // anyLaptop is a parent for the while that the labs have no room.
 func (r *Roster) anyLaptop() peer.Contact {
-	laptops := slices.DeleteFunc(r.known(), func(m peer.Info) bool { return m.Campus != r.port.Self.Campus || m.Keeper })
+	laptops := r.laptops()
 	if len(laptops) == 0 {
 		return peer.Contact{}
 	}
@@ -205,6 +251,9 @@ func (r *Roster) lonely() bool {
 func (r *Roster) sendPoll(now peer.Time) {
 	u := &r.upstream
 	p := poll{bookmark: u.bookmark, suspects: r.reportSuspects()}
+	if p.epoch == 0 {
+		p.serial = r.list.digest
+	}
 	for _, e := range r.unsettled() {
 		if e.accord == owed {
 			p.words = append(p.words, e.word())

@@ -22,6 +22,7 @@ const (
 )
 
 // most bounds each post's entries. The largest campus has 2,400 labs. Stand-ins are only so many in the middle of a copy.
+// Where labs are more, those with the lowest ids are homes, so that every copy has the same.
 var most = [posts]int{lab: 4096, standIn: 4 * standIns, struck: 4096}
 
 // A word is what the roster says of one member. A struck one has no address.
@@ -65,7 +66,23 @@ func (e *entry) word() word { return word{e.Contact, e.post} }
 type list struct {
 	byPost [posts][]entry // each in order of id
 	serial uint32
-	digest uint32 // of all who are not struck
+	digest uint32  // of all who are not struck
+	past   []state // before each of the latest changes, the latest last
+}
+
+type state struct{ serial, digest uint32 }
+
+// maxPast changes take a follower two pages. A comparison would cost about as much.
+const maxPast = 2 * pageSize
+
+// serialOf finds when the list last had a digest. If it cannot, it gives the present.
+func (l *list) serialOf(digest uint32) uint32 {
+	for _, s := range slices.Backward(l.past) {
+		if s.digest == digest && digest != l.digest && digest != 0 {
+			return s.serial
+		}
+	}
+	return l.serial
 }
 
 func search(entries []entry, id ring.ID) (int, bool) {
@@ -132,6 +149,7 @@ func (l *list) all() iter.Seq[*entry] {
 
 // set makes a word the latest change.
 func (l *list) set(w word, a accord) {
+	l.past = append(l.past[max(0, len(l.past)+1-maxPast):], state{l.serial, l.digest})
 	for p, entries := range l.byPost {
 		if i, found := search(entries, w.ID); found {
 			l.digest ^= entries[i].word().hash()
@@ -139,6 +157,10 @@ func (l *list) set(w word, a accord) {
 		}
 	}
 	l.serial++
+	if labs := l.byPost[lab]; w.post == lab && len(labs) == most[lab] && w.ID < labs[len(labs)-1].ID {
+		l.digest ^= labs[len(labs)-1].word().hash()
+		l.byPost[lab] = labs[:len(labs)-1]
+	}
 	if entries := l.byPost[w.post]; len(entries) < most[w.post] {
 		i, _ := search(entries, w.ID)
 		l.byPost[w.post] = slices.Insert(entries, i, entry{w.Contact, l.serial, w.post, a})

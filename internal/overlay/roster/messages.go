@@ -14,7 +14,8 @@ const pageSize, pollSize = 30, 24
 // excerptSize keeps a false match of two fingerprints to one home in 500. The next comparison finds that one.
 const excerptSize = 128
 
-// A bookmark says how far a follower has got with one process's changes. The zero bookmark is nobody's.
+// A bookmark says how far a follower has got with one process's changes. With no epoch it is nobody's,
+// and a poll then has the follower's digest in place of the serial.
 type bookmark struct{ epoch, serial uint32 }
 
 func (b bookmark) write(w *wire.Writer) {

@@ -28,10 +28,18 @@ const (
 	memory = 10 * time.Minute
 )
 
+// Host is the node's other views.
+type Host interface {
+	// Everybody lists all whom they know of.
+	Everybody() []peer.Info
+	// CampusSize estimates the members of the node's campus.
+	CampusSize() float64
+}
+
 // Roster is one node's view.
 type Roster struct {
 	port    *gossip.Port
-	known   func() []peer.Info // by the node's other views
+	host    Host
 	private bool
 	list    list
 	epoch   uint32 // tells this process's serials from all others
@@ -51,6 +59,10 @@ type Roster struct {
 	greetings peer.Allowance // of strangers
 	watchAt   peer.Time
 
+	patientUntil peer.Time // it strikes nobody before
+	labsChanged  bool      // since the last Save
+	saveAt       peer.Time
+
 	claims       peer.Allowance // of words on itself, since a clone or a liar may contradict each
 	heardAt      peer.Time      // when a member of the campus last spoke of the roster
 	forgetAt     peer.Time
@@ -58,9 +70,9 @@ type Roster struct {
 }
 
 // New makes the view of a node that knows nobody. A private node is never a home.
-func New(now peer.Time, port *gossip.Port, known func() []peer.Info, private bool) *Roster {
+func New(now peer.Time, port *gossip.Port, host Host, private bool) *Roster {
 	return &Roster{
-		port: port, known: known, private: private, epoch: max(1, port.Rand.Uint32()),
+		port: port, host: host, private: private, epoch: max(1, port.Rand.Uint32()),
 		upstream: upstream{nextAt: now}, pushAt: peer.Never, watchAt: now, heardAt: now, forgetAt: now + memory,
 		calmShare: peer.Allowance{Burst: 6000, Rate: 150},
 		enquiries: peer.Allowance{Burst: 8, Rate: 1.0 / 30},
@@ -202,21 +214,24 @@ func (r *Roster) ownWord() word {
 
 // postFor is the post that a willing member ought to have.
 func (r *Roster) postFor(member peer.Info) post {
-	listed, wanted := r.list.byPost[standIn], r.standInsWanted()
 	switch {
-	case member.Stable && member.Keeper:
+	case member.Stable && member.Keeper && r.hasPlace(lab, most[lab], member.ID):
 		return lab
-	case member.Stable: // it is about to close
-		return struck
-	case len(listed) < wanted/2 || member.ID <= listed[len(listed)-1].ID:
-		return standIn
-	}
-	// A vacancy is for the few whose ids are likely to come next, or the whole campus would apply.
-	likelyEnd := float64(listed[len(listed)-1].ID) * float64(wanted+1) / float64(len(listed))
-	if len(listed) < wanted && float64(member.ID) <= likelyEnd {
+	case !member.Stable && r.hasPlace(standIn, r.standInsWanted(), member.ID): // a lab that does not keep is about to close
 		return standIn
 	}
 	return struck
+}
+
+// hasPlace reports whether an id is among the lowest so many of a post. A vacancy is for the few whose ids are likely to come next,
+// or the whole campus would apply.
+func (r *Roster) hasPlace(p post, places int, id ring.ID) bool {
+	listed := r.list.byPost[p]
+	if len(listed) < places/2 || id <= listed[len(listed)-1].ID {
+		return true
+	}
+	likelyEnd := float64(listed[len(listed)-1].ID) * float64(places+1) / float64(len(listed))
+	return len(listed) < places && float64(id) <= likelyEnd
 }
 
 // report takes news that the parent has yet to hear.
@@ -230,7 +245,7 @@ func (r *Roster) report(now peer.Time, w word) {
 func (r *Roster) change(now peer.Time, w word, a accord) {
 	ofLab := w.post == lab || r.list.wordOn(w.ID).post == lab
 	r.list.set(w, a)
-	if ofLab || !r.hasEnoughLabs() {
+	if r.labsChanged = r.labsChanged || ofLab; ofLab || !r.hasEnoughLabs() {
 		r.urgent, r.urgentAt = r.list.serial, now
 	}
 	r.acquit(w.ID)

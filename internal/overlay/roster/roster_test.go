@@ -27,13 +27,21 @@ func (s sender) Send(_ peer.Time, _ peer.Contact, message []byte) int {
 	return len(message)
 }
 
+type host struct {
+	known []peer.Info
+	size  float64
+}
+
+func (h host) Everybody() []peer.Info { return slices.Clone(h.known) }
+func (h host) CampusSize() float64    { return h.size }
+
 // withLabs is the roster of a lab that knows so many others.
 func withLabs(t testing.TB, labs int, dice *rand.Rand) *Roster {
 	port := &gossip.Port{
 		Self:     peer.Info{Contact: peer.Contact{ID: 1, Addr: someAddr}, Role: peer.Role{Keeper: true, Stable: true}},
 		Standing: gossip.Member, Round: time.Second, Rand: dice, Sender: sender{t}, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling),
 	}
-	r := New(0, port, func() []peer.Info { return nil }, false)
+	r := New(0, port, host{}, false)
 	for range labs {
 		r.list.set(word{peer.Contact{ID: ring.ID(dice.Uint64()), Addr: someAddr}, lab}, agreed)
 	}
@@ -197,12 +205,10 @@ func (r *recorder) Send(_ peer.Time, _ peer.Contact, message []byte) int {
 func TestTheWayToAnotherCampusLeadsToALaptopFirst(t *testing.T) {
 	const theirs, keeper, laptop = 7, 10, 11
 	r, sent := withLabs(t, 1, rand.New(rand.NewPCG(1, 2))), new(recorder)
-	r.port.Sender, r.known = sent, func() []peer.Info {
-		return []peer.Info{
-			{Contact: peer.Contact{ID: keeper, Addr: someAddr}, Campus: theirs, Role: peer.Role{Keeper: true}},
-			{Contact: peer.Contact{ID: laptop, Addr: someAddr}, Campus: theirs},
-		}
-	}
+	r.port.Sender, r.host = sent, host{known: []peer.Info{
+		{Contact: peer.Contact{ID: keeper, Addr: someAddr}, Campus: theirs, Role: peer.Role{Keeper: true}},
+		{Contact: peer.Contact{ID: laptop, Addr: someAddr}, Campus: theirs},
+	}}
 	hail := message(gossip.Hail, nil)
 	hail.From.Campus = theirs
 	r.Receive(0, hail)

@@ -31,7 +31,11 @@ func (r *Roster) servePoll(now peer.Time, m *gossip.Message) {
 	if !ok {
 		return
 	}
-	if p.epoch != r.epoch { // it is new, and will see from the digest whether it has all up to now
+	switch p.epoch { // a new follower will see from the digest whether it has all
+	case 0:
+		p.serial = r.list.serialOf(p.serial)
+	case r.epoch:
+	default:
 		p.serial = r.list.serial
 	}
 	answer := page{busy: true}

@@ -38,8 +38,10 @@ func (r *Roster) Heard(now peer.Time, m *gossip.Message) {
 }
 
 // Offer is told of a member that somebody has spoken of. A laptop may be long gone, so only a node that knows few cares about one.
+// All speak of the same few keepers, so it is left to other keepers to hail those.
 func (r *Roster) Offer(now peer.Time, member peer.Info) {
-	if member.Campus == r.port.Self.Campus && (r.mayBeIsland() || member.Stable) {
+	isThronged := member.Keeper && r.port.Boom.Lasts(now)
+	if member.Campus == r.port.Self.Campus && (r.mayBeIsland() && !isThronged || member.Stable && r.port.Self.Keeper) {
 		r.noteStranger(member, now+newsTime)
 		r.greet(now)
 	}
@@ -52,7 +54,7 @@ func (r *Roster) mayBeIsland() bool { return r.list.len() < enoughLabs }
 // the same few keepers. In a boom those are too few to be named at all.
 func (r *Roster) showTheWay(now peer.Time, m *gossip.Message) {
 	var words []word
-	known := r.known()
+	known := r.host.Everybody()
 	for _, keeper := range []bool{false, true} {
 		i := slices.IndexFunc(known, func(p peer.Info) bool { return p.Campus == m.From.Campus && p.ID != m.From.ID && p.Keeper == keeper })
 		if i >= 0 && !(keeper && r.port.Boom.Lasts(now)) {
@@ -72,7 +74,7 @@ func (r *Roster) takeTheWay(now peer.Time, m *gossip.Message) {
 	}
 }
 
-// noteRoot takes the first home of another's tree. It is believed if it can be, or all who hear of it would hail it.
+// noteRoot takes a home of another's tree. It is believed if it can be, or all who hear of it would hail it.
 func (r *Roster) noteRoot(now peer.Time, root word, fromKeeper bool) {
 	isNews := r.list.find(root.ID) == nil && root.post != struck && r.isStranger(r.describe(root))
 	if isNews && (fromKeeper || root.post == standIn) {
@@ -121,7 +123,7 @@ func (r *Roster) greet(now peer.Time) {
 		r.port.WakeAt(u.nextAt)
 	case now >= u.restUntil: // else its parent is behind with the news
 		if to := r.nextStranger(now, now); to.ID != 0 && r.takeTurn(now, hailSize) {
-			r.port.Send(now, to, gossip.Hail, func(w *wire.Writer) { r.writeHail(w, true) })
+			r.port.Send(now, to, gossip.Hail, func(w *wire.Writer) { r.writeHail(w, to.ID, true) })
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"driftwood/internal/wire"
 )
 
-// This file is how homes come to be struck. A hail and its reply are alike: the sender's word on itself, and then on the root of its tree.
+// This file is how homes come to be struck. A hail and its reply are alike: the sender's word on itself, and then on another home of its tree.
 
 const (
 	// watchPause is between a home's hails of the next. A home that readers use is missed sooner, by them.
@@ -131,6 +131,8 @@ func (r *Roster) suspectFrom(now peer.Time, rank, count int) {
 func (r *Roster) pursue(now peer.Time, s *suspect) (gone bool) {
 	patience := r.port.Patience(r.port.Self.Campus)
 	switch {
+	case now < r.patientUntil:
+		s.since, s.hailAt = r.patientUntil, r.patientUntil
 	case now < s.hailAt:
 	case s.tries >= hailTries && r.port.Answered > s.since+(now-s.since)/2 && !r.port.Peers.Congested(now):
 		return true
@@ -149,16 +151,18 @@ func (r *Roster) pursue(now peer.Time, s *suspect) (gone bool) {
 }
 
 func (r *Roster) hail(now peer.Time, to peer.Contact) {
-	r.port.Send(now, to, gossip.Hail, func(w *wire.Writer) { r.writeHail(w, r.list.wordOn(to.ID).post != standIn) })
+	r.port.Send(now, to, gossip.Hail, func(w *wire.Writer) { r.writeHail(w, to.ID, r.list.wordOn(to.ID).post != standIn) })
 }
 
-// writeHail names the root only to labs. Any lab will do for a laptop, and thousands of those would swamp the root.
-func (r *Roster) writeHail(w *wire.Writer, toLab bool) {
-	words := []word{r.ownWord()}
-	if !toLab && r.hasEnoughLabs() {
-		words = append(words, r.list.at(r.port.Rand.IntN(len(r.list.byPost[lab]))).word())
-	} else if r.list.len() > 0 {
-		words = append(words, r.list.at(0).word())
+// writeHail names a lab that the other could follow, by lot: if it were always the root, the first labs of all trees would swamp that one.
+// Any lab will do for a laptop.
+func (r *Roster) writeHail(w *wire.Writer, to ring.ID, toLab bool) {
+	words, choice := []word{r.ownWord()}, len(r.list.byPost[lab])
+	if toLab {
+		choice, _ = search(r.list.byPost[lab], to)
+	}
+	if r.list.len() > 0 {
+		words = append(words, r.list.at(r.port.Rand.IntN(max(1, choice))).word())
 	}
 	writeWords(w, words)
 }
@@ -182,7 +186,7 @@ func (r *Roster) takeHail(now peer.Time, m *gossip.Message) {
 	}
 	if m.Kind == gossip.Hail {
 		var w wire.Writer
-		r.writeHail(&w, m.From.Stable)
+		r.writeHail(&w, m.From.ID, m.From.Stable)
 		r.port.Reply(now, m, w)
 	}
 }

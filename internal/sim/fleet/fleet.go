@@ -73,6 +73,23 @@ func (f *Fleet) Start(n *Node, join []netip.AddrPort, remembered []peer.Info) {
 	f.Wake(n)
 }
 
+// Restart starts a node again on what its last process has left on its disk.
+func (f *Fleet) Restart(n *Node, join []netip.AddrPort, disk Disk) {
+	n.boot(f, overlay.Config{Join: join, Remembered: disk.Members, Roster: disk.Roster, Round: f.Round})
+	f.Wake(n)
+}
+
+// Disk is what a node's overlay saves.
+type Disk struct {
+	Members []peer.Info
+	Roster  overlay.SavedRoster
+}
+
+// Save is what a running node would leave on its disk.
+func (f *Fleet) Save(n *Node) Disk {
+	return Disk{n.Overlay.Remember(), n.Overlay.SaveRoster(f.Now(), n.core.Link.Wall(f.Now()))}
+}
+
 // StartEnrolled starts a newcomer with the two lists that the authority gives it.
 func (f *Fleet) StartEnrolled(n *Node, join, sample []netip.AddrPort) {
 	n.boot(f, overlay.Config{Join: join, Sample: sample, Round: f.Round})

@@ -11,6 +11,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
+	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/tag"
@@ -24,6 +25,7 @@ type disk struct {
 	store      map[blob.Key][]byte
 	used       int64
 	remembered []peer.Info
+	roster     overlay.SavedRoster
 	spent      upkeep.Statement
 	orders     []member.Order
 

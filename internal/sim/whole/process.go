@@ -149,7 +149,7 @@ func (p *Process) build(now peer.Time) {
 	}
 	p.Node = core.New(now, core.Config{
 		Link:    linkConfig,
-		Overlay: overlay.Config{Listen: m.addr, Advertise: advertised, Join: join, Remembered: m.disk.remembered, SendProbe: send},
+		Overlay: overlay.Config{Listen: m.addr, Advertise: advertised, Join: join, Remembered: m.disk.remembered, Roster: m.disk.roster, SendProbe: send},
 		Storage: &storage.Config{
 			Env:     env.Env{Bodies: p.bodies, RunNote: runNote{m}},
 			Journal: p.journal, OutAfter: w.OutAfter, Waits: w.waits, Private: m.Private, Offence: accuse, Excess: accuse,
@@ -175,6 +175,10 @@ func (p *Process) saveSpending() {
 		p.Do(func(now peer.Time) {
 			if spent, isNews := p.Statement(now); isNews && !p.m.DiskFails {
 				p.m.disk.spent = spent
+			}
+			const savePeriod = 5 * time.Minute
+			if date := p.Link.Wall(now); !p.m.DiskFails && (p.Overlay.HasUnsavedLabs(now) || date.Sub(p.m.disk.roster.Heard) > savePeriod) {
+				p.m.disk.roster = p.Overlay.SaveRoster(now, date)
 			}
 			p.saveSpending()
 		})
