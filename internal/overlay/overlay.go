@@ -69,6 +69,8 @@ type Overlay struct {
 	ready     bool
 	known     [3]tman.Table
 	lookingUp bool // a guest is looking up the keepers after it
+
+	relaysUntil peer.Time // see Relays
 }
 
 // New makes a node that will start to gossip at its first tick.

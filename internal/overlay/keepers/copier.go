@@ -199,8 +199,11 @@ func (c *copier) next(now peer.Time) peer.Contact {
 // receive takes a listing, and returns the keepers that it names.
 func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	l, ok := readListing(m, c.had)
-	if m.From.ID != c.asked || !ok || c.takeRelayed(now, m, &l) {
+	if m.From.ID != c.asked || !ok {
 		return nil
+	}
+	if c.takeRelayed(now, m, &l) { // by which the first keepers find each other
+		return l.list
 	}
 	wasSource := c.asked == c.source.ID
 	if wasSource && l.covers {

@@ -37,7 +37,8 @@ const listAge = 10 * time.Second
 // Host is the rest of the node.
 type Host interface {
 	tman.Host
-	// Relay names a member to copy the list from, while keepers are too few to give it to all.
+	// Relays reports whether keepers are too few to give their lists to all. Relay then names a member to copy from, unless a keeper is to be.
+	Relays(now peer.Time) bool
 	Relay(now peer.Time) (peer.Info, bool)
 }
 

@@ -34,8 +34,10 @@ func (c *copier) takeRelayed(now peer.Time, m *gossip.Message, l *listing) bool 
 	}
 	c.asked, c.source, c.pollAt = 0, peer.Contact{}, now+minPause/2
 	if l.covers && len(l.list) > 0 {
-		c.pollAt = now + 2*minPause
-		c.take(l)
+		// Keepers are multiplying, so a short list of them all is an early one.
+		if c.pollAt = now + 2*minPause; !l.whole || len(l.list) >= len(c.list) {
+			c.take(l)
+		}
 	}
 	return true
 }

@@ -135,17 +135,12 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 			l.pause = k.followers.join(now, m.From.ID)
 			l.rest = k.grantRest(now, m.ReplyTo, l.pause)
 		}
-	case k.relays(now):
+	case k.host.Relays(now):
 		l = relayed(l, list, picture, m.From)
 	case len(list) > 0:
 		l.unchanged, l.list = false, []peer.Info{Source(list, m.From.ID, lot)}
 	}
 	k.port.Reply(now, m, l.encode(theirs, m.Stamp))
-}
-
-func (k *Keepers) relays(now peer.Time) bool {
-	_, relays := k.host.Relay(now)
-	return relays
 }
 
 // hasFewFollowers reports whether they may stay, since a move costs a handshake. Where keepers are few, each change matters
