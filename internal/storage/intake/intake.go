@@ -544,7 +544,9 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	}
 	n.RepairedCopies++
 	n.RepairedBytes += size
-	n.Inventory.SetExtra(r.Key, r.Reason == placement.Stranded)
+	if n.Inventory.SetExtra(r.Key, r.Reason == placement.Stranded); r.Reason == placement.Stranded {
+		n.Partners.Note(r.Key, sender, true) // an extra copy's first other holder is its source
+	}
 	for i, holder := range r.Holders {
 		if n.Partners.Believe(now, sender, r.Key, holder.Contact, true); !holder.Addr.IsValid() {
 			n.Partners.Await(now, holder.ID, r.absenceOf(i))

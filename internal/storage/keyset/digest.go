@@ -46,6 +46,14 @@ func (s *Sum) merge(other *Sum) {
 	s.Count += other.Count
 }
 
+// Subtract takes out the entries of another sum, which must all be in this one.
+func (s *Sum) Subtract(other *Sum) {
+	for i, lane := range other.lanes {
+		s.lanes[i] -= lane
+	}
+	s.Count -= other.Count
+}
+
 // Digest shortens a sum for a message. That of no entries, or of a nil sum, is zero.
 func (s *Sum) Digest() Digest {
 	if s == nil || s.Count == 0 {

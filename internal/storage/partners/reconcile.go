@@ -76,7 +76,13 @@ func differAllOver(a, b keyset.Digest) bool {
 
 func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
 	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= handful
-	p.books = books{news: p.news, unlike: p.unlike, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: wholesale, thorough: p.restarted, compareAt: now + leastGap}
+	if wholesale { // they are all to be entered anew
+		p.checks = keyset.Table[keyset.None]{}
+	}
+	p.books = books{
+		news: p.news, checks: p.checks, unlike: p.unlike, waiting: p.waiting,
+		arcs: []ring.Arc{ring.Whole}, wholesale: wholesale, thorough: p.restarted, compareAt: now + leastGap,
+	}
 	p.overdueAt = now + budget.Settle
 	if mine.Count > sumAtOnce {
 		p.arcs = keyset.Arc(ring.Whole).Split()
@@ -115,7 +121,7 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 		r.checkAll(p, p.arcs[last])
 		p.arcs = p.arcs[:last]
 	}
-	if p.thorough && !p.comparing() {
+	if p.thorough && len(p.arcs) == 0 { // what is left in doubt is among the checks
 		p.thorough, p.restarted = false, false
 	}
 	switch news := p.news.Len(); {
@@ -162,8 +168,7 @@ func (r reconciler) atRisk(now peer.Time, p *partner) (keys keyset.Keys) {
 		return nil
 	}
 	for key := range p.checks.On(ring.Whole) {
-		// A cut leaves thousands of extra copies to tell of, and no reason to doubt a partner that has run all the time.
-		if r.sureCopies(key) >= placement.SafeCopies || r.Inventory.IsExtra(key) && !p.restarted {
+		if r.sureCopies(key) >= placement.SafeCopies || r.isLeftToSource(key) {
 			continue
 		}
 		if keys = append(keys, key); len(keys) == 4*fewKeys {
@@ -182,13 +187,27 @@ func (t *Table) sureCopies(key blob.Key) (sure int) {
 		return 0
 	}
 	for _, id := range t.Inventory.Others(key) {
-		if p := t.find(id); p != nil && p.Worth >= placement.Leaving && !p.restarted {
-			if _, unchecked := p.checks.Get(key); !unchecked {
-				sure++
-			}
+		if t.isSure(key, id) {
+			sure++
 		}
 	}
 	return 1 + sure
+}
+
+func (t *Table) isSure(key blob.Key, id ring.ID) bool {
+	p := t.find(id)
+	if p == nil || p.Worth < placement.Leaving || p.restarted {
+		return false
+	}
+	_, unchecked := p.checks.Get(key)
+	return !unchecked
+}
+
+// isLeftToSource reports whether a copy is an extra one, and the holder that it came from is there to watch the blob's other holders.
+// A cut or a slow start leaves thousands of those to tell of.
+func (t *Table) isLeftToSource(key blob.Key) bool {
+	others := t.Inventory.Others(key)
+	return t.Inventory.IsExtra(key) && len(others) > 0 && t.isSure(key, others[0])
 }
 
 // enter has a blob checked.
@@ -226,9 +245,10 @@ func (r reconciler) compare(now peer.Time, p *partner) {
 			return
 		}
 		p.arcs, p.compareAt, r.searched = p.arcs[:last], now+leastGap, r.searched+reply.Cost
-		for i, mine := range r.digests(p.ID, arc)[:min(len(parts), len(theirs))] {
+		settled, all := r.digests(p.ID, arc)
+		for i, mine := range settled[:min(len(parts), len(theirs))] {
 			switch part := parts[i]; {
-			case mine == theirs[i] || mine.Count < theirs[i].Count && !p.thorough:
+			case mine == theirs[i] || all[i] == theirs[i] || mine.Count < theirs[i].Count && !p.thorough:
 			case mine.Count > handful && (mine.Count <= siftable || !differAllOver(mine, theirs[i])) && part.First != part.Last:
 				p.arcs = append(p.arcs, part)
 			default:
@@ -238,25 +258,38 @@ func (r reconciler) compare(now peer.Time, p *partner) {
 	})
 }
 
-func (r reconciler) digests(id ring.ID, arc keyset.Arc) keyset.Digests {
-	parts := arc.Split()
-	digests := make(keyset.Digests, len(parts))
+// digests sums up the blobs that are shared with a node on each part of an arc: all of them, and those that are settled.
+// The rest are among the news or the checks, so it would be no use to search for them, though they may be thousands.
+func (r reconciler) digests(id ring.ID, arc keyset.Arc) (settled, all keyset.Digests) {
+	parts, p := arc.Split(), r.find(id)
+	settled, all = make(keyset.Digests, len(parts)), make(keyset.Digests, len(parts))
 	if r.Inventory.Shared(id).Count == 0 {
-		return digests
+		return settled, all
 	}
 	for i, part := range parts {
-		var sum keyset.Sum
+		var sum, pending keyset.Sum
 		for key, tags := range r.Inventory.SharedOn(id, part) {
-			sum.Add(key, tags.Hash())
+			if sum.Add(key, tags.Hash()); p != nil && p.isPending(key) {
+				pending.Add(key, tags.Hash())
+			}
 		}
-		digests[i] = sum.Digest()
+		all[i] = sum.Digest()
+		sum.Subtract(&pending)
+		settled[i] = sum.Digest()
 	}
-	return digests
+	return settled, all
+}
+
+func (b *books) isPending(key blob.Key) bool {
+	_, isNews := b.news.Get(key)
+	_, isCheck := b.checks.Get(key)
+	return isNews || isCheck
 }
 
 func (r reconciler) serveCompare(now peer.Time, from peer.Identity, arc keyset.Arc, respond rpc.Respond) {
 	r.searched += digestsSize + callSize
-	respond(now, r.digests(from.ID, arc))
+	settled, _ := r.digests(from.ID, arc)
+	respond(now, settled)
 }
 
 // holdings is what two nodes tell each other first hand: some keys, and which of them the sender holds.

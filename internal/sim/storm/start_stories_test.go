@@ -63,3 +63,29 @@ func TestFarPartnersWaitAfterARestartUnlessABlobHangsOnThem(t *testing.T) {
 		t.Logf("every blob has three copies after %v", s.Now()-began)
 	})
 }
+
+// The first to start take thousands of extra copies for the last. To find those again, one arc after another, took thousands of B/s.
+func TestHoldersDoNotSearchForTheCopiesThatTheyHaveYetToTellOf(t *testing.T) {
+	university(t, 24, 8, func(t *testing.T, s *storm) {
+		const blobs = 12_000
+		worst := 0.0
+		s.WatchUpkeep(func(m *whole.Minute) {
+			var b whole.Breakdown
+			b.Add(m, 1)
+			worst = max(worst, b.Own[whole.OnHolders])
+		})
+		s.StockAsRepaired(blobs, 32)
+		for _, m := range s.Machines {
+			m.CutPower()
+			s.After(s.Between(0, 25*time.Second), m.Start)
+		}
+		s.Run(80 * time.Second)
+		extra := -4 * blobs
+		for _, m := range s.Machines {
+			extra += m.Process.Storage.Inventory.Len()
+		}
+		if t.Logf("with %d extra copies, holders take %.0f B/s", extra, worst); extra < blobs/50 || worst > 1700 {
+			t.Fail()
+		}
+	})
+}
