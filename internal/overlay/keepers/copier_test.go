@@ -80,3 +80,15 @@ func TestAFollowerWithoutAListWaitsInNoLongLine(t *testing.T) {
 	f.source = member(first).Contact
 	f.mustFindTheNewerKeeper(t)
 }
+
+// In a boom all of a keeper's neighbours may relay, and it has no other way to the keepers that it has yet to meet.
+func TestARelayedListNamesItsKeepersAndDisplacesNoLongerOne(t *testing.T) {
+	f := newFollower(nil)
+	f.set([]peer.Info{member(first), member(second)}, true)
+	f.asked = neighbour
+	early := listing{covers: true, whole: true, relayed: true, list: []peer.Info{member(newer)}}
+	named := f.receive(0, &gossip.Message{From: member(neighbour), Body: *wire.NewReader(early.encode(nil, 0))})
+	if len(named) != 1 || len(f.list) != 2 {
+		t.Errorf("it names %v, and the list is %v", named, f.list)
+	}
+}

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -232,5 +233,34 @@ func TestALaptopWhoseComparisonsAreRefusedRestsEverLonger(t *testing.T) {
 	}
 	if rest := r.upstream.restUntil; rest < 4*r.port.Round {
 		t.Errorf("after four refusals it rests for %v", rest)
+	}
+}
+
+func TestEightLabsAreNotTheParentsOfAWholeCampus(t *testing.T) {
+	const members, known = 12_000, 12
+	dice := rand.New(rand.NewPCG(1, 2))
+	r, parents, followers := withLabs(t, enoughLabs, dice), map[ring.ID]ring.ID{}, map[ring.ID]int{}
+	laptops := make([]peer.Info, members)
+	for i := range laptops {
+		laptops[i].Contact = peer.Contact{ID: ring.ID(dice.Uint64()), Addr: someAddr}
+	}
+	for _, laptop := range laptops {
+		h := host{size: members}
+		for range known {
+			h.known = append(h.known, laptops[dice.IntN(members)])
+		}
+		r.port.Self, r.host = laptop, h
+		parents[laptop.ID] = r.chooseParent(0).ID
+		followers[parents[laptop.ID]]++
+	}
+	for id := range parents {
+		for depth := 0; !r.list.has(id); depth, id = depth+1, parents[id] {
+			if depth > 12 {
+				t.Fatal("a laptop is far from every lab, or in a circle")
+			}
+		}
+	}
+	if most := slices.Max(slices.Collect(maps.Values(followers))); most > members/enoughLabs/10 {
+		t.Errorf("one node has %d followers", most)
 	}
 }
