@@ -27,3 +27,15 @@ But a slowing of new addresses failed the tests of one ring in 40 rounds.
 
 **The price.** A lab in a large boot waits one to eight minutes to keep, and puts meanwhile go to the first keepers. A node that may store takes no relayed list from a reader, so it asks a keeper.
 A reader takes any neighbour's, so a hostile one can misdirect the readers after it while labs wait.
+
+## Larger waves, once a block of keepers has one list
+
+A wave's cost to an old keeper was the calls of its new leaders, and blocks have a seventh as many. So only the first wave still triples the keepers. Simulated with `rush`, on one seed each, and with nearly empty stores:
+
+| Later waves | Labs | All keep, seconds after the first minute | The waves' worst minute, B/s |
+|---|---|---|---|
+| Threefold | 570 | 174 | 4,606, in the first wave |
+| Eightfold | 570 | 104 | 4,606, in the first wave |
+| **Tenfold** | 720 | 104 | 4,574, of which lists are 2,350 |
+
+The seconds include 45 for the lists to follow. No partition refused puts or was in doubt after that. 6,000 labs now need three waves in place of six, which is under four minutes in place of over seven (reckoned). A fleet of that size was not run.

@@ -13,7 +13,8 @@ import (
 const (
 	// waveGap gives each wave a minute of its own. A newcomer leaves out those of its ringTime, in which the ring takes the room.
 	waveGap, ringTime = 70 * time.Second, 55 * time.Second
-	waveFactor        = 3
+	// The first wave is smaller, since it falls on the keepers that have paid for the ring and for everybody's first list.
+	firstFactor, waveFactor = 3, 10
 	// A fleet that seems small may only have yet to meet. A newcomer waits listWait for a list there, and sizeWait if that is full.
 	listWait, sizeWait = 5 * time.Second, 3 * time.Second
 	// drawGap is how long the winners of a draw take to show in the lists.
@@ -67,6 +68,13 @@ func (r *Role) labsLackCampuses() bool {
 	return labs >= 2*placement.SafeCopies && len(campuses) < placement.Campuses
 }
 
+func placesInWave(keepers float64) float64 {
+	if keepers < 2*peer.WindowSize {
+		return (firstFactor - 1) * keepers
+	}
+	return (waveFactor - 1) * keepers
+}
+
 // winsPlace draws a lot if one is due: for the places of a wave, or for those that the first list lacks.
 func (r *Role) winsPlace(now peer.Time) bool {
 	t, boom, keepers := &r.turn, r.env.Overlay.Boom(now), r.env.Overlay.Keepers().Count()
@@ -87,7 +95,7 @@ func (r *Role) winsPlace(now peer.Time) bool {
 	case isSmall:
 		return true
 	case isWave, isFirst && !r.Stable && r.labsLackCampuses():
-		places, t.waveAt = max(places, (waveFactor-1)*keepers), max(t.waveAt, r.nextWave(now, drawGap))
+		places, t.waveAt = max(places, placesInWave(keepers)), max(t.waveAt, r.nextWave(now, drawGap))
 	case !isFirst && places <= peer.WindowSize/2: // puts and third copies have enough, and its list may only be stale
 		places = 0
 	}
