@@ -28,6 +28,7 @@ func TestACallUpAsksARowOfFormerKeepersTogether(t *testing.T) { awaitCallUp(t, 1
 // Each brings its records one span after another. See journal/bugs/call-ups-were-slow-and-piled-up.md.
 func TestACallUpEndsInTimeThoughFormerKeepersAreFarAway(t *testing.T) {
 	known.Issue(t, "partitions in doubt")
+	*seeds = max(*seeds, 3) // one in six is in time. The test has this process to itself
 	awaitCallUp(t, 300*time.Millisecond)
 }
 
