@@ -320,7 +320,7 @@ func TestTheSurplusOfPutsBehindACutGoesOnceItHeals(t *testing.T) {
 func TestAPutInAnOverloadLeavesFourCopiesAtMost(t *testing.T) {
 	t.Parallel()
 	known.Issue(t, `blobs have five copies or more`)
-	search(t, func(f *fleet) error {
+	searchSeeds(t, 96, func(f *fleet) error {
 		s := f.strain()
 		defer s.calm((*strained).processors, true)()
 		return s.surplus(phaseTime/2, getsPerNode*float64(s.Nodes))
