@@ -38,7 +38,7 @@ Named states, tables and the split of every function over a complexity of 15 cos
 
 ## How to give a block of keepers one list
 
-The plan is in seven steps, of which the last four touch this code. Compare digests after each move of code, and run storms after each change of behaviour.
+This has since been [built, with other marks](blocks-of-keepers.md). The plan was in seven steps, of which the last four touch this code. Compare digests after each move of code, and run storms after each change of behaviour.
 
 1. **Keepers name their run in the view's exchange.** Not built. Today keepers meet by leading each other, and `belief` counts only those in `neighbours.Table.Met`. With three leaders in place of 24 most would stay strangers.
    Feed `Table.Meet` from `Reconfigurer.Follow`, and call `listener.Renewed` when it reports a change. A quick reboot then shows too, so the first two cases of `member.reportTime` may go.
