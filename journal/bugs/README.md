@@ -52,8 +52,10 @@
 - [A follower kept the first keepers of a mass start](a-follower-kept-the-first-keepers.md)
 - [A course was called whole after its name had passed to another owner](a-follower-stayed-with-the-former-owner.md)
 - [A form that was cut short was published](a-form-cut-short-was-published.md)
+- [A former keeper refused a block's leader (fixed)](a-former-keeper-refused-a-blocks-leader.md)
 - [A former keeper that knew the key was not asked](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
+- [A gap in the Wi-Fi, or a long pause, ended a lecture](a-gap-or-a-pause-ended-a-lecture.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A get whose holders were cut off cost too many datagrams (open on a few seeds)](a-get-behind-a-cut-searched-twice.md)
 - [A get that waited behind its node's other gets was refused](a-get-behind-its-nodes-others-was-refused.md)
@@ -97,6 +99,7 @@
 - [A lab that never held a blob could not be drained](a-new-lab-never-drained.md)
 - [A new laptop's `course list` omitted unlisted courses](a-new-laptop-omits-unlisted-courses.md)
 - [A publish from a new laptop undid a withdrawal](a-new-laptop-undid-a-withdrawal.md)
+- [A newcomer never stood in for leaders in crash loops (fixed)](a-newcomer-never-stood-in.md)
 - [The write-off of a newcomer ended all 404s](a-newcomers-write-off-ended-all-404s.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
 - [A node whose disk had dropped off moved to the bare mount point](a-node-moved-beneath-its-mount.md)
@@ -209,6 +212,7 @@
 - [An answer just after a write-off was forgotten](an-answer-just-after-a-write-off-was-forgotten.md)
 - [An assistant was refused on the word of an edition in doubt](an-assistant-was-refused-in-doubt.md)
 - [An assistant's edition changed its title](an-assistants-edition-changed-its-title.md)
+- [An assistant's new edition got 404 from a node that was in doubt](an-assistants-new-edition-got-404-in-doubt.md)
 - [An assistant's edition rested on a grant that was refused](an-edition-rested-on-a-refused-grant.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
 - [An empty lab never found that its link drops large packets](an-empty-lab-never-sounded-its-link.md)
@@ -271,6 +275,7 @@
 - [A holder counted the copies of emptied disks for minutes](emptied-partners-wait-in-line.md)
 - [When every keeper rested, a new reader got nothing](every-keeper-rests.md)
 - [False hints used up the room for a true one](false-hints-used-up-the-room.md)
+- [Faults on Windows and macOS (partly open, and no fix has been run there)](faults-on-windows-and-macos.md)
 - [`fetch` could not follow an edition that changed what a name is](fetch-cannot-follow-an-edition.md)
 - [`fetch` left the part of a file that the next edition dropped](fetch-left-the-part-of-a-dropped-file.md)
 - [`fetch` could lose a save made as it renamed](fetch-lost-a-save-as-it-renamed.md)
@@ -338,7 +343,7 @@
 - [Small labs that stay on deleted and refetched the same copies for ever](labs-that-stay-on-deleted-and-refetched.md)
 - [`health`, `lost` and `ok-to-stop` missed the wrong labs](labs-were-missed-by-three-half-rules.md)
 - [Laptops waited five minutes beside labs that were full](laptops-waited-beside-full-labs.md)
-- [Laptops waited for labs that all kept (open in part)](laptops-waited-for-labs-that-all-kept.md)
+- [Laptops waited for labs that all kept (fixed)](laptops-waited-for-labs-that-all-kept.md)
 - [Laptops with only IPv6 break the ring of members with only IPv4 (open)](laptops-with-only-ipv6-break-the-ring.md)
 - [Laptops with only IPv6 got 503](laptops-with-only-ipv6-got-503.md)
 - [A large upload was refused after 22 seconds](large-uploads-refused-late.md)
@@ -368,7 +373,7 @@
 - [`ok-to-stop` outran a revocation](ok-to-stop-outran-a-revocation.md)
 - [Old members thronged a leader that waited for room](old-members-thronged-a-waiting-leader.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
-- [One publisher can fill the stores (open)](one-publisher-fills-the-stores.md)
+- [One publisher could fill the stores](one-publisher-fills-the-stores.md)
 - [One run as root kept a lab from starting under its own account](one-run-as-root-stopped-a-lab.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
 - [B2 to B5, S7 and T4: how they first showed](open-under-load.md)
@@ -486,6 +491,7 @@
 - [The scrub of a full store took 104 hours](the-scrub-was-slower-than-promised.md)
 - [The service missed a revert in place](the-service-missed-a-revert-in-place.md)
 - [The service stopped with its disk, and never came back](the-service-stopped-with-its-disk.md)
+- [The tools blamed the wrong thing](the-tools-blamed-the-wrong-thing.md)
 - [Third copies waited through repeated power cuts](third-copies-waited-through-power-cuts.md)
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three larger disks took more than the rest could mend](three-larger-disks-took-too-much.md)

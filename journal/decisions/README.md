@@ -3,12 +3,14 @@
 `tools/index-journal` writes this list.
 
 - [A bounded wait for room](a-bounded-wait-for-room.md)
+- [No node takes a whole campus's calls](a-campus-that-starts.md)
 - [A disk is a resource](a-disk-is-a-resource.md)
 - [A get's path through memory and threads](a-gets-path-through-memory.md)
 - [What a get of 2 MiB costs](a-gets-processor-time.md)
 - [A hard account for upkeep](a-hard-account.md)
 - [A large fetch bypasses the page cache](a-large-fetch-bypasses-the-page-cache.md)
 - [A cold start lists the store afterwards](a-quick-cold-start.md)
+- [A student at home reads from the holders, and a start takes fewer round trips](a-student-at-home.md)
 - [A yes to a wipe lasts because at most two of the machines take copies](a-yes-that-lasts.md)
 - [Gets on a crowded access point](access-points.md)
 - [Aiming, flooding and false reports](aiming.md)
@@ -16,8 +18,10 @@
 - [An allowed course runs at a name under localhost](an-origin-for-each-course.md)
 - [Puts after half the fleet vanishes](annex.md)
 - [Away is not lost](away-is-not-lost.md)
+- [A block of keepers shares one list](blocks-of-keepers.md)
 - [Changing configurations under the ceiling: built, measured, removed](blocks.md)
 - [Bursts of gossip](bursts.md)
+- [A late home is not a dead one, and a stuck search shuts the door](busy-is-not-dead.md)
 - [Does 400 TB fit, and survive?](capacity.md)
 - [A catalogue made of blobs and notes](catalogue.md)
 - [A refusal is cheap](cheap-refusals.md)
@@ -58,6 +62,7 @@
 - [Health: ask down a tree, and audit by sums](health.md)
 - [An heir counts only once it is vouched for](heirs-need-a-vouch.md)
 - [A reader that ignores loss](hogs.md)
+- [What holders say to each other after a start, or a heal](holders-after-a-start.md)
 - [A blob crosses into a campus once, through its home](homes.md)
 - [A disk that hangs](hung-disks.md)
 - [Knowing the keepers, when they are 2% of the nodes or all of them](keeper-view.md)
@@ -72,6 +77,7 @@
 - [Authenticating every datagram inside 5 KB/s](link.md)
 - [A listing names only paths whose bytes never change](listings.md)
 - [Lists under a hard account](lists-under-a-hard-account.md)
+- [Logins](logins.md)
 - [The slowest 1% of lookups](lookup-tail.md)
 - [Fourth copies make way for third ones, on request](making-way.md)
 - [Unchanged files are checked in batches, and fetched ones are synced in groups](many-small-files.md)
@@ -98,7 +104,9 @@
 - [Publish reads everything twice](publish-reads-twice.md)
 - [An independent check of the quorum rule](quorum-check.md)
 - [What one reader can do to others](readers.md)
+- [Where only HTTPS passes, a node reads blobs and notes from the public site](reading-through-the-site.md)
 - [Memory, records and verdicts at a lab's real weight](real-weight.md)
+- [A leader proves that it has a holder's records, and does not search for them](receipts.md)
 - [Reconfiguration as a state machine](reconfig-as-a-state-machine.md)
 - [Keeping a member from becoming another's address](relays.md)
 - [Homes remember the keepers, and a lost question is repeated at once](remembered-keepers.md)
@@ -128,12 +136,14 @@
 - [The storms judge by the contract](storms-third.md)
 - [A card has stubs of its keys](stubs-on-the-cards.md)
 - [The switches that are off by default](switches.md)
+- [Tags on copies](tags-on-copies.md)
 - [The job and the target](target.md)
 - [A course's terms are in its record](terms-in-the-record.md)
 - [Tests that depend on their seed are judged by a rate](tests-on-many-seeds.md)
 - [To replace a lost quorum, everybody takes the gap first](the-gap-comes-first.md)
 - [The storms' judge under the rule for reboots](the-judge-of-reboots.md)
 - [A manual for a stranger, which a test follows](the-manual.md)
+- [The model of freeing, and what it changed](the-model-of-freeing.md)
 - [The pace of a patch night](the-pace-of-a-patch-night.md)
 - [A restarted process goes on as the same run](the-run-note.md)
 - [The tail of a get, once campuses had homes](the-tail-of-a-get.md)
@@ -145,6 +155,8 @@
 - [Digests that a member cannot match](twins.md)
 - [A rolling upgrade](upgrade.md)
 - [The busiest node's maintenance](upkeep.md)
+- [Busy uplinks, the second time](uplinks-at-the-peak.md)
+- [Usage and quotas](usage-and-quotas.md)
 - [A range is fetched forwards, and proven by its manifest](verified-ranges.md)
 - [Votes before the ceiling on upkeep](votes-before-the-ceiling.md)
 - [One wake-up for each event](wake-ups.md)

@@ -57,11 +57,12 @@
 - [The check of v0.3.0](the-check-of-v0.3.0.md)
 - [The check of v0.3.1, and what its fixes cost](the-check-of-v0.3.1.md)
 - [The cost of each call](the-cost-of-each-call.md)
+- [The half-way check, at 854f7b1f](the-half-way-check.md)
 - [The last independent check](the-last-independent-check.md)
 - [The page on 10 files and on 100,000](the-page.md)
 - [The table of calls, for v0.3.0](the-table-of-calls.md)
 - [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
-- [What was not yet checked at 6cbb833a](what-is-not-yet-checked.md)
+- [What is not yet checked](what-is-not-yet-checked.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 - [Where the time goes among 60,000 nodes](where-the-time-goes.md)
 - [Wipes, full stores and narrow uplinks, on real processes](wipes-full-stores-and-uplinks.md)
