@@ -42,7 +42,12 @@ type loginCommand struct {
 func (loginCommand) Help() string {
 	return `A machine that joined with your university's login is a member for 120 days. This starts those anew, even once they have passed.
 A node that is running takes that up by itself. Its page has a button that does the same.
-It finds the credential as the node does, by the same flags, environment and config file.`
+It finds the credential as the node does, by the same flags, environment and config file.
+
+Examples:
+
+	driftwood login
+	driftwood login --no-browser`
 }
 
 func (c loginCommand) Run(ctx context.Context) error {

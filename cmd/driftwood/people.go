@@ -22,7 +22,12 @@ type peopleCommand struct {
 }
 
 func (peopleCommand) Help() string {
-	return `Prints a line for each machine on which somebody has signed in. To expel one, run "driftwood authority revoke" with --person.`
+	return `Prints a line for each machine on which somebody has signed in. To expel one, run "driftwood authority revoke" with --person.
+
+Examples:
+
+	driftwood authority people door
+	driftwood authority people door ada`
 }
 
 // A personsMachine is one line of the list.
