@@ -59,6 +59,9 @@ The candidate was this work before its last changes: the shares of a slow port, 
 | Twelve campuses of 50 Mbit/s, 1 MB, buffers of 20 ms, a split | 82.3; 43.3 | 99.95; 93.6 | missed |
 | Six campuses of 60 Mbit/s, uneven sizes, 20 to 100 ms, one is lost | 80.5; 92.2 | 91.8; 97.1 | missed |
 
+The program as it landed was run once more, on six cores of a busy machine. `split-at-peak` had 99.4% in time before the split, and 98.3% during it.
+In a calm at 1% loss (40 nodes, side by side, one run) first reads had a median of 141 ms against 51aabf68's 143, a p90 of 409 against 382, and a p99 of 756 against 730.
+
 **So the target of 99% with margin is missed.** Runs of one workload differ because each has new identities, and so another placement. In a traced split one campus had to take in 68 Mbit/s of 80. The variants' floors were not reckoned, and their misses are not traced.
 What is left is order: nodes share an uplink nearly alike, whose floor is 99.5%, and do not serve its oldest get first. A get with one holder in reach suffers most.
 
@@ -74,7 +77,24 @@ So while a blob at risk is owed its share, the source drains on loss alone, and 
 A get at 100 Mbit/s woke its nodes for the reader's timer, the socket's nap and the source's batches, each by itself. The reader now ticks when the socket has been read, and says how long that may then rest: 6 ms, or 2 where others or a player wait, or a buffer has overflowed.
 We also had a wired source's only upload send that much at once. With both, and rests of 5 ms, the count fell from 613 to 336, and the get took 186 ms for 184 (measured once).
 But such batches overflowed shallow buffers, left TCP under 40% of a link, and made gets from waiting disks late (simulated), so they were taken out again.
+With rests of 6 ms alone it is 302, and the get takes 187 ms (measured once).
 
 ## Tests that depend on their seed
 
 `TestAChainOfFreshLaptopsAddsLittleToAFetch` misses its 309 ms on no seed of 40 at 51aabf68, on 4 with the one window, and on 6 now, its own by a millisecond. It is rated against the 4. So that is a small loss beside 51aabf68, and is not traced.
+
+These pass on their own seeds, miss on others, and **have no rate yet,** for none was measured at 51aabf68. The counts are of twelve other seeds. A blank was not measured.
+
+| Test | Before this work | After |
+|---|---|---|
+| `TestGetsAreInTimeWhileLastCopiesFillTheirTrunk` | 1 | 6, while asks could wait 120 ms in a source. With 40 ms, 1 of 9 |
+| `TestOnlyItsOwnLinkLowersALabsCapacity` | 0 | 4, not traced |
+| `TestACubicDownloadKeepsAFairShare`, beside eight gets of 2 MiB | 2 | 3, at worst with 26% for TCP |
+| `TestNoHomeOfABellIsLeftFarBehind` | 8 | 3 |
+| `TestASlowedLabsOwnGetDoesNotWaitBehindWhatItRelays` | 0 | 2, by 6% at most |
+| `TestAFreshKeeperFindsOutWhatItsLinkCanRepair` | 0 | 1, with one body a second. Repair probably took its own queue for a busy hour |
+| `TestHeavyLossWithNoQueueDoesNotHoldAllTransfersToACrawl` | 0 | 1, with 6 s for 1 |
+| `TestALongDownloadGoesOnWhenItsRouteBecomesLonger` | 0 | 1, by 2 ms |
+| `TestElevenFreshHomesLoseUnderATenthAtTheirTrunk`, and its twin in `TestHomesBehindOneTrunkFillItAndLoseLittle` | 1 | 1 |
+| `TestABlobAtRiskHasItsShareOfALinkHoweverManyClientsFillIt` | | 2, with 0.52 for 0.55 |
+| `TestABurstOfGetsOnASlowLinkIsServedInTurn`, `TestSourcesThatWaitForTheirDisksLeaveTheLinkToThoseThatAreSending` | | 1 each |
