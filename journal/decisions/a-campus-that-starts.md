@@ -36,8 +36,9 @@ The fleet starts as the lab starts one: 200 hosts, 667 nodes a second or more, a
 | The worst node | 11,130 | 6,018 | 26,687 | **8,705** |
 | The mean keeper's roster | 4,365 | 1,426 | 15,148 | 2,148 |
 | The mean keeper's lists for others | 1,167 | 397 | 1,815 | 423 |
-| Nodes whose list lacks half of the keepers, 30 s after the last start or less | 46% | None | 51% | None |
+| Nodes whose list lacks half of the keepers, 30 s after the last start or less | 46% | None | 43% | None |
 
+Those runs are from before three small changes: the last in the list below, that no laptop is set apart to follow a home, and that a waiting lab hails no keeper on hearsay.
 The roster's changes came first. In a start that doubles every second they took the worst roster of 5,000 nodes from 15,509 to 8,100, but left the worst node at 22,000: that one gave out the list.
 
 **What went wrong on the way.**
