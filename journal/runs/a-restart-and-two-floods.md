@@ -37,6 +37,9 @@ Measured once each, on cores that other work shared.
 
 Neither lost a blob in the last. The newer build's core had more other work, and it served fewer gets too.
 
+**`busy-hosts` still misses its 99%** (cc0ab535, once). Forty nodes kept one core 74% busy. Under churn, a lost campus and its return every get was in time, and 99.7% after a heal. In the split 98.1% were, and **89.0% as every lab restarted.**
+[Earlier runs](../bugs/gets-on-a-busy-core.md) had 96.4% and 91 to 97%, so the restart may be worse there. No run of 51aabf68 was made beside it. A get whose homes and holders are silent now gives up sooner, which may be the cause.
+
 ## The calm, finely
 
 The large runs' calms differ more from each other than the builds do. So two fleets, one of each build, ran **at the same time on the same cores,** with the same gets of 1 kB. The figure is the mean of the middle half of the network's gets, from the records and not from the report's bins (measured).
