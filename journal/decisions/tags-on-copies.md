@@ -80,7 +80,15 @@ It was back at 800 in the next. Wire bytes add about 30 for each key of a copy o
 ## What catches a missing tag
 
 The storms put and verify shared blobs for two courses and for none. Their judge reads the tags off the disks at each acknowledgement and each deletion, and in the calm demands that every holder has them all.
-Five planted bugs stand for the ways to forget one: see `internal/sim/planted`.
+Five planted bugs are caught. Four show by the second seed: a stored copy left untagged, a verification that does not tag, an answer before the sync, and digests without tags.
+A vouch without the tags shows only at seed 180, since a copy that leaves is seldom the only one with a tag. So `TestWhoeverVouchesForACopyHasItsTags` plays that case.
+
+| Simulated | Result |
+|---|---|
+| 100 storms, before blocks of keepers were merged, and 20 after | None broke a promise. |
+| 300 fresh ones at 9763a7e8, stopped somewhere past the 165th | No tag was lost. Two ended with partitions in doubt after a write-off, which fcd6ca80 mends. |
+| All stories, before and after that merge | One seed showed a leaders' bug that 334c1dd6 mends. `TestAFewEmptyMachinesLetAFullFleetTakePutsAgain` misses on 5 of 40 seeds, and on 6 with v0.3.1. It is now rated, and its cause is not traced. |
+| The trials | Stopped after ten tests, so their bounds on upkeep were not checked with tags. |
 
 ## How to build retiring on this
 
