@@ -25,7 +25,7 @@ Simulated, with slow hosts, and only the gets that cross. The split has four cam
 | A home asks all four holders after a slow get: the median there | 881 ms | 793 ms |
 
 The third row came from a regression over 53 random settings of 29 constants. A second round over 27 found nothing more.
-Two parts of it were then taken back, and the row was not measured again. The faster draining made a long download take a radio for a shallow buffer. And forty fresh homes lost 12% at their uplink unless a blind window is cut as before.
+Most of it was then taken back, and the row was not measured again. The longer wait made gets late beside last copies. The faster draining made a long download take a radio for a shallow buffer. And forty fresh homes lost 12% at their uplink unless a blind window is cut as before.
 
 **The price.** Stranded copies have about 5% of a busy uplink, and not all that gets leave. At 60% load they could have had 20%. [The knobs](uplinks-at-the-peak-knobs.patch) of these trials are kept. They read each constant from the environment, by two functions that are not in the patch.
 
@@ -59,7 +59,7 @@ The candidate was this work before its last changes: the shares of a slow port, 
 | Twelve campuses of 50 Mbit/s, 1 MB, buffers of 20 ms, a split | 82.3; 43.3 | 99.95; 93.6 | missed |
 | Six campuses of 60 Mbit/s, uneven sizes, 20 to 100 ms, one is lost | 80.5; 92.2 | 91.8; 97.1 | missed |
 
-The program as it landed was run once more, on six cores of a busy machine. `split-at-peak` had 99.4% in time before the split, and 98.3% during it.
+The program as it landed, but for the wait in a source, was run once more, on six cores of a busy machine. `split-at-peak` had 99.4% in time before the split, and 98.3% during it.
 In a calm at 1% loss (40 nodes, side by side, one run) first reads had a median of 141 ms against 51aabf68's 143, a p90 of 409 against 382, and a p99 of 756 against 730.
 
 **So the target of 99% with margin is missed.** Runs of one workload differ because each has new identities, and so another placement. In a traced split one campus had to take in 68 Mbit/s of 80. The variants' floors were not reckoned, and their misses are not traced.

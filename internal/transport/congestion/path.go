@@ -12,7 +12,7 @@ import (
 const (
 	// maxHostDelay is how much longer than at first asks may wait inside the two machines, for a core or their turn, without starving the path.
 	// Such waiting fills no buffer on the way. Beyond it each datagram takes hostShrink off the path's limit.
-	maxHostDelay, hostShrink = 120 * time.Millisecond, 0.1
+	maxHostDelay, hostShrink = 40 * time.Millisecond, 0.1
 	// A window has room for usualHostDelay as it is.
 	usualHostDelay = 4 * time.Millisecond
 	// hostMemory is how many datagrams that delay looks back: more than a batch.
