@@ -23,6 +23,7 @@ The busiest spends 3,040 on lookups and 1,600 on offers. Who begins those lookup
 **On real processes,** measured once each on a busy machine:
 
 - 36 labs, half of them v0.3.1, took 1,500 puts, a reboot of all and a vouch. 404s were back at once, and every blob was read and had four copies.
+- Forty labs with no blobs kept the limit through a lost campus, a split, a heal and a restart of all, by the kernel's count.
 - With 20 clones of one lab's image, every answer was right, but the busiest of 23 other labs took **2,600 to 6,100** in five spans of 15 s. That was not traced.
 
 **Storms.** Of 300 fresh ones before blocks, one was late. Of 300 with blocks, five were: three with a blocked leader, and two whose traffic did not die down. None broke a promise of safety.
