@@ -69,7 +69,9 @@ Among 1,200 nodes on five campuses, with 400 copies on each of 240 labs. Both co
 | A split | 7,007 (17) | | 5,628 (1) | |
 | It heals | 5,648 (15) | | 5,138 (1) | |
 
-The reboot is the bringing of records, which receipts are for. A patch night's mean over eight seeds falls from 6,120 to 5,300, and the worst seed from 6,866 to 6,012. Power cuts 20 s apart take 3,400 at most, and lose their mark, as do three other tests.
+With receipts, the roster on disk and the larger waves too, seed 1 has 4,471, 5,740, 4,107, 4,895, 5,252, 5,798 and 11,078 in the first seven rows. After the reboot 263 labs are still over, and the busiest spends most on lookups, holders and bringing records.
+A former keeper's question for a far block's list is a call that it did not make before. That kind of call, which deputies' greetings share, takes 600 of it.
+A patch night's mean over eight seeds falls from 6,120 to 5,300, and the worst seed from 6,866 to 6,012. Power cuts 20 s apart take 3,400 at most, and lose their mark, as do three other tests.
 Among 70 nodes no event of `shocks`, `consortium`, `lab-restart`, `lab-reboot` or `prices` passes 4,300 on six seeds.
 
 Each step by itself, in `shocks` among 600 nodes on one seed. Cards were not measured alone.
