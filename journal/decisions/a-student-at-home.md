@@ -70,3 +70,23 @@ mpv played a new MP4 of 20 minutes and 91 MB, once at each rate, on three shared
 None of this is for a class on its campus. One that plays a lecture together crossed 1.11 to 1.24 times with two labs, in three runs, of which headers are about 0.06.
 With no lab, and laptops of 20 Mbit/s, it crossed **1.65 and 2.12** times. In the trace, a third of the gets turn to the holders after just over 200 ms, which is a reader's patience with a silent home.
 We infer that a laptop's answers wait behind the bodies that it relays. That was not mended here.
+
+## In turn with v0.3.1
+
+These ran on a quiet machine at 8e8bc6f4, which also has other changes to transfers. Each row has three seeds. The three runs of a lecture went side by side, on three cores each.
+**The rig called five of those six overloaded,** for a lag of 10 to 25 ms in its router, and among them two of the three new ones.
+
+| | v0.3.1 | Now | Limit |
+|---|---|---|---|
+| A first start over its floor, at home; on a train | 5.1 to 8.2; 6.1 to 11.6 | 2.71 to 2.80; 2.55 to 2.79 | 3 |
+| A seek over its floor | 4.8 to 7.0; 4.7 to 7.1 | 1.82 to 1.89; 1.96 to 2.13 | 2.2 |
+| A page, s, on campus; at home | 3.5 to 3.6; 5.6 to 5.7 | 0.38 to 0.43; 0.65 to 0.71 | 1 |
+| `fetch` of 2,000 files, s | 4.5 to 4.9; 10.5 to 10.8 | 2.1 to 2.2; 2.3 | 3.3 |
+| An exam's last student over the floor | 1.20 | 1.16 to 1.21 | 1.3 |
+| Its crossings | 1.21 to 1.32 | **1.51 to 1.61** | |
+
+Three things are open, and none was traced:
+
+- **The exam crosses more than it did.** It was 1.50 to 1.54 at the earlier runs too.
+- **The slowest of 16 seeks took 3.85 s at 1 Mbit/s, and 3.39 s at 4,** against targets of 2.85 and 2.27. The earlier run's worst at 4 Mbit/s was 1.87 s. Starts held, at 4.94 and 2.72 s, and nothing stalled.
+- A class with no lab crossed 2.02 times.
