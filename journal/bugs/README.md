@@ -15,6 +15,7 @@
 - [Thirty downloads of one zip deadlocked the node](a-class-downloading-a-zip-broke-it.md)
 - [A class left a sound lab](a-class-leaves-a-sound-lab.md)
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
+- [A comparison forgot which copies were still to be told of](a-comparison-forgot-what-was-to-be-told.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
 - [A crowd of guests fed on itself (open)](a-crowd-of-guests-fed-on-itself.md)
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)

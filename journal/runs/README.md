@@ -5,6 +5,7 @@
 - [Every target of the campus, at full size](a-campus-at-full-size.md)
 - [An independent check of the changed tests, and of proving each block](a-check-of-the-changed-tests.md)
 - [A check of the changes to upkeep and speed](a-check-of-the-changes-to-upkeep-and-speed.md)
+- [A restart and two floods among 2,400 processes](a-restart-and-two-floods.md)
 - [A review of the replaced tests and the judge's excuses](a-review-of-replaced-tests-and-excuses.md)
 - [A student's and a lecturer's day: each promise, run](a-students-and-a-lecturers-day.md)
 - [`afternoon` and `lecture-hall`, for v0.3.0](afternoon-and-hall-for-v0.3.0.md)
@@ -62,6 +63,7 @@
 - [The page on 10 files and on 100,000](the-page.md)
 - [The table of calls, for v0.3.0](the-table-of-calls.md)
 - [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
+- [Upkeep with blocks, receipts and the roster on disk](upkeep-with-blocks-and-receipts.md)
 - [What is not yet checked](what-is-not-yet-checked.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 - [Where the time goes among 60,000 nodes](where-the-time-goes.md)
