@@ -250,6 +250,7 @@
 - [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
 - [B4: a put leaves five copies or more (open)](b4-five-copies.md)
 - [B5: a node without UDP never worked](b5-no-udp.md)
+- [Brought records died with the one keeper that took them (mended)](brought-records-died-with-their-taker.md)
 - [Bugs, and what found them](bugs.md)
 - [The hosts of `busy-hosts` shrank with the calm](busy-hosts-shrank-with-the-calm.md)
 - [Call-ups were slow, and piled up (open in part)](call-ups-were-slow-and-piled-up.md)

@@ -27,7 +27,7 @@ Lots travel where a report has a list of ids, which 51aabf68 reads and ignores. 
 |---|---|---|---|---|
 | Before | 12,826 | 7,872 | 720 | 940 |
 | Prints | 11,530 | 7,334 | 6 | 1,200 |
-| And a span that has been taken is not brought again under a plain vouch | 9,584 | 7,172 | 5 | 840 |
+| And a span that has been taken is not brought again under a plain vouch. **Taken back:** [it gave false 404s](../bugs/brought-records-died-with-their-taker.md) | 9,584 | 7,172 | 5 | 840 |
 
 **We had guessed that the pulls were nearly all of it.** At this size the calls were as much: after a split a lab has records of some fifty leaders, and went round them twice a minute.
 

@@ -52,17 +52,16 @@ func (o *Operator) bringForCallUp(now peer.Time, done func(peer.Time)) {
 
 // bringFrom has the leaders pull this node's records of all that it does not keep, from a partition on.
 func (o *Operator) bringFrom(now peer.Time, from partition.ID, tries int, done func(peer.Time)) {
-	first, has := o.firstToBring(from)
+	first, has := o.firstUnkept(from)
 	if !has {
 		done(now)
 		return
 	}
 	span := partition.Span{First: first, Last: o.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Last}
-	to, vouchedUntil := peer.Info{}, o.vouchedUntil
+	var to peer.Info
 	next := func(now peer.Time, m receipt, reply rpc.Reply) {
 		if m.taken {
 			o.lastTaker = to.ID
-			o.taken.Put(span, vouchedUntil == o.vouchedUntil)
 		} else if !reply.OK || m.refused {
 			tries++
 		}
@@ -129,23 +128,6 @@ func (o *Operator) membersInReach(now peer.Time, p partition.ID) (keepers []peer
 		}
 	}
 	return keepers
-}
-
-// firstToBring passes over what has been taken since a plain vouch came, for the runs that it names had all begun by then.
-// Under a standing one, which a call-up also implies, any keeper may have been restored since.
-func (o *Operator) firstToBring(from partition.ID) (partition.ID, bool) {
-	first, has := o.firstUnkept(from)
-	if !has || o.Index.Orders.Standing || o.bringing.ended < o.vitalRound {
-		return first, has
-	}
-	for _, taken := range o.taken.Spans(true) {
-		if taken.Contains(first) && taken.Last == partition.Everything.Last {
-			return 0, false
-		} else if taken.Contains(first) {
-			return o.firstToBring(taken.Last + 1)
-		}
-	}
-	return first, true
 }
 
 // firstUnkept finds the next partition that this node has records of, though it is not on the preference list.
@@ -230,7 +212,7 @@ func (o *Operator) pullBrought(now peer.Time, from peer.Contact, theirs *report.
 }
 
 // bringIfMissed brings the records unasked for a minute after a sleep, a failure or a change of the keepers in view,
-// since this node or those may have been away.
+// since this node or those may have been away. It brings what has been taken too, for the one keeper that took it may have died.
 func (o *Operator) bringIfMissed(now peer.Time) {
 	view := o.Overlay.Keepers().List
 	if now-o.awakeAt > budget.Call || !slices.EqualFunc(view, o.lastView, func(a, b peer.Info) bool { return a.ID == b.ID }) {

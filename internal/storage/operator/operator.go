@@ -50,9 +50,8 @@ type Operator struct {
 	vitalRound       ticket  // the last of those for which a call-up waits
 	lastTaker        ring.ID // of its records
 	lastView         []peer.Info
-	vouchedUntil     peer.Time     // see BringRecords
-	taken            partition.Set // its records that a keeper has answered for since then
-	unsureUntil      peer.Time     // until then it may have missed a call-up
+	vouchedUntil     peer.Time // see BringRecords
+	unsureUntil      peer.Time // until then it may have missed a call-up
 	bringAt, awakeAt peer.Time
 	pulled           map[pulled]bool // what others have brought, and whether that was taken
 	renewal          renewal

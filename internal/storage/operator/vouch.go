@@ -22,7 +22,7 @@ func (o *Operator) Vouch(runs []uint32) {
 // An order from its own disk is an old one.
 func (o *Operator) BringRecords(now peer.Time) {
 	if now != o.StartedAt {
-		o.vouchedUntil, o.unsureUntil, o.taken = now+budget.Refresh, now+budget.Refresh, partition.Set{}
+		o.vouchedUntil, o.unsureUntil = now+budget.Refresh, now+budget.Refresh
 	}
 }
 
