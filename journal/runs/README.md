@@ -18,6 +18,7 @@
 - [The boot of 60,000 real nodes](boot-of-60000.md)
 - [Boots and upkeep before the release](boots-and-upkeep-before-the-release.md)
 - [Days and nights of 60,000 nodes and 400 TB](capacity.md)
+- [Changed tests and risky code since 854f7b1f](changed-tests-and-risky-code-since-854f7b1f.md)
 - [Verdicts of the check of the promises, seed 101](check-seed-101.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
 - [Verdicts of the check of the promises, seed 201](check-seed-201.md)
