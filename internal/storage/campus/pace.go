@@ -50,7 +50,11 @@ func (v *Visit) watch(now peer.Time) {
 }
 
 // WaitsForUplink reports whether a late get is held up beyond this node's own link, which was fast before and has no queue now.
-func (v *Visit) WaitsForUplink() bool { return v.pace.linkIsClear && v.fetch.MayWaitForUplink() }
+// One that reads from a neighbour which has the whole body is not, though a link with fair queueing passes its calls promptly.
+func (v *Visit) WaitsForUplink() bool {
+	hasCrossed := v.stage == onCampus && v.home.ID != v.Self.ID && !v.fetch.Relayed()
+	return v.pace.linkIsClear && !hasCrossed && v.fetch.MayWaitForUplink()
+}
 
 // soundLink times a few calls to a machine of the campus, shortly before a late get's client is due its answer.
 func (v *Visit) soundLink(now peer.Time) {
