@@ -52,7 +52,6 @@ func gainOnSeeds(t *testing.T, seeds ...uint64) {
 
 // An ordeal sums up some overloads in which machines were lost.
 type ordeal struct {
-	stranded int // seeds on which only such blobs were left with one copy
 	// In the second half of the first minute, when the deaths are known.
 	work, repair float64
 	due, inTime  int
@@ -77,9 +76,6 @@ func TestRepairHasItsShareAndItsOrderInAnOverload(t *testing.T) {
 				}
 			}
 			t.Logf("%+v", o)
-			if o.stranded > 1 {
-				t.Errorf("on %d seeds stranded blobs kept one copy", o.stranded)
-			}
 			if o.repair < leastShare*o.work {
 				t.Errorf("repair has %.0f%% of the processors", 100*o.repair/o.work)
 			}
@@ -123,31 +119,7 @@ func (o *ordeal) play(seed uint64, dead int) error {
 	if s.Broken != nil {
 		return s.Broken
 	}
-	if err != nil && dead > 2 && s.Await(whole.RepairTime, s.hasOnlyStranded) == nil {
-		o.stranded++
-		return nil
-	}
 	return err
-}
-
-// hasOnlyStranded holds if the deaths have silenced two campuses, and no blob is at risk. Stranded ones take only what clients leave,
-// which in this overload can be nothing: see journal/decisions/blocks-of-keepers.md.
-func (s *strained) hasOnlyStranded() error {
-	lit, dark := map[int]bool{}, 0
-	for _, m := range s.Select(func(m *whole.Machine) bool { return m.AlwaysOn }) {
-		if lit[m.Campus] = lit[m.Campus] || m.Running(); m.Running() && m.Process.Storage.Stats().Repair.AtRisk > 0 {
-			return fmt.Errorf("%v has blobs at risk", m)
-		}
-	}
-	for _, isLit := range lit {
-		if !isLit {
-			dark++
-		}
-	}
-	if dark < 2 {
-		return fmt.Errorf("%d campuses are dark", dark)
-	}
-	return nil
 }
 
 // coresPerNode was 70% busy in the calm when each small body needed a transfer. It is fixed,

@@ -182,7 +182,10 @@ func readBesideProofs(t *testing.T, size sizing) {
 	host.Cores = 1.5 * size(w, host, b)
 	w.Poisson(100, func() { w.Pick((*Machine).Running).Get(w.NewBlob(0), func(Answer) {}) })
 	w.Run(10 * time.Second)
-	if all, inTime, _ := read(w, b); inTime < all*99/100 {
+	switch all, inTime, _ := read(w, b); {
+	case inTime < all*95/100: // which no rate excuses
+		t.Errorf("%d of %d gets were late or refused", all-inTime, all)
+	case inTime < all*99/100:
 		t.Errorf("%d of %d gets were in time", inTime, all)
 	}
 }

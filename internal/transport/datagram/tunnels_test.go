@@ -503,7 +503,7 @@ func TestALabThatLosesUDPReachesMembersByTCP(t *testing.T) {
 	other, log := withTunnels(t)
 	lab.BeLab()
 	other.BeLab()
-	if !tunnelsToWithin(t, 2*time.Minute, lab, other, log, hearsUDP(t, other)) {
+	if !tunnelsToWithin(t, 9*time.Second, lab, other, log, hearsUDP(t, other)) {
 		t.Error("it tries no tunnel")
 	}
 }
