@@ -13,7 +13,7 @@ import (
 var ErrForeign = errors.New("it is not a node's folder")
 
 // ownNames are what a node writes in its folder, and may replace.
-var ownNames = []string{formatFile, "network", "store", "cache", "spool", "editions", "followed", "journal", "orders", "memory.json", "api-token", "monitor-token"}
+var ownNames = []string{formatFile, "network", "store", "cache", "spool", "editions", "followed", "journal", "orders", "memory.json", "api-token", "monitor-token", "site-takedowns"}
 
 // CheckNotForeign is for a folder that has no format file to speak for it. Other files may be there, such as
 // lost+found or a credential, and so may all of a node that has lost just that file.

@@ -139,7 +139,6 @@ func start(config Config, left legacy) (_ *Node, err error) {
 		moved:    make(chan struct{}),
 		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus}, bannedStubs: map[blob.Key]bool{},
 	}
-	n.site = site.NewClient(config.Site, n)
 	n.askToReopen = sync.OnceFunc(func() { close(n.moved) })
 	for _, timer := range []**host.Timer{&n.loop.timer, &n.chores} {
 		if *timer, err = host.NewTimer(); err != nil {
@@ -153,6 +152,13 @@ func start(config Config, left legacy) (_ *Node, err error) {
 	}
 	if n.folder, err = openFolder(config); err != nil {
 		return nil, fmt.Errorf("cannot use the data folder %s: %w (put that right, or choose another with --data)", config.DataDir, err)
+	}
+	if config.Site != "" {
+		down, err := openSiteTakedowns(n)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("cannot start from the data folder %s: %w", config.DataDir, err), n.folder.close())
+		}
+		n.site = site.NewClient(config.Site, n, down)
 	}
 	if config.MountsFile != "" && config.Credential.MayStore {
 		if err := n.folder.recallMounts(config, left.folder != nil); err != nil {

@@ -110,7 +110,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 // catchUpOn also waits while the node may be missing the takedown of one key. Whatever serves a blob from this machine,
 // or from what it remembers of one, comes through here.
 func (n *Node) catchUpOn(ctx context.Context, key blob.Key) error {
-	if isDown, isKnown := n.siteRules(ctx, key); isDown {
+	if isDown, isKnown := n.siteRules(ctx, key, false); isDown {
 		return env.ErrGone
 	} else if isKnown {
 		return nil

@@ -45,10 +45,8 @@ func (n *Node) WasCutOff(since time.Time) (was bool) {
 
 // FollowedIsTakenDown implements follows.Host.
 func (n *Node) FollowedIsTakenDown(ctx context.Context, key blob.Key) (bool, error) {
-	if n.siteIsInReach() {
-		if isDown, _ := n.siteRules(ctx, key); isDown {
-			return true, nil
-		}
+	if isDown, _ := n.siteRules(ctx, key, true); isDown {
+		return true, nil
 	}
 	catchUp := n.core.CatchUpOnFollowed
 	if _, isDurable := n.shelf.Store.Size(key); isDurable {

@@ -41,15 +41,20 @@ func (n *Node) needsSite(ctx context.Context) bool {
 }
 
 // siteRules is the site's word on whether a key is taken down, in place of this node's own orders, which may be old.
-// A site that has just failed is not waited for, since what is on this machine may do without.
-func (n *Node) siteRules(ctx context.Context, key blob.Key) (isDown, isKnown bool) {
+// What is on this machine may do without. So a site whose last call failed is waited for only briefly, and for a followed key
+// so is any that has not answered lately.
+func (n *Node) siteRules(ctx context.Context, key blob.Key, isFollowed bool) (isDown, isKnown bool) {
 	if n.site == nil {
 		return false, false
 	} else if n.site.SaidIsDown(key) {
 		return true, true
-	}
-	if _, failure := n.site.InReach(); failure != nil || !n.needsSite(ctx) {
+	} else if !n.needsSite(ctx) {
 		return false, false
+	}
+	if inReach, failure := n.site.InReach(); failure != nil || isFollowed && !inReach {
+		if n.site.Probe(n.stopping, key); !n.siteIsInReach() {
+			return false, false
+		}
 	}
 	err := n.site.Check(ctx, key)
 	isDown = errors.Is(err, client.ErrGone)

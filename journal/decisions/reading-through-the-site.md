@@ -16,7 +16,7 @@ Only the second was built, so no figure compares them.
 
 **Nothing is proved absent.** The site's 404 is a 503 here, and no listing is complete. The site's own quorum could have been believed, but one rogue keeper would then make a false 404, which no single member can do otherwise.
 
-**When.** While nobody has answered for a second after a start or a sleep, or for 12 s later on. The node goes on calling members, and turns back at the first answer. A cached or followed file does not wait for a site whose last call failed.
+**When.** While nobody has answered for a second after a start or a sleep, or for 12 s later on. The node goes on calling members, and turns back at the first answer. A cached or followed file waits a second at most for a site whose last call failed ([why](../bugs/a-sites-takedown-was-forgotten.md)).
 
 **Measured,** in one run behind nginx as the guide has it, with a router that passes only port 443 at 100 Mbit/s and adds no delay. A file of 20 MB took 2.4 s straight after the start, and the next 1.7 s, as it did from the labs.
 Once the router opened, the node was ready in a second. When it closed again, the first read got 503, and the file was whole 15 s after the change.

@@ -27,6 +27,8 @@ const (
 	maxStanding = 1 << 14
 	// inReachFor is how long one answer counts as a sign that the next will come.
 	inReachFor = 10 * time.Minute
+	// A site that is not in reach is tried again probePause after the last call has failed. Readers wait for the first probePatience of that try.
+	probePause, probePatience = 3 * time.Second, time.Second
 	// maxText is more than any answer but a body.
 	maxText = 4 << 10
 	// idleConnections is a download's window, for a site that speaks no HTTP/2.
@@ -35,29 +37,34 @@ const (
 
 var errSilent = errors.New("it does not answer in time")
 
+// Takedowns remembers the keys that the site has said are taken down.
+type Takedowns interface {
+	Add(blob.Key)
+	Has(blob.Key) bool
+}
+
 // Client asks one site. Its errors are client.ErrGone, or else client.ErrRetryLater. It is safe for concurrent use.
 type Client struct {
 	URL  string
 	node Judge
+	down Takedowns
 	http *http.Client
 
 	mu         sync.Mutex
 	standing   lru.Cache[blob.Key, time.Time] // these times have no monotonic reading, which a sleep would stop
-	down       lru.Cache[blob.Key, bool]
-	answeredAt time.Time // zero if the last call got no answer
-	failure    error     // of the last call that ended
+	answeredAt time.Time                      // zero if the last call got no answer
+	failure    error                          // of the last call that ended
+	failedAt   time.Time
+	probe      context.Context // of the probe that is under way, or nil. It is done when readers are to wait no longer.
 }
 
-// NewClient goes through the proxy that HTTPS_PROXY names, if any. Given no URL it returns nil.
-func NewClient(url string, node Judge) *Client {
-	if url == "" {
-		return nil
-	}
+// NewClient goes through the proxy that HTTPS_PROXY names, if any.
+func NewClient(url string, node Judge, down Takedowns) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = idleConnections
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: due.Limit, PingTimeout: due.Limit} // or a connection from the last network would take every call
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }   // a portal's login page is no answer
-	return &Client{URL: url, node: node, http: &http.Client{Transport: transport, CheckRedirect: stay}}
+	return &Client{URL: url, node: node, down: down, http: &http.Client{Transport: transport, CheckRedirect: stay}}
 }
 
 // InReach reports whether the site has answered the last call, and lately. If it was asked in vain, it also says why.
@@ -67,8 +74,34 @@ func (c *Client) InReach() (bool, error) {
 	return time.Since(c.answeredAt) < inReachFor, c.failure
 }
 
+// Probe asks a site that is not in reach about a key, so that InReach is up to date. It waits briefly, and the call goes on until life ends.
+func (c *Client) Probe(life context.Context, key blob.Key) {
+	c.mu.Lock()
+	if c.probe == nil && time.Since(c.failedAt).Abs() >= probePause {
+		var end context.CancelFunc
+		c.probe, end = context.WithTimeout(life, probePatience)
+		go func() {
+			defer end()
+			_ = c.ask(life, standingCall, key, ignore) // which notes the outcome
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.probe = nil
+		}()
+	}
+	probe := c.probe
+	c.mu.Unlock()
+	if probe != nil {
+		<-probe.Done()
+	}
+}
+
+func ignore(io.Reader, int64) error { return nil }
+
 // Body gives a blob or a note to take, which must check it against the key.
 func (c *Client) Body(ctx context.Context, key blob.Key, take func(body io.Reader, size int64) error) error {
+	if c.SaidIsDown(key) {
+		return errDown(key)
+	}
 	return c.ask(ctx, bodyCall, key, take)
 }
 
@@ -94,16 +127,11 @@ func (c *Client) Check(ctx context.Context, key blob.Key) error {
 	} else if time.Since(at).Abs() < standsFor {
 		return nil
 	}
-	return c.ask(ctx, standingCall, key, func(io.Reader, int64) error { return nil })
+	return c.ask(ctx, standingCall, key, ignore)
 }
 
 // SaidIsDown reports whether the site has said that a key is taken down. It asks nobody.
-func (c *Client) SaidIsDown(key blob.Key) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	isDown, _ := c.down.Get(key)
-	return isDown
-}
+func (c *Client) SaidIsDown(key blob.Key) bool { return c.down.Has(key) }
 
 func errDown(key blob.Key) error {
 	return api.Errorf(client.ErrGone, "%s was taken down by the network's authority", key)
@@ -123,9 +151,7 @@ func (c *Client) ask(caller context.Context, what call, key blob.Key, take func(
 	if err == nil {
 		defer answer.Body.Close()
 		if answer.StatusCode == http.StatusGone {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.down.Put(key, true, maxStanding)
+			c.down.Add(key)
 			return errDown(key)
 		}
 		watchdog.Reset(due.Limit)
@@ -152,7 +178,7 @@ func (c *Client) note(asked time.Time, err error) {
 	case err == nil:
 		c.answeredAt, c.failure = asked, nil
 	case err != errNotThere:
-		c.answeredAt, c.failure = time.Time{}, err
+		c.answeredAt, c.failure, c.failedAt = time.Time{}, err, time.Now().Round(0)
 	}
 }
 

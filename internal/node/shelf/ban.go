@@ -15,9 +15,7 @@ func (s *Shelf) Ban(key blob.Key) {
 	s.forgetExcerpt(s.findExcerpt(key))
 	s.mu.Unlock()
 	s.discard(key, always)
-	if _, cached := s.Cache.Size(key); cached {
-		s.work.Go(func() { s.uncache(key) })
-	}
+	s.Uncache(key)
 	if s.Store.HasRemains(key) || s.Store.IsBuried(key) { // of which the inventory does not know
 		s.Delete(key)
 	}
@@ -28,6 +26,13 @@ func (s *Shelf) IsBanned(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.banned[key]
+}
+
+// Uncache erases the cache's copy of a body that is taken down. It does not block.
+func (s *Shelf) Uncache(key blob.Key) {
+	if _, cached := s.Cache.Size(key); cached {
+		s.work.Go(func() { s.uncache(key) })
+	}
 }
 
 func (s *Shelf) uncache(key blob.Key) {
