@@ -159,8 +159,10 @@
 - [A short list kept its margin low](a-short-list-kept-its-margin-low.md)
 - [Three silent labs of nine stopped all publishing](a-silent-quorum-stopped-publishing.md)
 - [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
+- [A node served a followed file that the public site had said was taken down](a-sites-takedown-was-forgotten.md)
 - [A file on a slow bad sector was read again at every audit](a-slow-bad-sector-was-read-for-ever.md)
 - [A lab machine on a slow link held up its campus's gets](a-slow-lab-holds-up-its-campus.md)
+- [A laptop whose link had become slow blamed the uplink, and refused its user](a-slow-laptop-blamed-the-uplink.md)
 - [A slow leader holds up the others](a-slow-leader-held-up-the-others.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [A slow reader was taken for a slow relay](a-slow-reader-was-taken-for-a-slow-relay.md)

@@ -16,6 +16,8 @@ In brackets is the median lab. No answer was wrong.
 
 `consortium` with 600 nodes now misses in its restart (5,067) and its split (5,010). `first-day` with 3,000 nodes takes **7,840**, where v0.3.1 took 10,663. The ring is half of that, at the third node to start.
 
+Once [taken records were brought again](../bugs/brought-records-died-with-their-taker.md), at 93d966bf, the reboot took **11,967,** and the crowd, the lost fifth, its return, the split and the heal were as above.
+
 **The reboot is still far over.** It comes a minute after the heal, so holders still have records to publish and copies to tell of, and have lost their lists of those.
 The mean lab spends 1,840 on holders, 1,130 on lookups, 990 on the keepers' view, 940 on the ring, 860 on lists and 470 mostly on offers of records. Of all that, 2,500 opens sessions.
 The busiest spends 3,040 on lookups and 1,600 on offers. Who begins those lookups was not traced.

@@ -1,30 +1,48 @@
 # What is not yet checked
 
-[The half-way check](the-half-way-check.md) ran the cases and most of the promises on 854f7b1f, and judged the tests that had changed until then. **Nothing later has had such a check.** This page lists what is still owed.
+[The half-way check](the-half-way-check.md) ran the cases and most of the promises on 854f7b1f. [An independent reader](changed-tests-and-risky-code-since-854f7b1f.md) judged the tests and the riskiest code up to 13ab0fc3.
+**The promises have not been checked from outside since blocks of keepers, receipts and tags came.** This page lists what is still owed.
 
-## Found, and to be mended
+## Regressions
 
-- **A reader in doubt can give 404 for an assistant's edition.** The check has the cause, and its diff a test.
-- **Beyond a spinning disk's rate, gets are not refused at once.** At 30 a second for each keeper, 28% were neither in time nor refused within 200 ms. That was one run, on three cores.
-- **A flood of puts had 6% of gets refused,** in `overload`.
+| What | Was | Is | Where |
+|---|---|---|---|
+| A new keeper's pull of 1.6 million records, since one leader serves a block | 29 s | 55 s | [Blocks](../decisions/blocks-of-keepers.md) |
+| Storms that end with traffic at the leader, apparently from searches for locations (seeds 263 and 62000105) | | 11 to 13 KB/s | The same |
+| An exam's crossings of the uplinks, untraced | 1.2 to 1.3 | 1.5 to 1.6 | [Performance](../../docs/performance.md) |
+| The worst seek at 4 Mbit/s, untraced | 1.9 s, before the window last changed | 3.4 s | The same |
+| Small puts a second, with tags, in ranges that overlap | 1,896 | 1,681 | [Tags](../decisions/tags-on-copies.md) |
+| First reads' p90 at 1% loss, in one pair of runs | | 7% higher | [Uplinks](../decisions/uplinks-at-the-peak.md) |
+| Seeds of 40 on which a chain of fresh laptops is late | 0 | 6 | The same |
+
+## Targets that are missed
+
+- **Busy uplinks.** `peak.py` exits 0 in one run of three. What remains is order: nodes share an uplink evenly, so a get with one holder in reach suffers most. Stranded copies get a twentieth of a busy uplink, and not their tenth.
+- **Busy processors.** P16 is broken in a split and a restart, a flood of puts costs three gets in ten, and a restart takes three times the calm's datagrams, most of them the ring's. [The runs](a-restart-and-two-floods.md).
+- **Stranded blobs** can get less than their tenth of an overloaded processor.
+- **Upkeep** with full stores, above all as every lab reboots, and beside clones. [The runs](upkeep-with-blocks-and-receipts.md). Handshakes in a calm are no fewer.
+- **Lectures.** Seeks miss at 1 and 4 Mbit/s. A student at home goes straight to the holders only where it knows the keepers, which is rare in a large fleet.
 
 ## Runs
 
-- **Nine scenarios of the promises:** `half`, `churn`, `laptops`, `lab-restart`, `busy-hosts`, `overload-lectures`, `upkeep`, `growth` and `growth-catalogue`. So P15, P23 and P28 have no verdict, and P16 only that of `cuts`.
-- **A quiet host.** `everything-at-once.py` missed the 99% of 404s in a calm in both its runs, on shared cores. `power-cuts` needed nine vouches on them, and one `a-term-of-power-cuts` in three needed one.
-- **Three cases** lacked a program or a setting: `alerts-page-when-labs-close`, `s3-refuses-ordinary-addresses` and `clock-a-year-ahead-passes-for-sound`.
-- **The new promises that the check lists as not checked.**
-- **P13 broke once in `full`,** with a fifth copy before any fault. It held in the next run, and is not traced.
-- **`TestANodeWithoutUDPReachesMembersByTCP` failed once** under heavy load, and passed 14 times since. The cause is unknown.
-- **`split-at-peak`** overloaded its cores in every run. `flood` and `twice` were not run after the door changed.
-- **The calm,** against the limit of 5%. Small gets from a solid disk were 3 to 18% slower in two noisy series, and first reads at 1% loss had a p99 7% higher in one run.
+- **Nine scenarios of the promises** at 854f7b1f, and all of them since. `everything-at-once.py` missed the 99% of 404s in a calm on shared cores.
+- **A thousand storms** on one tree, and `make soak`.
+- **6,000 nodes,** simulated or real. Nothing has run above 2,400 since 51aabf68.
+- **Twice the best load** among 3,000, `flood` as it is written, and `split-on-busy-processors`.
+- **Full weight with tags and blocks.** [The last runs](full-weight-in-turn.md) were before both. One run of `spinning.py flood` on three shared cores missed its limit, where three on quiet cores held.
+- **Door keys and logins** above ten nodes, and with a university's own provider.
+- **Windows and macOS.** Debian's Wine starts no program that this Go builds.
+- **P13 broke once in `full`,** with a fifth copy before any fault. It is not traced.
 
 ## Tests
 
 | Test | What it owes |
 |---|---|
-| `TestGetsAreInTimeWithUplinksSixtyPercentFull`, `TestALinkThatDropsItsExcessIsNotFlooded` | **Were loosened** at 3fad1d01: from 99 to 98% of the gets that cross, and from 1.5 to 1.6 times the bytes. |
-| About six of `pull`'s simulated tests | They miss on other seeds, and have no rate. |
-| The judge of neglect | It demands no copy of a stranded blob on a store that is over a third full. The rule spares only the reserve. |
+| Thirteen of `pull`'s simulated tests | They miss on other seeds, and have no rate. Five did not at 854f7b1f. |
+| `TestAChainOfFreshLaptopsAddsLittleToAFetch` | It is rated against 854f7b1f, and not the release. |
+| `TestABlobAtRiskHasItsShareOfALinkThatACrowdFills` | It keeps a baseline that it may no longer need. |
+| `TestTinyGetsStayInTimeBesideProofs` | Its baseline is from after the blocks. On 13 seeds, 5 missed before them and 7 after. |
+| A durable copy's first read with no network | It still waits six seconds, and has lost its marked test. |
+| `TestWatchingCostsAListingEveryTenMinutes…` | It fails about one run in 150, since its limit leaves out the hourly look at titles. |
 | The scrub | Its cycle on a busy disk has no test. |
-| `TestRepairHasItsShareAndItsOrderInAnOverload`, `TestRefusingProofsDoesNotKeepOthersRefused` | Their authors have restored them, at c82db232 and 231ba92f. Nobody else has read that, nor any test that changed after 854f7b1f. |
+| Changes after 13ab0fc3 | Nobody but their authors has read them. |
