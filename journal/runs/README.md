@@ -61,6 +61,7 @@
 - [The cost of each call](the-cost-of-each-call.md)
 - [The half-way check, at 854f7b1f](the-half-way-check.md)
 - [The last independent check](the-last-independent-check.md)
+- [The main job at 90d8565a, in turn with v0.3.1](the-main-job-in-turn.md)
 - [The page on 10 files and on 100,000](the-page.md)
 - [The table of calls, for v0.3.0](the-table-of-calls.md)
 - [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
