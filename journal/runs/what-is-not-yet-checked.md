@@ -11,9 +11,9 @@
 | Storms that end with traffic at the leader, apparently from searches for locations (seeds 263 and 62000105) | | 11 to 13 KB/s | The same |
 | An exam's crossings of the uplinks, untraced | 1.2 to 1.3 | 1.5 to 1.6 | [Performance](../../docs/performance.md) |
 | The worst seek at 4 Mbit/s, untraced | 1.9 s, before the window last changed | 3.4 s | The same |
-| Small puts a second, with tags, in ranges that overlap | 1,896 | 1,681 | [Tags](../decisions/tags-on-copies.md) |
-| First reads' p90 at 1% loss, in one pair of runs | | 7% higher | [Uplinks](../decisions/uplinks-at-the-peak.md) |
-| Seeds of 40 on which a chain of fresh laptops is late | 0 | 6 | The same |
+| Small puts a second, with tags, in ranges that overlap. A later series showed no loss | 1,896 | 1,681 | [Tags](../decisions/tags-on-copies.md) |
+| First reads at 1% loss: p90; p99, untraced | 367; 733 ms | 398; 793 ms | [The main job](the-main-job-in-turn.md), which has ten more figures that are over 5% worse |
+| Seeds of 40 on which a chain of fresh laptops is late | 0 | 6 | [Uplinks](../decisions/uplinks-at-the-peak.md) |
 
 ## Targets that are missed
 
@@ -22,6 +22,10 @@
 - **Stranded blobs** can get less than their tenth of an overloaded processor.
 - **Upkeep** with full stores, above all as every lab reboots, and beside clones. [The runs](upkeep-with-blocks-and-receipts.md). Handshakes in a calm are no fewer.
 - **Lectures.** Seeks miss at 1 and 4 Mbit/s. A student at home goes straight to the holders only where it knows the keepers, which is rare in a large fleet.
+
+## Not merged
+
+[One table for four lists of missing labs](../decisions/one-table-of-peers.patch) is built on b3bcc3d3, and has its design with it. It still owes 196 stories, storms, the trials of power cuts, and the race detector.
 
 ## Runs
 
