@@ -49,6 +49,7 @@
 - [Repair's shares and TCP's, with the shared window](repair-and-tcp-beside-one-window.md)
 - [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)
 - [On real machines](scale.md)
+- [Six thousand real nodes, with blocks of keepers](six-thousand.md)
 - [60,000 real nodes through every failure](sixty-thousand.md)
 - [Six full keepers on spinning disks](spinning-disks.md)
 - [Storms, sweeps and promises, as the account became hard](storms-and-promises-under-the-hard-account.md)
