@@ -15,16 +15,21 @@ import (
 type browserFlag struct {
 	// NoBrowser leaves it to the person to open the address; there is no gain to measure. It is off because most have one browser.
 	// Turn it on to sign in with another, or in a private window (journal/decisions/logins.md).
-	NoBrowser bool `help:"Only print the address at which to sign in."`
+	NoBrowser bool `help:"Only print the address, and open no browser."`
+}
+
+func (f browserFlag) browse(address string) error {
+	if f.NoBrowser {
+		return nil
+	}
+	browser.Stdout, browser.Stderr = nil, nil
+	return browser.OpenURL(address)
 }
 
 // await has the person sign in, and passes the credential to keep.
 func (f browserFlag) await(ctx context.Context, login *enrol.Login, keep func(member.Credential) error) error {
 	fmt.Fprintf(os.Stderr, "Sign in with a browser on this machine, at:\n\n%s\n\n", login.URL())
-	if !f.NoBrowser {
-		browser.Stdout, browser.Stderr = nil, nil
-		go func() { _ = browser.OpenURL(login.URL()) }() // it may last as long as the browser, and the address is printed
-	}
+	go func() { _ = f.browse(login.URL()) }() // it may last as long as the browser, and the address is printed
 	return login.Await(ctx, "", func(c member.Credential) error {
 		err := keep(c)
 		if err == nil {

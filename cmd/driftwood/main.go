@@ -38,6 +38,7 @@ type commands struct {
 	Get       getCommand       `cmd:"" group:"blobs" help:"Fetch a blob by its key, verified."`
 	Where     whereCommand     `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`
 	Dev       devCommand       `cmd:"" group:"network" help:"Run a whole network on this machine, and watch it work."`
+	Open      openCommand      `cmd:"" group:"network" help:"Open this machine's page, to join a network or read its courses."`
 	Join      joinCommand      `cmd:"" group:"network" help:"Become a member with a token, and run a node."`
 	Login     loginCommand     `cmd:"" group:"network" help:"Sign in again, to stay a member."`
 	Node      nodeCommand      `cmd:"" group:"network" help:"Run a node."`
@@ -58,7 +59,7 @@ type commands struct {
 
 const description = `Driftwood stores files by their SHA-256 on machines that keep vanishing.
 
-To see it work, run "driftwood dev".`
+To join your university's network, run "driftwood open". To see it work by itself, run "driftwood dev".`
 
 func newParser() *kong.Kong {
 	return kong.Must(&commands{},
@@ -95,7 +96,9 @@ func main() {
 }
 
 func run(ctx context.Context, args []string) error {
-	if len(args) == 0 {
+	if len(args) == 0 && isDoubleClick() {
+		args = []string{"open"}
+	} else if len(args) == 0 {
 		args = []string{"--help"}
 	}
 	for _, arg := range args {

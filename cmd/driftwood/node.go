@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"os"
@@ -229,12 +230,12 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 // loginDesk leaves each login in the credential's file, where enrol.KeepRenewed finds it.
 func (c nodeCommand) loginDesk(running *node.Node) *logins.Desk {
 	return &logins.Desk{
-		Begin: func(ctx context.Context) (*enrol.Login, error) {
+		Begin: func(r *http.Request) (*enrol.Login, error) {
 			old, err := keyfile.Load(c.Credential)
 			if err != nil {
 				return nil, err
 			}
-			return enrol.LoginAgain(ctx, old, running.Doors())
+			return enrol.LoginAgain(r.Context(), old, running.Doors())
 		},
 		Keep: func(renewed member.Credential) error { return enrol.SaveOver(c.Credential, renewed) },
 	}

@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -75,15 +75,8 @@ const startPatience = 10 * time.Second
 
 // awaitService says whether a node has come up. The system's word that it has started one shows nothing.
 func awaitService(ctx context.Context, addr netip.AddrPort, patience time.Duration) string {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if addr.Addr().IsUnspecified() {
-		addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), addr.Port())
-	}
-	for node := client.New(addr.String()); ctx.Err() == nil; time.Sleep(patience / 100) {
-		if _, err := node.Status(ctx); err == nil || errors.As(err, new(*client.Error)) {
-			return " and started the node. `driftwood doctor` tells how it is doing."
-		}
+	if addr = dialable(addr); awaitNode(ctx, addr, patience) {
+		return " and started the node. `driftwood doctor` tells how it is doing."
 	}
 	return fmt.Sprintf(", but no node answers at %v yet. If `driftwood doctor` still finds none in a minute, run `driftwood node` to see why.", addr)
 }
@@ -91,34 +84,46 @@ func awaitService(ctx context.Context, addr netip.AddrPort, patience time.Durati
 type serviceUninstallCommand struct{}
 
 func (serviceUninstallCommand) Run(ctx context.Context) error {
-	plan, err := servicePlan()
+	target, err := serviceTarget()
 	if err != nil {
 		return err
+	}
+	plan, err := service.For(target)
+	if err != nil {
+		return err
+	}
+	if atLogin, err := service.AtLogin(target); err == nil && atLogin.IsInstalled() {
+		if err := atLogin.Uninstall(ctx); err != nil || !plan.IsInstalled() {
+			return err
+		}
 	}
 	return plan.Uninstall(ctx)
 }
 
 func servicePlan() (service.Plan, error) {
+	target, err := serviceTarget()
+	if err != nil {
+		return service.Plan{}, err
+	}
+	return service.For(target)
+}
+
+func serviceTarget() (service.Target, error) {
 	if os.Getenv(folders.HomeVariable) != "" {
-		return service.Plan{}, fmt.Errorf("a service uses the platform's own folders: unset %s", folders.HomeVariable)
+		return service.Target{}, fmt.Errorf("a service uses the platform's own folders: unset %s", folders.HomeVariable)
 	}
-	me, err := user.Current()
-	if err != nil {
-		return service.Plan{}, err
-	}
-	program, err := os.Executable()
-	if err != nil {
-		return service.Plan{}, err
-	}
-	settings, err := serviceSettings()
-	if err != nil {
-		return service.Plan{}, err
+	me, userErr := user.Current()
+	home, homeErr := os.UserHomeDir()
+	program, programErr := os.Executable()
+	settings, settingsErr := serviceSettings()
+	if err := cmp.Or(userErr, homeErr, programErr, settingsErr); err != nil {
+		return service.Target{}, err
 	}
 	addrs := []netip.AddrPort{netip.AddrPort(settings.API)}
 	if twin, ok := api.LocalhostTwin(addrs[0]); ok {
 		addrs = append(addrs, twin)
 	}
-	return service.For(service.Target{System: runtime.GOOS, Program: program, User: me.Username, UID: me.Uid, Home: me.HomeDir, Folders: folders.Default(), Data: settings.Data, API: addrs})
+	return service.Target{System: runtime.GOOS, Program: program, User: me.Username, UID: me.Uid, Home: home, Folders: folders.Default(), Data: settings.Data, API: addrs}, nil
 }
 
 // serviceSettings are those of the service's node, which has the config file and none of this shell's variables.

@@ -5,6 +5,7 @@
 - [A bounded wait for room](a-bounded-wait-for-room.md)
 - [No node takes a whole campus's calls](a-campus-that-starts.md)
 - [A disk is a resource](a-disk-is-a-resource.md)
+- [A first start with no terminal](a-first-start.md)
 - [A get's path through memory and threads](a-gets-path-through-memory.md)
 - [What a get of 2 MiB costs](a-gets-processor-time.md)
 - [A hard account for upkeep](a-hard-account.md)

@@ -48,7 +48,8 @@ type Server struct {
 	crowd      crowd
 
 	front           http.Handler // of a public server: what stands in for the guard
-	sharesLocalhost bool         // another program answers to that name too
+	isBare          bool
+	sharesLocalhost bool // another program answers to that name too
 }
 
 // New returns the API of node. Clients that are not on loopback must show token; with none, they are refused.
@@ -71,6 +72,12 @@ func New(node Node, token string) *Server {
 	s.Call("GET /readyz", s.ready)
 	s.Call("GET /metrics", s.metrics)
 	return s
+}
+
+// NewBare returns a server with the guard and no calls, for a machine that has no node yet. It keeps no connection
+// open, since the next request may be for the node that takes its port. It does not listen as localhost, and so trusts no page of that name.
+func NewBare() *Server {
+	return &Server{mux: http.NewServeMux(), pages: map[string]bool{}, isBare: true, sharesLocalhost: true}
 }
 
 // Node is the node for gateways to read through, so that their gets count among its waits.
@@ -198,6 +205,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if s.isPublic() {
 		server.Handler = s.front
 	}
+	server.SetKeepAlivesEnabled(!s.isBare)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		ctx = context.WithValue(ctx, seatKey{}, conn.(*impatientConn).seat)
 		return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})

@@ -17,7 +17,7 @@ import (
 
 // Desk has one login under way at most, since a provider may allow only one port. A new one ends the last.
 type Desk struct {
-	Begin func(context.Context) (*enrol.Login, error)
+	Begin func(*http.Request) (*enrol.Login, error)
 	Keep  func(member.Credential) error
 
 	mu     sync.Mutex
@@ -28,13 +28,22 @@ type Desk struct {
 func (d *Desk) Register(ctx context.Context, server *api.Server) {
 	server.Call("POST /v1/login", func(w http.ResponseWriter, r *http.Request) error {
 		address, err := d.start(ctx, r)
-		if errors.Is(err, enrol.ErrNoLogin) || errors.As(err, new(authority.Refusal)) {
-			return api.Errorf(client.ErrForbidden, "%w", err)
-		} else if err != nil {
-			return api.Errorf(client.ErrRetryLater, "%w", err)
+		if err != nil {
+			return Refusal(err)
 		}
 		return api.WriteJSON(w, http.StatusOK, map[string]string{"url": address})
 	})
+}
+
+// Refusal gives a failure of package enrol its status.
+func Refusal(err error) error {
+	switch {
+	case errors.Is(err, client.ErrInvalid):
+		return err
+	case errors.Is(err, enrol.ErrNoLogin), errors.As(err, new(authority.Refusal)):
+		return api.Errorf(client.ErrForbidden, "%w", err)
+	}
+	return api.Errorf(client.ErrRetryLater, "%w", err)
 }
 
 // beginPatience keeps the API's promise of an answer within ten seconds.
@@ -48,7 +57,7 @@ func (d *Desk) start(ctx context.Context, r *http.Request) (string, error) {
 	if d.cancel != nil {
 		d.cancel()
 	}
-	login, err := d.Begin(asking)
+	login, err := d.Begin(r.WithContext(asking))
 	if err != nil {
 		return "", err
 	}

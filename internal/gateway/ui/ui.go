@@ -25,6 +25,9 @@ func Register(server *api.Server) { register(server, "index.html", policy+" http
 // RegisterPublic adds the page for visitors, which only opens courses.
 func RegisterPublic(server *api.Server) { register(server, "public.html", policy) }
 
+// RegisterWelcome adds the page of a machine that has not joined a network.
+func RegisterWelcome(server *api.Server) { register(server, "welcome.html", policy) }
+
 func register(server *api.Server, start, policy string) {
 	server.Call("GET /{$}", func(w http.ResponseWriter, _ *http.Request) error { return serve(w, start, policy) })
 	server.Call("GET /ui/{name}", func(w http.ResponseWriter, r *http.Request) error { return serve(w, r.PathValue("name"), policy) })

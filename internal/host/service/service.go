@@ -29,10 +29,11 @@ import (
 var files embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"unit":   strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace,
-	"path":   strings.NewReplacer("%", "%%").Replace,
-	"mounts": mountUnits,
-	"ascii":  asciiXML,
+	"unit":    strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace,
+	"path":    strings.NewReplacer("%", "%%").Replace,
+	"mounts":  mountUnits,
+	"desktop": strings.NewReplacer(`\`, `\\\\`, `"`, `\\"`, "$", `\\$`, "`", "\\\\`", "%", "%%").Replace,
+	"ascii":   asciiXML,
 }).ParseFS(files, "templates/*"))
 
 // asciiXML escapes a text so that it reads the same in any code page. schtasks takes no UTF-8.
@@ -108,14 +109,18 @@ func For(t Target) (Plan, error) {
 	default:
 		return plan, fmt.Errorf("there is no service for %s on %s: have the system run `driftwood node`", t.User, t.System)
 	}
-	for i, file := range plan.Files {
+	return plan.filled(t)
+}
+
+func (p Plan) filled(t Target) (Plan, error) {
+	for i, file := range p.Files {
 		var content strings.Builder
 		if err := templates.ExecuteTemplate(&content, file.template, t); err != nil {
-			return plan, err
+			return p, err
 		}
-		plan.Files[i].Content = content.String()
+		p.Files[i].Content = content.String()
 	}
-	return plan, nil
+	return p, nil
 }
 
 // systemd restarts the socket and the service in one step, so that a changed address is taken up.
@@ -152,6 +157,11 @@ func (p Plan) Uninstall(ctx context.Context) error {
 	if err := run(ctx, p.Stop...); err != nil {
 		return err
 	}
+	return p.RemoveFiles()
+}
+
+// RemoveFiles tells the system nothing.
+func (p Plan) RemoveFiles() error {
 	for _, file := range p.Files {
 		if err := os.Remove(file.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -44,6 +44,12 @@ func LoginAgain(ctx context.Context, old member.Credential, heard member.Doors) 
 	return begin(ctx, &Login{applicant: old, public: authority.PublicSecret(old.Campus), known: heard.Merge(old.Doors.Doors())})
 }
 
+// TermsOf asks a public token's server where its people sign in, and begins nothing.
+func TermsOf(ctx context.Context, token Token) (terms signin.Terms, err error) {
+	err = ask(ctx, token.applicant(member.NewKey()), member.Doors{}, termsPath, loginRequest{Public: token.Secret}, &terms)
+	return terms, err
+}
+
 func begin(ctx context.Context, l *Login) (*Login, error) {
 	var terms signin.Terms
 	err := ask(ctx, l.applicant, l.known, termsPath, loginRequest{Public: l.public}, &terms)

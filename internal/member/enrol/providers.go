@@ -59,11 +59,13 @@ func (s *Server) providerFor(ctx context.Context, body []byte) (request loginReq
 }
 
 func (s *Server) terms(c call) ([]byte, error) {
-	_, _, provider, err := s.providerFor(c.Context(), c.body)
+	_, logins, provider, err := s.providerFor(c.Context(), c.body)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(provider.Terms())
+	terms := provider.Terms()
+	terms.Campus = logins.Campus
+	return json.Marshal(terms)
 }
 
 func (s *Server) login(c call) (authority.Grant, error) {

@@ -104,11 +104,12 @@ type Terms struct {
 	Client   string   `json:"client"`
 	Scopes   []string `json:"scopes"`
 	Redirect string   `json:"redirect"`
+	Campus   string   `json:"campus,omitempty"` // only to show
 }
 
 // Terms are for Listen.
 func (p *Provider) Terms() Terms {
-	return Terms{p.settings.Issuer, p.oauth.Endpoint.AuthURL, p.settings.Client, p.settings.Scopes, p.settings.Redirect}
+	return Terms{Issuer: p.settings.Issuer, AuthURL: p.oauth.Endpoint.AuthURL, Client: p.settings.Client, Scopes: p.settings.Scopes, Redirect: p.settings.Redirect}
 }
 
 // nonceOf ties a login to the machine's key, so that it admits no other.
