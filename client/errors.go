@@ -15,13 +15,16 @@ var (
 	ErrRetryLater = errors.New("retry later")
 	// ErrGap is an ErrRetryLater that waiting does not end: nobody in reach knows the key, and its absence can
 	// no longer be proved. It is one of the next two.
-	ErrGap error = &gapError{"the key lies in a gap", ErrRetryLater}
+	ErrGap error = &lastingError{"the key lies in a gap", ErrRetryLater}
 	// ErrGapAfterWriteOff lasts for ever.
-	ErrGapAfterWriteOff error = &gapError{"the key lies in a gap that a write-off has left", ErrGap}
+	ErrGapAfterWriteOff error = &lastingError{"the key lies in a gap that a write-off has left", ErrGap}
 	// ErrGapAfterReboots lasts until the operator vouches that no disk was restored.
-	ErrGapAfterReboots error = &gapError{"the key lies in a gap that lasts until `driftwood authority vouch`", ErrGap}
+	ErrGapAfterReboots error = &lastingError{"the key lies in a gap that lasts until `driftwood authority vouch`", ErrGap}
 	// ErrLost is an ErrRetryLater for a blob whose known holders all say that they no longer have it, or were written off. Putting it again mends it.
 	ErrLost = fmt.Errorf("%w: the blob is lost", ErrRetryLater)
+	// ErrFreed is an ErrRetryLater that waiting does not end: all who wanted the blob have retired it, and its copies were deleted.
+	// It is no ErrGone, since anybody may put the blob again.
+	ErrFreed error = &lastingError{"it was retired, and its space has been freed", ErrRetryLater}
 	// ErrTooLarge means that a blob is over 64 MiB, or a note over its limit.
 	ErrTooLarge = errors.New("too large")
 	// ErrInvalid means that the request is malformed.
@@ -48,13 +51,18 @@ var (
 	ErrUnreachable = errors.New("no node answers")
 )
 
-type gapError struct {
+type lastingError struct {
 	text string
 	kind error
 }
 
-func (e *gapError) Error() string { return e.text }
-func (e *gapError) Unwrap() error { return e.kind }
+func (e *lastingError) Error() string { return e.text }
+func (e *lastingError) Unwrap() error { return e.kind }
+
+// MayPass reports whether asking again may help.
+func MayPass(err error) bool {
+	return errors.Is(err, ErrRetryLater) && !errors.Is(err, ErrGap) && !errors.Is(err, ErrFreed)
+}
 
 // Gap is the kind of a gap, as JSON has it. It is empty where there is none.
 type Gap string
@@ -123,6 +131,7 @@ type Error struct {
 	Message    string        `json:"error"` // what happened and what to do
 	Gap        Gap           `json:"gap,omitempty"`
 	Lost       bool          `json:"lost,omitempty"`
+	Freed      bool          `json:"freed,omitempty"`
 	Status     int           `json:"-"`
 	RetryAfter time.Duration `json:"-"`
 }
@@ -133,6 +142,9 @@ func (e *Error) Error() string { return e.Message }
 func (e *Error) Unwrap() error {
 	if gap := e.Gap.Err(); gap != nil && e.Status == http.StatusServiceUnavailable {
 		return gap
+	}
+	if e.Freed && e.Status == http.StatusServiceUnavailable {
+		return ErrFreed
 	}
 	if e.Lost && e.Status == http.StatusServiceUnavailable {
 		return ErrLost

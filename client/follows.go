@@ -45,6 +45,7 @@ type Follow struct {
 
 	Problem       string `json:"problem,omitempty"`        // why it has stalled
 	ProblemStatus int    `json:"problem_status,omitempty"` // the HTTP status of that kind of failure
+	Freed         bool   `json:"freed,omitempty"`          // the problem is an ErrFreed
 }
 
 // FollowedEdition is one edition of a Follow.
@@ -61,7 +62,7 @@ func (f Follow) Err() error {
 	if f.State != FollowStalled {
 		return nil
 	}
-	return &Error{Message: f.Problem, Status: f.ProblemStatus}
+	return &Error{Message: f.Problem, Status: f.ProblemStatus, Freed: f.Freed}
 }
 
 func followPath(ref string) string { return (&url.URL{Path: "/v1/follows/" + ref}).EscapedPath() }

@@ -22,7 +22,7 @@ func WithWaitNotice(ctx context.Context, notice func(refusal error)) context.Con
 }
 
 // Retry calls attempt again while it fails with [ErrRetryLater], pausing as the node asks. It starts no
-// attempt after patience has run out, and then returns the last one's outcome. An [ErrGap] ends it at once.
+// attempt after patience has run out, and then returns the last one's outcome. An [ErrGap] or an [ErrFreed] ends it at once.
 func Retry[T any](ctx context.Context, patience time.Duration, attempt func() (T, error)) (T, error) {
 	notice, _ := ctx.Value(waitNoticeKey{}).(func(error))
 	var spent time.Duration
@@ -31,7 +31,7 @@ func Retry[T any](ctx context.Context, patience time.Duration, attempt func() (T
 		result, err := attempt()
 		pause := pauseAfter(err)
 		spent += min(time.Since(began), longestAttempt) + pause
-		if !errors.Is(err, ErrRetryLater) || errors.Is(err, ErrGap) || spent > patience {
+		if !MayPass(err) || spent > patience {
 			return result, err
 		}
 		if notice != nil && spent > longestAttempt {

@@ -38,6 +38,8 @@ func exitCodeOf(err error) int {
 		return exitUsage
 	case errors.Is(err, client.ErrNotFound):
 		return exitNotFound
+	case errors.Is(err, client.ErrFreed):
+		return exitRefused
 	case errors.Is(err, client.ErrRetryLater):
 		return exitRetryLater
 	case errors.As(err, new(authority.Refusal)), errors.As(err, new(signin.Refusal)), errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthorized),

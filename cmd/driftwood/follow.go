@@ -87,7 +87,7 @@ func (c followCommand) awaitWhole(ctx context.Context, node *client.Client, cour
 			advanced = time.Now()
 		}
 		shown = course
-		mayPass := errors.Is(course.Err(), client.ErrRetryLater) && time.Since(advanced) < c.Retry
+		mayPass := client.MayPass(course.Err()) && time.Since(advanced) < c.Retry
 		if course.Err() != nil && !mayPass {
 			return course, fmt.Errorf("%w (the node goes on trying until `driftwood unfollow %s`)", course.Err(), course.Ref)
 		}

@@ -3,7 +3,6 @@ package course
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -48,7 +47,7 @@ func read[T any](ctx context.Context, p patient, step func() (T, error)) (T, err
 	for {
 		began := time.Now()
 		result, err := client.Retry(ctx, due.Patience(ctx, p.patience), step)
-		mayPass := errors.Is(err, client.ErrRetryLater) && !errors.Is(err, client.ErrGap) && ctx.Err() == nil
+		mayPass := client.MayPass(err) && ctx.Err() == nil
 		if !mayPass || p.wasCutOff == nil || !due.IsMet(ctx) || !p.wasCutOff(began) {
 			return result, err
 		}

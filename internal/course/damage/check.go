@@ -34,11 +34,13 @@ const (
 	OutOfReach State = "out of reach"
 	Malformed  State = "malformed"
 	Lost       State = "lost"
+	// Freed files were retired, and are no loss.
+	Freed State = "retired and freed"
 	// Erased files were not taken down themselves, but shared a part with one that was.
 	Erased State = "part taken down"
 )
 
-var leastFirst = []State{"", FewCopies, OutOfReach, Malformed, Lost, Erased}
+var leastFirst = []State{"", FewCopies, OutOfReach, Malformed, Freed, Lost, Erased}
 
 // Report is what a check has found.
 type Report struct {
@@ -125,6 +127,8 @@ func stateOf(copies int, err error) State {
 		return Erased
 	case err == nil && copies >= safeCopies:
 		return ""
+	case errors.Is(err, client.ErrFreed):
+		return Freed
 	case errors.Is(err, client.ErrLost), errors.Is(err, client.ErrNotFound):
 		return Lost
 	case errors.Is(err, client.ErrMalformed):

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -154,7 +155,7 @@ func (c *followed) describe() client.Follow {
 		f.Coming = c.saved.Wanted.describe()
 	}
 	if c.state == client.FollowStalled {
-		f.Problem, f.ProblemStatus = c.problem.Error(), client.StatusOf(c.problem)
+		f.Problem, f.ProblemStatus, f.Freed = c.problem.Error(), client.StatusOf(c.problem), errors.Is(c.problem, client.ErrFreed)
 	}
 	return f
 }

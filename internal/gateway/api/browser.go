@@ -66,9 +66,11 @@ func plainly(status int, refusal client.Error) plainRefusal {
 	case status == http.StatusNotFound:
 		return plainRefusal{Heading: "Nothing is published there", Advice: "Check the address. A newer edition of the course may have moved the file."}
 	case status == http.StatusGone:
-		return plainRefusal{Heading: "This is no longer available", Advice: "Its lecturer has withdrawn it, or the network's operator has removed it."}
+		return plainRefusal{Heading: "This is no longer available", Advice: "Its lecturer has withdrawn or retired it, or the network's operator has removed it."}
 	case status == http.StatusUnprocessableEntity:
 		return plainRefusal{Heading: "This was not published properly", Advice: "Ask its lecturer to publish it again."}
+	case refusal.Freed:
+		return plainRefusal{Heading: "This has been retired", Advice: "It was deleted to make room. The course may have a newer edition."}
 	case refusal.Lost:
 		return plainRefusal{Heading: "This has been lost", Advice: "Ask its lecturer to publish the course again, which brings it back."}
 	case refusal.Gap != "":

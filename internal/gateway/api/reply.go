@@ -33,7 +33,10 @@ func (e *kindError) Unwrap() []error { return []error{e.kind, e.error} }
 
 // WriteError refuses a request with the status of err's kind, and its text as JSON.
 func WriteError(w http.ResponseWriter, err error) {
-	refuse(w, client.Error{Status: client.StatusOf(err), Message: err.Error(), Gap: client.GapOf(err), Lost: errors.Is(err, client.ErrLost)})
+	refuse(w, client.Error{
+		Status: client.StatusOf(err), Message: err.Error(),
+		Gap: client.GapOf(err), Lost: errors.Is(err, client.ErrLost), Freed: errors.Is(err, client.ErrFreed),
+	})
 }
 
 // A wording is how the clients of one gateway read a refusal.
@@ -62,10 +65,10 @@ func writeRefusal(w http.ResponseWriter, status int, message string) {
 }
 
 func refuse(w http.ResponseWriter, refusal client.Error) {
-	switch refusal.Status {
-	case http.StatusServiceUnavailable:
+	switch {
+	case refusal.Status == http.StatusServiceUnavailable && !refusal.Freed:
 		w.Header().Set("Retry-After", retryAfterSeconds)
-	case http.StatusUnauthorized:
+	case refusal.Status == http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", TokenPrompt)
 	}
 	_ = WriteJSON(w, refusal.Status, refusal) // a string always encodes

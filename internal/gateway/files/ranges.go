@@ -87,7 +87,7 @@ func (c *Courses) CheckUnchanged(r *http.Request, file Found) (Found, error) {
 	}
 	why := "another edition had other bytes here, which could be taken for these"
 	switch {
-	case errors.Is(err, client.ErrRetryLater) && !errors.Is(err, client.ErrGap):
+	case client.MayPass(err):
 		return file, api.Errorf(client.ErrRetryLater, "another edition may have had other bytes here (%v): try again, or use %s/%s", err, file.asked, file.LastingPath())
 	case err != nil:
 		why = fmt.Sprintf("another edition may have had other bytes here (%v)", err)

@@ -179,7 +179,7 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 					g.doubts.Forget(oid)
 				} else {
 					objects[i].refuse(err)
-					if client.StatusOf(err) == http.StatusServiceUnavailable && !errors.Is(err, client.ErrGap) {
+					if client.StatusOf(err) == http.StatusServiceUnavailable && !errors.Is(err, client.ErrGap) && !errors.Is(err, client.ErrFreed) {
 						times, _ := g.doubts.Get(oid)
 						if doubts.Add(1); times < maxDoubts {
 							isFresh.Store(true)
@@ -237,7 +237,7 @@ func (g gateway) prove(ctx context.Context, oid blob.Key, isHopeless *atomic.Boo
 		if !errors.Is(err, course.ErrProofsBusy) {
 			tries++
 		}
-		if !errors.Is(err, client.ErrRetryLater) {
+		if !errors.Is(err, client.ErrRetryLater) || errors.Is(err, client.ErrFreed) {
 			return err
 		}
 		if tries == proofTries || tries > 0 && isHopeless.Load() {

@@ -109,7 +109,7 @@ func (g gateway) skipStored(ctx context.Context, objects []object) {
 			} else if err == nil {
 				turns <- struct{}{}
 				err = g.putAgain(ctx, oid, o.Size)
-				crowdedOut[i] = errors.Is(err, client.ErrRetryLater) && !errors.Is(err, client.ErrLost)
+				crowdedOut[i] = errors.Is(err, client.ErrRetryLater) && !errors.Is(err, client.ErrLost) && !errors.Is(err, client.ErrFreed)
 				<-turns
 			}
 			if err == nil {

@@ -47,10 +47,12 @@ func (w *xmlErrors) Write(p []byte) (int, error) {
 	var cause client.Error
 	err := json.Unmarshal(p, &cause)
 	answer := refusal{Code: cmp.Or(codes[w.refused], "InvalidRequest"), Message: cause.Message}
-	switch w.refused {
-	case http.StatusNotFound:
+	switch {
+	case w.refused == http.StatusNotFound:
 		answer.Code = w.missing
-	case http.StatusServiceUnavailable: // its cause is not for the visitors of a public port
+	case cause.Freed:
+		answer = refusal{Code: "Freed", Message: client.ErrFreed.Error()}
+	case w.refused == http.StatusServiceUnavailable: // its cause is not for the visitors of a public port
 		answer = refusal{Code: "ServiceUnavailable", Message: "this cannot be reached just now: try again, or ask `driftwood ls` for the cause"}
 	}
 	writeXML(w.ResponseWriter, w.refused, answer)

@@ -5,15 +5,16 @@ export const isPublic = 'public' in document.documentElement.dataset;
 
 // Refusal has the node's own words, and an HTTP status, which is 0 if the node did not answer.
 export class Refusal extends Error {
-  constructor(status, message, { gap, lost } = {}) {
+  constructor(status, message, { gap, lost, freed } = {}) {
     super(message ?? (isPublic ? 'This site does not answer. Are you online?' : 'Driftwood does not answer on this machine. Is it still running?'));
     this.status = status;
     this.gap = gap; // set if nobody knows of what was asked for, and absence cannot be proved
     this.lost = lost; // set if no machine has it any more
+    this.freed = freed; // set if it was retired, and then deleted
   }
 
   get willPass() {
-    return [0, 429, 503].includes(this.status) && !this.gap && !this.lost;
+    return [0, 429, 503].includes(this.status) && !this.gap && !this.lost && !this.freed;
   }
 }
 

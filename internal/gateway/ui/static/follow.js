@@ -32,6 +32,7 @@ function summary(course) {
     const only = course.paths ? `${plural(course.paths.length, 'part')} kept` : 'Whole';
     return `${only} on this machine${but}${doubt} · ${bytes(course.disk).replace(' ', '\u00a0')}`;
   }
+  if (course.freed) return `Retired and deleted, so no more of it can be fetched · ${bytes(course.disk)}`;
   const reasons = {
     404: `Some of ${what} was never published${progress}`,
     410: `No longer available · ${bytes(course.disk)}`,
@@ -43,7 +44,7 @@ function summary(course) {
 
 const meter = course => !['whole', 'displaced'].includes(course.state) && course.size > 0 && html('progress', { max: course.size, value: course.have, 'aria-label': 'Fetched so far' });
 
-const hasEnded = course => course.problem_status === 410;
+const hasEnded = course => course.problem_status === 410 || course.freed;
 
 const wholeEdition = course => course?.whole?.number &&
   html('a', { href: courseLink([course.whole.key]) }, `Open edition ${whichEdition(course.whole)}, which is whole on this machine`);

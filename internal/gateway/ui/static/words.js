@@ -8,7 +8,7 @@ const usual = {
   403: 'This machine is not allowed to do that.',
   404: 'Check the spelling, or search for the course.',
   409: 'Two lecturers use this name. Search for it, and choose the one that you mean.',
-  410: 'Its lecturer has withdrawn it, or the people who run the network have removed it.',
+  410: 'Its lecturer has withdrawn or retired it, or the people who run the network have removed it.',
   413: 'That is too large.',
   422: 'It is damaged. Ask its lecturer to publish it again.',
   429: 'This site is busy. Try again in a moment.',
@@ -18,6 +18,7 @@ const usual = {
 
 // plainly takes other words for some statuses.
 export function plainly(refusal, special = {}) {
+  if (refusal.freed) return special.freed ?? 'It was retired, and has been deleted to make room. The course may have a newer edition.';
   if (refusal.lost) return 'It has been lost. Ask its lecturer to publish the course again, which brings it back.';
   if (refusal.gap) return 'No machine in reach knows of it. Check the spelling, or ask its lecturer.';
   return special[refusal.status] ?? usual[refusal.status] ?? (refusal.status === 0 ? refusal.message : 'Something went wrong. Reload the page, and try again.');
