@@ -35,6 +35,8 @@ type Edition struct {
 	SharedWith  string `json:"shared_with,omitempty"` // the id of a second member that may publish it
 	SignedBy    string `json:"signed_by,omitempty"`   // the id of such a member, if the edition is its
 	Withdrawn   bool   `json:"withdrawn,omitempty"`   // the edition withdraws the course, and so has no key; in a History, it was withdrawn
+	// Retired is when its space was given up, in a History. A revert brings it back until that space is freed.
+	Retired time.Time `json:"retired,omitzero"`
 	// CataloguePending says that a change has succeeded, and that the node is still telling the catalogue.
 	CataloguePending bool `json:"catalogue_pending,omitempty"`
 }

@@ -1,6 +1,9 @@
 package client
 
-import "context"
+import (
+	"context"
+	"net/http"
+)
 
 const (
 	// TagHeader says what the blobs of a put or a verification are wanted for: "NAME@OWNER/N" for edition N of a course.
@@ -23,4 +26,14 @@ func WithTag(ctx context.Context, tag string) context.Context {
 func TagOf(ctx context.Context) string {
 	tag, _ := ctx.Value(tagKey{}).(string)
 	return tag
+}
+
+// NextTag is the TagHeader that a course's next edition will most likely need.
+type NextTag struct {
+	Tag string `json:"tag"`
+}
+
+// NextTag answers for a course that is new or withdrawn too.
+func (c *Client) NextTag(ctx context.Context, name string) (NextTag, error) {
+	return call[NextTag](ctx, c, http.MethodGet, coursePath(name)+"/tag", nil)
 }

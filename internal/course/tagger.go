@@ -7,93 +7,105 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
-	"driftwood/internal/course/memo"
-	"driftwood/internal/due"
 	"driftwood/internal/tag"
 )
 
 const (
-	// A tree is tagged within taggingLimit, and that is remembered for as long again, for so many trees.
-	taggingLimit, taggedTrees = time.Hour, 256
 	// batchesAtOnce is a publisher's share of a node's verifications. Each may put so many blobs at once.
 	batchesAtOnce, putsAtOnce = 4, 4
+	// maxTagged bounds the keys that a Tagging remembers, at about 40 MB. Any more are tagged once for each tree that has them.
+	maxTagged = 1 << 19
 )
 
 var errStillTagging = fmt.Errorf("%w: the machines that hold its files are still being told to keep them: ask again, and that goes on from where it is", client.ErrRetryLater)
 
+// Demand says which blobs a tree may lack. Any tree may lack those that were taken down, and none those that were freed.
+type Demand bool
+
+const (
+	// AsItIs passes over blobs of which no copy is left, and whatever lies beneath them.
+	AsItIs Demand = false
+	// Whole is for a course with a release. A disk may yet bring a lost blob back, with a stamp that is dead.
+	Whole Demand = true
+)
+
+// Damage is a blob of a tree that no wait would bring within reach.
+type Damage struct {
+	Path  string
+	Cause error
+}
+
+func (d *Damage) Error() string {
+	if errors.Is(d.Cause, client.ErrFreed) {
+		return fmt.Sprintf("%q was retired, and the wait is over, so its space has been freed: publish the files again", d.Path)
+	}
+	return fmt.Sprintf("%q is damaged, so publish the files again: %v", d.Path, d.Cause)
+}
+
+// Unwrap is no client.ErrRetryLater, unless the blob was freed.
+func (d *Damage) Unwrap() error {
+	if errors.Is(d.Cause, client.ErrFreed) {
+		return client.ErrFreed
+	}
+	return client.ErrConflict
+}
+
 // A Tagger gives the blobs of whole trees a tag. The work outlasts the call that began it, since a large tree takes minutes.
 type Tagger struct {
 	library *Library
-	mu      sync.Mutex
-	jobs    *memo.Table[tagging, *taggingJob]
+	jobs    *Jobs[taggedTree]
 }
 
-type tagging struct {
+type taggedTree struct {
 	root  blob.Key
 	claim tag.Claim
-}
-
-type taggingJob struct {
-	done chan struct{}
-	err  error // may be read once done is closed
+	Demand
 }
 
 // NewTagger returns one that reads and tags through a library's store.
-func NewTagger(library *Library) *Tagger {
-	return &Tagger{library: library, jobs: memo.New[tagging, *taggingJob](taggedTrees, 2*taggingLimit)}
-}
+func NewTagger(library *Library) *Tagger { return &Tagger{library, NewJobs[taggedTree]()} }
 
 // Tagged takes a publisher's word that it has just put or verified all of a tree with a claim.
 func (t *Tagger) Tagged(root blob.Key, claim tag.Claim) {
-	job := &taggingJob{done: make(chan struct{})}
-	close(job.done)
-	t.jobs.Put(tagging{root, claim}, job, 1)
+	t.jobs.succeeded(taggedTree{root, claim, AsItIs})
+	t.jobs.succeeded(taggedTree{root, claim, Whole})
 }
 
-// Tag returns nil once three holders of each of a tree's blobs have synced a claim. It passes over those of which no copy is left.
-func (t *Tagger) Tag(ctx context.Context, root blob.Key, claim tag.Claim) error {
-	job := t.begin(tagging{root, claim})
-	select {
-	case <-job.done:
-		if job.err != nil {
-			t.jobs.Forget(tagging{root, claim})
-		}
-		return job.err
-	case <-time.After(due.Step(ctx) / 2): // the rest is for the edition's record
+// Tag is Tagging.Tag for one tree, within half the time of a call. The rest is for the edition's record.
+func (t *Tagger) Tag(ctx context.Context, root blob.Key, claim tag.Claim, demand Demand) error {
+	isDone, err := t.jobs.Await(ctx, taggedTree{root, claim, demand}, func(ctx context.Context) error {
+		return t.library.Tagging(claim, demand).Tag(ctx, root)
+	})
+	if err == nil && !isDone {
 		return errStillTagging
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
+	return err
 }
 
-func (t *Tagger) begin(what tagging) *taggingJob {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	job, isBegun := t.jobs.Get(what)
-	if !isBegun {
-		job = &taggingJob{done: make(chan struct{})}
-		t.jobs.Put(what, job, 1)
-		go func() {
-			defer close(job.done)
-			ctx, cancel := context.WithTimeout(client.WithTag(context.Background(), what.claim.String()+client.Unread), taggingLimit)
-			defer cancel()
-			job.err = t.tagTree(ctx, what.root)
-		}()
-	}
-	return job
+// A Tagging gives one claim to trees that may share blobs, one tree at a time.
+type Tagging struct {
+	library *Library
+	claim   tag.Claim
+	demand  Demand
+	tagged  map[blob.Key]bool // by a Tag that has succeeded, or by the one under way
 }
 
-func (t *Tagger) tagTree(ctx context.Context, key blob.Key) error {
+// Tagging begins one.
+func (l *Library) Tagging(claim tag.Claim, demand Demand) *Tagging {
+	return &Tagging{l, claim, demand, map[blob.Key]bool{}}
+}
+
+// Tag returns nil once three holders of each of a tree's blobs have synced the claim.
+func (t *Tagging) Tag(ctx context.Context, key blob.Key) error {
+	ctx = client.WithTag(ctx, t.claim.String()+client.Unread)
 	root, err := t.library.Root(ctx, key)
 	if err != nil {
-		return unlessBeyondHelp(".", err)
+		return t.judge(".", err)
 	}
 	batches, ctx := errgroup.WithContext(ctx)
 	batches.SetLimit(batchesAtOnce)
@@ -104,18 +116,34 @@ func (t *Tagger) tagTree(ctx context.Context, key blob.Key) error {
 		batches.Go(func() error { return t.tagBatch(ctx, paths) })
 	}
 	err = t.library.EachBlob(ctx, root, func(path string, key blob.Key, unread error) {
-		if unread = unlessBeyondHelp(path, unread); unread != nil {
+		if unread = t.judge(path, unread); unread != nil {
 			batches.Go(func() error { return unread })
-		} else if batch[key] = path; len(batch) == client.MaxVerified {
-			send()
+		} else if t.isNew(key) {
+			if batch[key] = path; len(batch) == client.MaxVerified {
+				send()
+			}
 		}
 	})
 	send()
-	return cmp.Or(batches.Wait(), err)
+	if err = cmp.Or(batches.Wait(), err); err != nil {
+		clear(t.tagged)
+	}
+	return err
+}
+
+func (t *Tagging) isNew(key blob.Key) bool {
+	isNew := !t.tagged[key]
+	if len(t.tagged) < maxTagged {
+		t.tagged[key] = true
+	}
+	return isNew
 }
 
 // tagBatch puts the blobs again that fewer than three holders have answered for.
-func (t *Tagger) tagBatch(ctx context.Context, paths map[blob.Key]string) error {
+func (t *Tagging) tagBatch(ctx context.Context, paths map[blob.Key]string) error {
+	if len(paths) == 0 {
+		return nil
+	}
 	store := t.library.store
 	safe, err := client.Retry(ctx, repairPatience, func() ([]blob.Key, error) { return store.Verify(ctx, slices.Collect(maps.Keys(paths))) })
 	if err != nil {
@@ -132,18 +160,20 @@ func (t *Tagger) tagBatch(ctx context.Context, paths map[blob.Key]string) error 
 			if err == nil {
 				err = store.Put(ctx, key, body)
 			}
-			return unlessBeyondHelp(path, err)
+			return t.judge(path, err)
 		})
 	}
 	return puts.Wait()
 }
 
-// unlessBeyondHelp is nil for a blob that no wait would bring within reach. A course can be named although it has such damage.
-func unlessBeyondHelp(path string, err error) error {
-	for _, final := range []error{nil, client.ErrGone, client.ErrNotFound, client.ErrLost, client.ErrGap, client.ErrMalformed} {
-		if errors.Is(err, final) {
-			return nil
-		}
+// judge is nil if the tree can do without a blob that could not be read or put.
+func (t *Tagging) judge(path string, err error) error {
+	isFinal := slices.ContainsFunc([]error{client.ErrNotFound, client.ErrLost, client.ErrGap, client.ErrMalformed}, func(kind error) bool { return errors.Is(err, kind) })
+	switch {
+	case err == nil, errors.Is(err, client.ErrGone), isFinal && t.demand == AsItIs:
+		return nil
+	case isFinal, errors.Is(err, client.ErrFreed):
+		return &Damage{path, err}
 	}
 	return fmt.Errorf("the holders of %q could not be told to keep it: %w", path, err)
 }

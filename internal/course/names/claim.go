@@ -1,12 +1,14 @@
 package names
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"slices"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/due"
 	"driftwood/internal/tag"
 )
 
@@ -14,7 +16,7 @@ import (
 // reserve then fails if another record has come since the survey, and the next try tags again.
 
 // A Tagger returns nil once three holders of each of a tree's blobs have synced a claim.
-type Tagger func(ctx context.Context, root blob.Key, claim tag.Claim) error
+type Tagger func(ctx context.Context, root blob.Key, claim tag.Claim, demand course.Demand) error
 
 // Course is how tags name the course. The name must be qualified.
 func (n Name) Course() tag.Course { return tag.Course{Owner: n.Publisher, Title: n.Title} }
@@ -22,14 +24,21 @@ func (n Name) Course() tag.Course { return tag.Course{Owner: n.Publisher, Title:
 // NextClaim guesses what this member's next edition under a name will need, so that an upload can have it from the start.
 // If the guess is wrong, the blobs are tagged again before the edition is signed.
 func (g *Registry) NextClaim(ctx context.Context, asked Name) tag.Claim {
-	if newest, err := g.Resolve(ctx, asked); err == nil {
-		return tag.Claim{Course: newest.Name.Course(), Stamp: tag.After(newest.Number)}
+	whole, online, cancel := lookupLimits(ctx, due.Limit)
+	defer cancel()
+	found, err := g.look(whole, online, asked)
+	if errors.Is(err, client.ErrNotFound) && !asked.Qualified { // a course whose uploads were retired has a record, and no title yet
+		found, err = g.look(whole, online, g.OwnUnlessFull(asked))
 	}
-	return tag.Claim{Course: asked.by(cmp.Or(asked.Publisher, g.Self.ID)).Course(), Stamp: tag.After(0)}
+	if err == nil {
+		return tag.Claim{Course: found.newest.Name.Course(), Stamp: tag.After(found.newest.Number)}
+	}
+	return tag.Claim{Course: g.OwnUnlessFull(asked).Course(), Stamp: tag.After(0)}
 }
 
 // tagFor sees to the blobs of a draft. Those of the newest record need nothing, if it is sure to be the newest.
-func (g *Registry) tagFor(ctx context.Context, next draft, s survey) error {
+// They do if they are published again, since a lost one may just have been put with a wrong guess for its stamp.
+func (g *Registry) tagFor(ctx context.Context, next draft, s survey, isPublished bool) error {
 	last := s.newest.Number
 	for _, t := range s.tallies { // a record that was taken down is listed, and may have retired editions
 		for _, key := range t.editions.By(t.of.signer()) {
@@ -38,11 +47,12 @@ func (g *Registry) tagFor(ctx context.Context, next draft, s survey) error {
 	}
 	claim := tag.Claim{Course: s.own.name.Course(), Stamp: tag.After(last)}
 	inDoubt := s.lost() != nil || slices.ContainsFunc(s.listings(), func(l course.Listing) bool { return l.Gap != nil })
+	isNewest := next.key == s.newest.Key && last == s.newest.Number
 	switch {
-	case g.Tag == nil, next.key == NoFiles, next.key == s.newest.Key && last == s.newest.Number && !inDoubt:
+	case g.Tag == nil, next.key == NoFiles, isNewest && !inDoubt && !isPublished:
 		return nil
 	case inDoubt:
 		claim.Stamp = tag.ForEver
 	}
-	return g.Tag(ctx, next.key, claim)
+	return g.Tag(ctx, next.key, claim, course.Demand(next.retirement != 0 && !isNewest))
 }

@@ -9,14 +9,15 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/tag"
 )
 
 // watchTags returns a check of what a registry has had tagged since the last one, each as "key/stamp".
-func (w world) watchTags(g *Registry, course tag.Course, meanwhile *func() error) (expect func(when string, want ...string)) {
+func (w world) watchTags(g *Registry, own tag.Course, meanwhile *func() error) (expect func(when string, want ...string)) {
 	var tagged []string
-	g.Tag = func(_ context.Context, root blob.Key, claim tag.Claim) error {
-		if tagged = append(tagged, fmt.Sprint(root[0], "/", claim.Stamp)); claim.Course != course {
+	g.Tag = func(_ context.Context, root blob.Key, claim tag.Claim, _ course.Demand) error {
+		if tagged = append(tagged, fmt.Sprint(root[0], "/", claim.Stamp)); claim.Course != own {
 			w.Errorf("it tags for %v", claim.Course)
 		}
 		if event := *meanwhile; event != nil {

@@ -28,12 +28,39 @@ const (
 var ErrNoSuchEdition = fmt.Errorf("%w among the editions of this course", client.ErrNotFound)
 
 // ErrWithdrawn is a client.ErrGone that a course's owner has caused, and not the authority.
-var ErrWithdrawn error = withdrawnError{}
+var ErrWithdrawn error = &goneError{"was withdrawn by its publisher", client.ErrGone}
 
-type withdrawnError struct{}
+var (
+	errRetired      = &goneError{"was retired by its publisher", ErrWithdrawn}
+	errMayBeRetired = &goneError{"was withdrawn or retired by its publisher", ErrWithdrawn}
+)
 
-func (withdrawnError) Error() string { return "was withdrawn by its publisher" }
-func (withdrawnError) Unwrap() error { return client.ErrGone }
+type goneError struct {
+	text string
+	kind error
+}
+
+func (e *goneError) Error() string { return e.text }
+func (e *goneError) Unwrap() error { return e.kind }
+
+// whyGone is the ErrWithdrawn for a record that these terms withdraw, or that withdraws the course.
+func (t Terms) whyGone(e Edition) error {
+	switch {
+	case e.Number == t.retirement:
+		return errRetired
+	case e.Number < t.retirement:
+		return errMayBeRetired
+	}
+	return ErrWithdrawn
+}
+
+// An unreadRecord is one that is listed, and cannot be read.
+type unreadRecord struct {
+	number uint32
+	error
+}
+
+func (e *unreadRecord) Unwrap() error { return e.error }
 
 var errRecordGone = errors.New("was taken down")
 
@@ -68,7 +95,7 @@ func (g *Registry) Edition(ctx context.Context, newest Resolved, id string) (Edi
 		return Edition{}, fmt.Errorf("%w: edition %d of %s is the newest in reach, but there may be a newer one", client.ErrRetryLater, newest.Number, newest.Name)
 	}
 	if err == nil && (edition.IsWithdrawal() || newest.Withdraws(edition)) {
-		return Edition{}, fmt.Errorf("edition %d of %s %w", edition.Number, edition.Name, ErrWithdrawn)
+		return Edition{}, fmt.Errorf("edition %d of %s %w", edition.Number, edition.Name, newest.whyGone(edition))
 	}
 	return edition, err
 }
@@ -114,8 +141,15 @@ func (g *Registry) Listed(ctx context.Context, newest Resolved) (editions []Edit
 	return slices.Insert(editions, 0, newest.Edition), len(doubts) == 0 && newest.Confirmed
 }
 
-// Ever is Listed with the withdrawn editions too, and for a withdrawn course as well. The newest record says which those are.
-func (g *Registry) Ever(ctx context.Context, asked Name) (editions []Edition, newest Resolved, complete bool, _ error) {
+// Past is an edition, and what has become of it.
+type Past struct {
+	Edition
+	Withdrawn bool
+	Retired   time.Time // or zero
+}
+
+// Ever is Listed with the withdrawn editions too, and for a withdrawn course as well.
+func (g *Registry) Ever(ctx context.Context, asked Name) (editions []Past, newest Resolved, complete bool, _ error) {
 	whole, online, cancel := lookupLimits(ctx, due.Limit)
 	defer cancel()
 	found, err := g.look(whole, online, asked)
@@ -123,16 +157,28 @@ func (g *Registry) Ever(ctx context.Context, asked Name) (editions []Edition, ne
 		return nil, Resolved{}, false, err
 	}
 	newest = found.resolved(found.newest)
-	editions, doubts := g.inReach(ctx, newest.Name)
+	records, doubts := g.recordsInReach(ctx, newest.Name)
+	for _, e := range editionsOf(records) {
+		past := Past{Edition: e, Withdrawn: newest.IsWithdrawal() || newest.Withdraws(e)}
+		if past.Withdrawn {
+			past.Retired = retiredAt(e, records)
+		}
+		editions = append(editions, past)
+	}
 	return editions, newest, len(doubts) == 0 && newest.Confirmed, nil
 }
 
-// inReach is editionsInReach within the time of one call. It returns only the doubts that may hide an edition which still stands.
 func (g *Registry) inReach(ctx context.Context, name Name) ([]Edition, []error) {
+	records, doubts := g.recordsInReach(ctx, name)
+	return editionsOf(records), doubts
+}
+
+// recordsInReach takes the time of one call. It returns only the doubts that may hide an edition which still stands.
+func (g *Registry) recordsInReach(ctx context.Context, name Name) ([]record, []error) {
 	ctx, cancel := context.WithTimeout(ctx, due.Step(ctx))
 	defer cancel()
-	editions, doubts := editionsInReach(ctx, g.Store, g.Self.Network, name)
-	return editions, slices.DeleteFunc(doubts, func(err error) bool { return err == nil || errors.Is(err, errRecordGone) })
+	records, doubts := recordsInReach(ctx, g.Store, g.Self.Network, name)
+	return records, slices.DeleteFunc(doubts, func(err error) bool { return err == nil || errors.Is(err, errRecordGone) })
 }
 
 // Editions returns every edition that asked can ever have led to, newest first. It fails unless all can be read, and are this publisher's.
@@ -145,15 +191,24 @@ func Editions(ctx context.Context, store course.Store, network member.Network, a
 			return nil, fmt.Errorf("another publisher has claimed %s too", asked)
 		}
 	}
-	editions, doubts := editionsInReach(ctx, store, network, asked.by(publisher))
+	records, doubts := recordsInReach(ctx, store, network, asked.by(publisher))
 	if err := cmp.Or(doubts...); err != nil {
 		return nil, err
 	}
-	return editions, nil
+	return editionsOf(records), nil
 }
 
-// editionsInReach also returns the result of each listing and read, which is nil if it left nothing out.
-func editionsInReach(ctx context.Context, store course.Store, network member.Network, name Name) (editions []Edition, doubts []error) {
+func editionsOf(records []record) (editions []Edition) {
+	for _, r := range records {
+		if !r.IsWithdrawal() {
+			editions = append(editions, r.Edition)
+		}
+	}
+	return editions
+}
+
+// recordsInReach returns those that count, newest first, and the result of each listing and read, which is nil if it left nothing out.
+func recordsInReach(ctx context.Context, store course.Store, network member.Network, name Name) (_ []record, doubts []error) {
 	owners, doubts := readSeries(ctx, store, network, series{name: name})
 	all, read := slices.Clone(owners), map[ring.ID]bool{0: true}
 	for _, grantor := range owners {
@@ -170,13 +225,8 @@ func editionsInReach(ctx context.Context, store course.Store, network member.Net
 			}
 		}
 	}
-	for _, r := range all {
-		if !r.IsWithdrawal() {
-			editions = append(editions, r.Edition)
-		}
-	}
-	slices.SortStableFunc(editions, func(a, b Edition) int { return cmp.Compare(b.Number, a.Number) })
-	return editions, doubts
+	slices.SortStableFunc(all, func(a, b record) int { return cmp.Compare(b.Number, a.Number) })
+	return all, doubts
 }
 
 // readSeries returns the records of a series that can be read, newest first.
@@ -190,6 +240,8 @@ func readSeries(ctx context.Context, store course.Store, network member.Network,
 			records[i], doubts[i] = readRecord(ctx, store, network, s.name, key)
 			if errors.Is(doubts[i], client.ErrGone) {
 				doubts[i] = fmt.Errorf("the record of edition %d %w", key.Serial(), errRecordGone)
+			} else if doubts[i] != nil {
+				doubts[i] = &unreadRecord{key.Serial(), doubts[i]}
 			}
 			return nil
 		})

@@ -63,7 +63,9 @@ type change struct {
 	edit      func(*draft) error
 	setsKey   bool // so it can begin a course, and does without the newest edition if that is lost
 	withdraws bool // so it does without that too
-	holds     Condition
+	// retires is applied after edit. It does without nothing, but needs no edition if it retires all.
+	retires *Which
+	holds   Condition
 	// then is for a change that takes two editions. It is told the first once that is acknowledged, and says whether to edit again.
 	then func(Resolved) bool
 }
@@ -141,7 +143,7 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	}
 	r, err := g.nextRecord(ctx, next, s)
 	if err == nil {
-		err = g.tagFor(ctx, next, s)
+		err = g.tagFor(ctx, next, s, c.setsKey)
 	}
 	if err != nil {
 		return Resolved{}, err
@@ -186,6 +188,9 @@ func (g *Registry) nextRecord(ctx context.Context, next draft, s survey) (record
 	number := uint32(highest + 1)
 	if next.Grant.Since == thisEdition {
 		next.Grant.Since = number
+	}
+	if next.retirement == thisEdition {
+		next.retirement = number
 	}
 	if s.newest.IsWithdrawal() { // the course begins afresh
 		next.first, next.withdrawn = s.newest.Number, ""

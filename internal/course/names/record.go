@@ -188,7 +188,7 @@ func parseRecord(network member.Network, note []byte) record {
 	if fields.More() {
 		switch fields.U8() {
 		case termsFollow:
-			r.Terms = readTerms(fields)
+			r.Terms, r.saysMore = readTerms(fields)
 		case secondFollows:
 			r.Name.Publisher, r.Second = ring.ID(fields.U64()), signer.ID
 			r.Grant = Grant{To: signer.ID, Since: fields.U32()}

@@ -58,7 +58,9 @@ type Registry struct {
 	histories *memo.Table[string, []Edition]
 	checked   *memo.Table[string, record] // by proof, so that Own does not check every signature after each edition
 	leads     *memo.Table[Name, lead]
-	signing   [256]*semaphore.Weighted // by title, so that two editions from this node get different numbers
+	// retirements are those that were acknowledged to this process.
+	retirements *memo.Table[retirementSlot, Resolved]
+	signing     [256]*semaphore.Weighted // by title, so that two editions from this node get different numbers
 }
 
 // New returns a Registry that remembers what any earlier one on config.Disk has served.
@@ -70,6 +72,8 @@ func New(config Config) *Registry {
 		histories: memo.New[string, []Edition](historyRoom, historyLifetime),
 		leads:     memo.New[Name, lead](leadRoom, leadLifetime),
 		checked:   memo.New[string, record](checkedRecords, historyLifetime),
+
+		retirements: memo.New[retirementSlot, Resolved](retirementRoom, retirementLifetime),
 	}
 	if g.Follower == nil {
 		g.Follower = noFollower{}

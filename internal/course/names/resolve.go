@@ -116,7 +116,7 @@ func (s sighting) resolved(r record) Resolved {
 // withdrawn is the answer for a course whose newest record in reach withdraws it.
 func (s sighting) withdrawn() error {
 	if s.confirmed {
-		return fmt.Errorf("%s %w", s.newest.Name, ErrWithdrawn)
+		return fmt.Errorf("%s %w", s.newest.Name, s.newest.whyGone(s.newest.Edition))
 	}
 	return fmt.Errorf("%s was withdrawn, and nobody can say whether it has been published again: %w", s.newest.Name, cmp.Or(s.gap, client.ErrRetryLater))
 }

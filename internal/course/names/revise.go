@@ -39,24 +39,37 @@ func (g *Registry) Revise(ctx context.Context, asked Name, to Revision) (Resolve
 //
 // A shared course ends in two editions, as a grant does. So a withdrawal that is refused hides no later edition of the second publisher's.
 func (g *Registry) Withdraw(ctx context.Context, asked Name, holds Condition) (Resolved, error) {
+	return g.withdraw(ctx, asked, change{holds: holds})
+}
+
+func (g *Registry) withdraw(ctx context.Context, asked Name, c change) (Resolved, error) {
 	var ended ending
-	return g.apply(ctx, asked, change{withdraws: true, holds: holds, then: ended.note, edit: func(d *draft) error {
+	c.withdraws, c.then, c.edit = true, ended.note, func(d *draft) error {
 		d.Grant.Ending = ended.isDue(*d)
 		d.key = NoFiles
 		return nil
-	}})
+	}
+	return g.apply(ctx, asked, c)
 }
 
 // WithdrawEdition withdraws an edition, and all others that have the same files. If those are the newest, the course
 // goes back to the last that had others.
 func (g *Registry) WithdrawEdition(ctx context.Context, asked Name, number uint32, holds Condition) (Resolved, error) {
+	return g.withdrawEdition(ctx, asked, number, change{holds: holds})
+}
+
+func errNothingLeft(name Name) error {
+	return fmt.Errorf("%w: %s has no other files to go back to: publish some first, or withdraw or retire the whole course", client.ErrInvalid, name)
+}
+
+func (g *Registry) withdrawEdition(ctx context.Context, asked Name, number uint32, c change) (Resolved, error) {
 	newest, err := g.Resolve(ctx, asked)
 	switch {
 	case err != nil:
 		return Resolved{}, err
 	case newest.InDoubt:
 		return Resolved{}, fmt.Errorf("%w: the newest edition of %s may be out of reach; if its record is lost, publish the course again first", client.ErrRetryLater, asked)
-	case holds != nil && !holds(newest.Edition):
+	case c.holds != nil && !c.holds(newest.Edition):
 		return Resolved{}, fmt.Errorf("%w: the newest edition of %s is %s", client.ErrPrecondition, asked, newest.ID())
 	}
 	editions, doubts := g.inReach(ctx, newest.Name)
@@ -71,15 +84,16 @@ func (g *Registry) WithdrawEdition(ctx context.Context, asked Name, number uint3
 	if next == unwanted {
 		left := slices.DeleteFunc(editions, func(e Edition) bool { return e.Key == unwanted || newest.Withdraws(e) })
 		if len(left) == 0 {
-			return Resolved{}, fmt.Errorf("%w: %s has no other files to go back to: publish some first, or withdraw the whole course", client.ErrInvalid, asked)
+			return Resolved{}, errNothingLeft(asked)
 		}
 		next = left[0].Key
 	}
-	unchanged := func(e Edition) bool { return e.ID() == newest.ID() }
-	edition, err := g.apply(ctx, newest.Name, change{holds: unchanged, edit: func(d *draft) error {
+	c.holds = func(e Edition) bool { return e.ID() == newest.ID() }
+	c.edit = func(d *draft) error {
 		d.key = next
 		return d.withdraw(unwanted)
-	}})
+	}
+	edition, err := g.apply(ctx, newest.Name, c)
 	if errors.Is(err, client.ErrPrecondition) {
 		err = fmt.Errorf("%w: %s has just had a new edition: try again", client.ErrRetryLater, asked)
 	}

@@ -33,7 +33,7 @@ func (g *Registry) Share(ctx context.Context, asked Name, second ring.ID, holds 
 	}})
 }
 
-// thisEdition stands in a draft's Grant for the number that the draft will get.
+// thisEdition stands in a draft's Terms for the number that the draft will get.
 const thisEdition = math.MaxUint32
 
 // An ending is the Grant whose Ending one call has had acknowledged. Only that is sure to be seen by the second publisher.

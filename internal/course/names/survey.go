@@ -151,8 +151,16 @@ func (s survey) doubt() error {
 	return nil
 }
 
-func (s survey) isComplete() bool {
-	return !slices.ContainsFunc(s.listings(), func(l course.Listing) bool { return !l.Complete })
+func (s survey) isComplete() bool { return s.incomplete() == nil }
+
+// incomplete says why some listing proves nothing absent, or is nil.
+func (s survey) incomplete() error {
+	for _, listing := range s.listings() {
+		if !listing.Complete {
+			return listing.Err()
+		}
+	}
+	return nil
 }
 
 // lost is for a survey that has no doubt. It says which record that may be the newest is lost, or is nil.
@@ -167,6 +175,9 @@ func (s survey) lost() (err error) {
 func (s survey) draft(c change) (draft, error) {
 	name, next := s.own.name, s.newest.draft()
 	switch {
+	case c.retires != nil && (!s.isComplete() || s.lost() != nil):
+		return next, fmt.Errorf("nothing of %s is retired while its newest edition may be out of sight: %w", name, cmp.Or(s.lost(), s.incomplete()))
+	case c.retires != nil && c.retires.All && c.holds == nil:
 	case s.lost() != nil && (c.holds != nil || !c.setsKey && !(c.withdraws && s.newest.exists())):
 		return next, s.lost()
 	case !s.newest.exists() && !c.setsKey:
@@ -178,6 +189,9 @@ func (s survey) draft(c change) (draft, error) {
 		return next, fmt.Errorf("%w: %s has no edition", client.ErrPrecondition, name)
 	}
 	err := c.edit(&next)
+	if err == nil && c.retires != nil {
+		err = c.retires.edit(&next, s.newest.Edition)
+	}
 	if err == nil && s.own.second != 0 && (next.Terms != s.newest.Terms || !c.setsKey) {
 		err = fmt.Errorf("%w: this node may publish new files for %s, but only its owner can describe, share or withdraw it, or bring back what was withdrawn", client.ErrForbidden, name)
 	}

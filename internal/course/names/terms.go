@@ -64,7 +64,12 @@ type Terms struct {
 
 	first     uint32 // all editions below this number are withdrawn
 	withdrawn string // and those whose keys have one of these starts, which lie end to end
+	// retirement is the number of the last record that gave up the space of all that was withdrawn, or zero. See retire.go.
+	retirement uint32
 }
+
+// Optional fields follow the others in the order of these marks. A program that does not know one signs no successor.
+const retirementFollows = 4
 
 // Withdraws reports whether an edition is no longer to be listed or opened by name.
 func (t Terms) Withdraws(e Edition) bool { return e.Number < t.first || t.placeOf(e.Key) >= 0 }
@@ -104,15 +109,28 @@ func (t Terms) write(w *wire.Writer) {
 	w.U32(t.Grant.Since)
 	w.U32(t.first)
 	w.Bytes([]byte(t.withdrawn))
+	if t.retirement != 0 {
+		w.U8(retirementFollows)
+		w.U32(t.retirement)
+	}
 }
 
-func readTerms(r *wire.Reader) Terms {
-	t := Terms{About: About{string(r.Bytes()), string(r.Bytes()), string(r.Bytes())}}
+// readTerms also reports whether a field follows that this version does not know.
+func readTerms(r *wire.Reader) (t Terms, saysMore bool) {
+	t = Terms{About: About{string(r.Bytes()), string(r.Bytes()), string(r.Bytes())}}
 	r.Flags(&t.Unlisted, &t.Grant.Ending)
 	t.Grant.To, t.Grant.Since = ring.ID(r.U64()), r.U32()
 	t.first, t.withdrawn = r.U32(), string(r.Bytes())
 	if t.Check() != nil || len(t.withdrawn)%keyStart != 0 {
 		r.Fail()
 	}
-	return t
+	for r.More() {
+		switch r.U8() {
+		case retirementFollows:
+			t.retirement = r.U32()
+		default:
+			return t, true
+		}
+	}
+	return t, false
 }

@@ -2,6 +2,7 @@
 package lecturer
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -24,6 +25,7 @@ func Register(server *api.Server, courses *files.Courses) {
 	g := gateway{courses, server}
 	server.Call("GET /v1/courses", g.list)
 	server.Call("GET /v1/courses/{name}/history", g.history)
+	server.Call("GET /v1/courses/{name}/tag", g.nextTag)
 	server.Call("DELETE /v1/courses/{name}", g.Change(g.withdraw))
 	server.Call("DELETE /v1/courses/{name}/editions/{number}", g.Change(g.withdrawEdition))
 	server.Call("PUT /v1/courses/{name}/shared/{id}", g.Change(g.share))
@@ -57,17 +59,30 @@ func (g gateway) history(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	editions, newest, complete, err := g.Names().Ever(r.Context(), name)
+	editions, _, complete, err := g.Names().Ever(r.Context(), name)
 	if err != nil {
 		return err
 	}
-	answer := client.Editions{Editions: []client.Edition{}, Complete: complete}
+	return api.WriteJSON(w, http.StatusOK, client.Editions{Editions: describePast(editions), Complete: complete})
+}
+
+func describePast(editions []names.Past) []client.Edition {
+	all := []client.Edition{}
 	for _, edition := range editions {
-		described := files.DescribeCard(catalogue.Card{Edition: edition})
-		described.Withdrawn = newest.IsWithdrawal() || newest.Withdraws(edition)
-		answer.Editions = append(answer.Editions, described)
+		described := files.DescribeCard(catalogue.Card{Edition: edition.Edition})
+		described.Withdrawn, described.Retired = edition.Withdrawn, edition.Retired.UTC()
+		all = append(all, described)
 	}
-	return api.WriteJSON(w, http.StatusOK, answer)
+	return all
+}
+
+// nextTag tells an uploader what to tag its blobs with.
+func (g gateway) nextTag(w http.ResponseWriter, r *http.Request) error {
+	name, err := names.Parse(r.PathValue("name"))
+	if err := cmp.Or(g.admitPublisher(r), err); err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusOK, client.NextTag{Tag: g.Names().NextClaim(r.Context(), name).String()})
 }
 
 // list names unlisted courses, so even reading it is for the node's own user.
@@ -115,12 +130,20 @@ func (g gateway) withdraw(r *http.Request, name names.Name) (names.Resolved, err
 	return g.Names().Withdraw(r.Context(), name, files.ConditionOf(r))
 }
 
-func (g gateway) withdrawEdition(r *http.Request, name names.Name) (names.Resolved, error) {
+func numberIn(r *http.Request) (uint32, error) {
 	number, err := strconv.ParseUint(r.PathValue("number"), 10, 32)
 	if err != nil {
-		return names.Resolved{}, api.Errorf(client.ErrInvalid, "%.40q is no edition's number", r.PathValue("number"))
+		return 0, api.Errorf(client.ErrInvalid, "%.40q is no edition's number", r.PathValue("number"))
 	}
-	return g.Names().WithdrawEdition(r.Context(), name, uint32(number), files.ConditionOf(r))
+	return uint32(number), nil
+}
+
+func (g gateway) withdrawEdition(r *http.Request, name names.Name) (names.Resolved, error) {
+	number, err := numberIn(r)
+	if err != nil {
+		return names.Resolved{}, err
+	}
+	return g.Names().WithdrawEdition(r.Context(), name, number, files.ConditionOf(r))
 }
 
 func (g gateway) share(r *http.Request, name names.Name) (names.Resolved, error) {

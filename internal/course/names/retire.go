@@ -1,0 +1,180 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood/client"
+)
+
+// A retirement is a withdrawal whose record says that the space of all that is withdrawn will be given up. Package retire does that.
+// Every later record repeats its number, so a program that tags nothing signs no successor.
+
+// An acknowledged retirement can be finished for so long. After that it is made again.
+const retirementLifetime, retirementRoom = 24 * time.Hour, 256
+
+// Which chooses the editions that a retirement withdraws. The zero Which leaves only those that were withdrawn before.
+type Which struct {
+	All     bool
+	Before  uint32 // those with lower numbers
+	Edition uint32 // and any other with the same files
+}
+
+// A Plan says what a retirement would do to the editions that are not retired yet. Each list has the newest first.
+type Plan struct {
+	Name           Name // qualified
+	Going, Staying []Past
+}
+
+// Plan changes nothing. It fails where a retirement would, for all that can be seen beforehand.
+func (g *Registry) Plan(ctx context.Context, asked Name, which Which) (Plan, error) {
+	past, newest, _, err := g.Ever(ctx, asked)
+	if err != nil {
+		return Plan{}, err
+	}
+	if newest.Name.Publisher != g.Self.ID {
+		return Plan{}, errNotOwner(newest.Name)
+	}
+	next := draft{newest.Key, newest.Terms}
+	if which.Edition != 0 {
+		at := slices.IndexFunc(past, func(p Past) bool { return p.Number == which.Edition })
+		if at < 0 {
+			return Plan{}, fmt.Errorf("%d: %w", which.Edition, ErrNoSuchEdition)
+		}
+		err = next.withdraw(past[at].Key)
+	}
+	if err := cmp.Or(err, which.edit(&next, newest.Edition)); err != nil {
+		return Plan{}, err
+	}
+	plan := Plan{Name: newest.Name}
+	for _, p := range past {
+		if next.key != NoFiles && !next.Withdraws(p.Edition) {
+			plan.Staying = append(plan.Staying, p)
+		} else if p.Retired.IsZero() {
+			plan.Going = append(plan.Going, p)
+		}
+	}
+	if len(plan.Staying) == 0 && next.key != NoFiles {
+		return Plan{}, errNothingLeft(asked)
+	}
+	return plan, nil
+}
+
+// OwnUnlessFull takes a bare title for that of this member's own course.
+func (g *Registry) OwnUnlessFull(asked Name) Name {
+	return asked.by(cmp.Or(asked.Publisher, g.Self.ID))
+}
+
+func errNotOwner(name Name) error {
+	return fmt.Errorf("%w: only the node of its owner can retire editions of %s, or else the network's operator", client.ErrForbidden, name)
+}
+
+// edit does all but withdraw one edition.
+func (w Which) edit(d *draft, newest Edition) error {
+	if w.Before > newest.Number {
+		return fmt.Errorf("%w: the newest edition of %s is %d, so none would stay: give that number at most, or retire all", client.ErrInvalid, newest.Name, newest.Number)
+	}
+	if w.All {
+		d.key = NoFiles
+	}
+	d.first, d.retirement = max(d.first, w.Before), thisEdition
+	return nil
+}
+
+// Retire commits the record of a retirement. It is always a new one, since the uploads that have failed since the last have a stamp above that.
+// With All it needs no edition, for the same reason.
+func (g *Registry) Retire(ctx context.Context, asked Name, which Which, holds Condition) (Resolved, error) {
+	name := g.OwnUnlessFull(asked)
+	if name.Publisher != g.Self.ID {
+		return Resolved{}, errNotOwner(name)
+	}
+	c := change{holds: holds, edit: func(*draft) error { return nil }, retires: &which}
+	var record Resolved
+	var err error
+	switch {
+	case which.All:
+		record, err = g.withdraw(ctx, name, c)
+	case which.Edition != 0:
+		record, err = g.retireEdition(ctx, name, which.Edition, c)
+	default:
+		record, err = g.apply(ctx, name, c)
+	}
+	if err == nil {
+		g.retirements.Put(retirementSlot{name, record.Number}, record, 1)
+	}
+	return record, err
+}
+
+// retireEdition takes an edition that is withdrawn already, even with its whole course.
+func (g *Registry) retireEdition(ctx context.Context, name Name, number uint32, c change) (Resolved, error) {
+	record, err := g.withdrawEdition(ctx, name, number, c)
+	if errors.Is(err, ErrWithdrawn) {
+		c.holds = func(newest Edition) bool { return newest.IsWithdrawal() && number < newest.Number }
+		return g.apply(ctx, name, c)
+	}
+	return record, err
+}
+
+type retirementSlot struct {
+	name   Name
+	number uint32
+}
+
+// Staying returns every edition that a retirement leaves, its own first, or fails if any may be out of sight. Later ones were tagged above it.
+//
+// It answers only for a record that was acknowledged to this process. One that was refused may be listed too,
+// beneath an edition that knew nothing of it and has lower stamps.
+func (g *Registry) Staying(ctx context.Context, name Name, number uint32) ([]Edition, error) {
+	retirement, ok := g.retirements.Get(retirementSlot{name, number})
+	if !ok {
+		return nil, fmt.Errorf("%w: this node has made no retirement %d of %s since it started: retire again", client.ErrPrecondition, number, name)
+	}
+	records, doubts := recordsInReach(ctx, g.Store, g.Self.Network, name)
+	lowest := retirement.lowestThatMatters(records)
+	for _, doubt := range doubts {
+		if unread, ok := errors.AsType[*unreadRecord](doubt); doubt != nil && !errors.Is(doubt, errRecordGone) && (!ok || unread.number >= lowest) {
+			return nil, fmt.Errorf("nothing is released while an edition of %s may be out of sight: %w", name, doubt)
+		}
+	}
+	if retirement.IsWithdrawal() {
+		return nil, nil
+	}
+	staying := []Edition{retirement.Edition}
+	for _, r := range records {
+		if r.Number <= number && r.noteKey() != retirement.Record && !r.IsWithdrawal() && !retirement.Withdraws(r.Edition) {
+			staying = append(staying, r.Edition)
+		}
+	}
+	return staying, nil
+}
+
+// lowestThatMatters is the number below which a record can neither be an edition that stays, nor the grant that one rests on.
+func (r Resolved) lowestThatMatters(newestFirst []record) uint32 {
+	if r.IsWithdrawal() {
+		return r.Number
+	}
+	for _, other := range newestFirst {
+		if other.Second == 0 && other.Number <= r.first {
+			return other.Number
+		}
+	}
+	return 0
+}
+
+// retiredAt returns the date of the first retirement since an edition last stood, or the zero time.
+func retiredAt(e Edition, newestFirst []record) (at time.Time) {
+	for _, r := range newestFirst {
+		switch {
+		case r.Second != 0:
+		case r.Number <= e.Number, !r.IsWithdrawal() && !r.Withdraws(e):
+			return at
+		case r.retirement == r.Number:
+			at = r.Time
+		}
+	}
+	return at
+}
