@@ -92,8 +92,8 @@ func (h *housekeeper) doChores() {
 		if labsChanged := h.core.Overlay.HasUnsavedLabs(now); labsChanged || due {
 			h.memory.Roster, busy = h.core.Overlay.SaveRoster(now, time.Now()), busy || labsChanged
 		}
-		if health := h.core.Storage.Health; health.LabsChanged {
-			h.memory.Labs, health.LabsChanged, busy = health.Labs(), false, true
+		if labs := h.core.Storage.Labs; labs.Unsaved {
+			h.memory.Labs, labs.Unsaved, busy = labs.Saved(), false, true
 		}
 		troubles, ready = h.troubles(now), h.core.Overlay.Ready()
 		h.steerTunnels()

@@ -9,8 +9,8 @@ import (
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 	"driftwood/internal/upkeep"
 )
 
@@ -25,7 +25,7 @@ type memory struct {
 	Saved   time.Time           `json:"saved"`
 	Uptime  placement.Uptime    `json:"uptime"`
 	Members []acquaintance      `json:"members"`
-	Labs    []health.Lab        `json:"labs,omitempty"`
+	Labs    []presence.Lab      `json:"labs,omitempty"`
 	Spent   upkeep.Statement    `json:"upkeep,omitzero"`
 	Roster  overlay.SavedRoster `json:"roster,omitzero"`
 	// BeganEmpty says that the journal may not tell of all the copies that the machine has had.

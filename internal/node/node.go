@@ -246,7 +246,7 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 	n.core.Storage.Health.MayHoldMore, n.core.Storage.Health.HasHiddenDisk = n.mayHoldMore, n.folder.isHidden
 	n.core.Storage.Index.FitTo(host.Memory())
 	n.core.Storage.Health.Away = n.folder.store.Away
-	n.core.Storage.Health.RecallLabs(remembered.Labs)
+	n.core.Storage.Labs.Recall(remembered.Labs)
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Fetcher.Forwards, n.core.Storage.Campus.Fetcher.Carried = n.shelf.IsWatched, n.carried
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))

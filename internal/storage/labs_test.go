@@ -15,22 +15,22 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/outage"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 )
 
 // restartInTurn restarts every host with what its node would have saved of the labs.
 func (b *bench) restartInTurn(t *testing.T) {
 	for _, h := range b.hosts {
-		var labs []health.Lab
-		saved, _ := json.Marshal(h.Health.Labs())
+		var labs []presence.Lab
+		saved, _ := json.Marshal(h.Node.Labs.Saved())
 		if err := json.Unmarshal(saved, &labs); err != nil {
 			t.Fatal(err)
 		}
 		h.load()
 		h.Role.Stable = true
-		h.Health.RecallLabs(labs)
+		h.Node.Labs.Recall(labs)
 		h.Start(b.now, Boot{})
 		h.VouchAlways(1)
 		b.run(5 * time.Second)
@@ -178,7 +178,7 @@ func TestACampusWithoutCopiesIsClosedOnlyInTheHoursThatItWasTold(t *testing.T) {
 			}
 		}
 		b.run(time.Minute)
-		each(b.hosts, func(h *host) { h.Health.Follow(b.now) }) // the bench tells of no change of a role
+		each(b.hosts, func(h *host) { h.directory.Follow(b.now, true) }) // the bench tells of no change of a role
 		b.hosts = slices.DeleteFunc(slices.Clone(b.hosts), isThere)
 		b.run(time.Minute)
 		if down, closed := absentIn(b.health()); down != wantDown || closed != 2-wantDown {

@@ -89,6 +89,8 @@ type Node struct {
 	Campus *campus.Campus
 	// Role is told by the host what kind of machine this is.
 	Role *role.Role
+	// Labs is for the host to save and recall.
+	Labs *presence.Labs
 	// Waits is for simulations to change.
 	Waits *reconfig.Waits
 	// Index is for the host to read. Inventory is also told of the copies that are stored, lost and banned.
@@ -119,6 +121,7 @@ func New(c Config) *Node {
 	})
 	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e), directory: directory.New(e)}
 	dir := n.directory
+	n.Labs = &dir.Labs
 	n.Role.Open(n.log)
 	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
 	n.Index.Banned = n.Inventory.Banned
@@ -206,11 +209,10 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 func (n *Node) beat(now peer.Time) {
 	n.Role.IndexFill, n.Role.Run = n.Index.Fill(), n.Index.Member
 	if n.Role.Review(now, n.log.Healthy()) {
-		n.directory.Follow(now)
+		n.directory.Follow(now, n.Role.Current().Keeper)
 		n.reconfig.Follow(now)
 		n.partners.Follow()
 		n.repair.Follow(now)
-		n.Health.Follow(now)
 	}
 	n.log.Tend(now, n.planBeat(now))
 	if !n.env.Overlay.Ready() {
@@ -367,7 +369,7 @@ func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 }
 
 // Missing lists the machines that a write-off would name, as far as this node can see.
-func (n *Node) Missing() []ring.ID { return n.reconfig.Missing(n.Health.HasDrained) }
+func (n *Node) Missing() []ring.ID { return n.reconfig.Missing() }
 
 // Away lists the labs whose copies this node counts as away.
 func (n *Node) Away() []presence.Peer { return n.partners.Away() }

@@ -9,16 +9,19 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 )
 
 // Directory is one node's.
 type Directory struct {
 	*env.Env
+	// Labs is the labs around this node.
+	Labs presence.Labs
+
 	atlas       atlas
 	surveyAt    peer.Time   // before which it begins no survey
 	view        []peer.Info // as of the last Follow
 	copied      bool        // that view
-	lost        []lost      // the latest last
 	whereabouts map[ring.ID]*whereabouts
 	queue       []ring.ID // searches that wait for one of the running to end
 	running     int

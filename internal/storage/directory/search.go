@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/presence"
 )
 
 // whereabouts is what is known of a member that is not in the view. Most searches in a split or after a mass failure
@@ -47,8 +48,8 @@ func (d *Directory) InView(id ring.ID) (peer.Info, bool) {
 	return peer.Info{}, false
 }
 
-// Follow notes the addresses of the keepers that have left the view since it was last called.
-func (d *Directory) Follow(now peer.Time) {
+// Follow notes who has left the view since it was last called, and their addresses. keeps is whether this node is a keeper.
+func (d *Directory) Follow(now peer.Time, keeps bool) {
 	view := d.Overlay.Keepers().List
 	for _, k := range d.view {
 		if !placement.Includes(view, k.ID) {
@@ -58,7 +59,7 @@ func (d *Directory) Follow(now peer.Time) {
 			}
 		}
 	}
-	d.noteLost(now, d.Overlay.Keepers())
+	d.Labs.Follow(presence.Moment{Running: now, Wall: d.Wall(now)}, d.Self.ID, keeps, d.Overlay.Keepers())
 	d.view, d.copied = slices.Clone(view), d.Overlay.Keepers().Copied
 }
 

@@ -41,10 +41,9 @@ type Exchanger struct {
 	// Its own hand-off may have been the one that retired a configuration. A drain starts by assuming so.
 	Untold partition.Set
 
-	log       *wal.Log
-	writeOffs *operator.WriteOffs
-	judge     belief.Judge
-	listener  Listener
+	log      *wal.Log
+	judge    belief.Judge
+	listener Listener
 
 	fellows   map[ring.ID]bool // see fellows.go
 	inquiries []*inquiry       // under way
@@ -60,7 +59,7 @@ const replyWithin = 900 * time.Millisecond
 // New begins to serve.
 func New(table *neighbours.Table, log *wal.Log, puller *antientropy.Puller, writeOffs *operator.WriteOffs, listener Listener) *Exchanger {
 	x := &Exchanger{
-		Table: table, Puller: puller, log: log, writeOffs: writeOffs, listener: listener,
+		Table: table, Puller: puller, log: log, listener: listener,
 		judge:   belief.Judge{Table: table, WriteOffs: writeOffs, Silent: listener.Silent},
 		fellows: map[ring.ID]bool{},
 	}
@@ -155,7 +154,7 @@ func (x *Exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, reques
 	if !m.AsLeader {
 		x.Directory.NoteAddress(now, from.Contact)
 	}
-	x.writeOffs.NoteDrain(now, from.ID, m.Draining)
+	x.Directory.Labs.NoteDrain(now, from.ID, m.Draining)
 	return &m, true
 }
 

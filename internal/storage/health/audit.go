@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/presence"
 )
@@ -50,19 +49,19 @@ type audit struct {
 	blobs      Blobs
 	naming     *Losses // if set, it names those that it finds, and ends where it would have to estimate
 	halted     bool
-	divided    bool                  // see inLanes
-	unaudited  int64                 // partitions
-	missed     []partners.Missed     // on its seats
-	awaited    map[ring.ID]bool      // all the labs that anybody misses
-	spoken     map[ring.ID]statement // what each lab has said of itself
-	words      map[ring.ID]Word      // the latest on each lab
-	hiddenDisk bool                  // of a machine that answers, which may have a copy of anything
-	refused    bool                  // by a holder, so the counts mean nothing
+	divided    bool                      // see inLanes
+	unaudited  int64                     // partitions
+	missed     []presence.Missed         // on its seats
+	awaited    map[ring.ID]bool          // all the labs that anybody misses
+	spoken     map[ring.ID]statement     // what each lab has said of itself
+	words      map[ring.ID]presence.Word // the latest on each lab
+	hiddenDisk bool                      // of a machine that answers, which may have a copy of anything
+	refused    bool                      // by a holder, so the counts mean nothing
 }
 
 func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
 	a := &audit{Service: s, seats: seats, until: now + auditTime, rounds: maxRounds, holds: map[ring.ID]bool{}, named: map[ring.ID]bool{}}
-	a.awaited, a.spoken, a.words = map[ring.ID]bool{}, map[ring.ID]statement{}, map[ring.ID]Word{}
+	a.awaited, a.spoken, a.words = map[ring.ID]bool{}, map[ring.ID]statement{}, map[ring.ID]presence.Word{}
 	a.noteMissed(s.missedOn(now, ring.Whole))
 	view := s.Overlay.Keepers()
 	for _, k := range view.From(s.Self.ID, peer.WindowSize) {
@@ -160,18 +159,18 @@ func (a *audit) run(now peer.Time, arcs []ring.Arc, done func(peer.Time, *audit)
 	a.ask(now, labs, inquiry{}, func(statement) {}, func(now peer.Time) { done(now, a) })
 }
 
-func (a *audit) noteMissed(labs []partners.Missed, words []Lab) {
+func (a *audit) noteMissed(labs []presence.Missed, words []presence.Lab) {
 	for _, lab := range words {
-		if lab.overrules(a.words[lab.ID]) {
+		if lab.Overrules(a.words[lab.ID]) {
 			a.words[lab.ID] = lab.Word
 		}
 	}
 	for _, lab := range labs {
-		i := slices.IndexFunc(a.missed, func(m partners.Missed) bool { return m.ID == lab.ID })
+		i := slices.IndexFunc(a.missed, func(m presence.Missed) bool { return m.ID == lab.ID })
 		switch {
 		case i < 0 && len(a.missed) < maxMissed && a.seats.Contains(lab.ID):
 			a.missed = append(a.missed, lab)
-		case i >= 0 && !lab.Guess && (lab.State == presence.Resting || a.missed[i].Guess || lab.State == presence.Away && a.missed[i].State == presence.Late): // a partner that was away itself may not have heard of the closing
+		case i >= 0 && lab.Overrules(a.missed[i]):
 			a.missed[i] = lab
 		}
 		if len(a.awaited) < maxHolders+maxMissed { // so that not all of them can have answered

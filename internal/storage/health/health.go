@@ -55,7 +55,7 @@ type Service struct {
 	sums    map[question]*kept
 	holders []peer.Contact // of this node's partitions, at the last audit
 	muster  muster
-	ledger
+	comparing
 	leave
 }
 
@@ -135,7 +135,7 @@ func (s *Service) describe(now peer.Time, a *audit) Sum {
 		case m.Laptop:
 			continue
 		case said.isLab && !keeps:
-			m.State = restingIf(said.handedOver)
+			m.State = presence.RestingIf(said.handedOver)
 		case !a.isSilent(m.ID) || a.words[m.ID].Empty:
 			continue
 		}

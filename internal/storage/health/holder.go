@@ -12,7 +12,6 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyset"
-	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/presence"
 	"driftwood/internal/wire"
@@ -84,10 +83,10 @@ type statement struct {
 	tallies           []tally
 	tags              []uint64
 	fellows           []peer.Contact
-	missed            []partners.Missed
+	missed            []presence.Missed
 	away              []uint64 // the tags of the copies that are only out of reach
 	troubles          Groups   // if it is a lab, and no keeper
-	words             []Lab
+	words             []presence.Lab
 	survivors         map[ring.ID]int64 // see keyindex.Index.Survivors
 }
 
@@ -104,17 +103,13 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 		respond = s.Calls.AsUpkeep(from, respond)
 	}
 	if q.told.Until != 0 {
-		i := slices.IndexFunc(s.labs, func(lab Lab) bool { return lab.ID == from.ID })
-		if i >= 0 {
-			s.labs[i].Told, s.LabsChanged = q.told, true
-		}
-		respond(now, statement{refused: i < 0}) // it is not in view yet
+		respond(now, statement{refused: !s.Directory.Labs.NoteClosure(from.ID, q.told)}) // it is not in view yet
 		return
 	}
 	if q.leaves || q.isLaptop {
-		lab, known := s.find(from.ID)
+		lab, known := s.Directory.Labs.Find(from.ID)
 		if staysLab := known && !lab.Laptop && !lab.Empty && !q.leaves; from.MayStore && !staysLab {
-			s.note(Lab{Contact: from.Contact, Campus: from.Campus, Laptop: q.isLaptop, Word: Word{s.Wall(now).Unix(), q.leaves}})
+			s.Directory.Labs.Note(presence.Lab{Contact: from.Contact, Campus: from.Campus, Laptop: q.isLaptop, Word: presence.Word{At: s.Wall(now).Unix(), Empty: q.leaves}})
 		}
 		var m statement
 		if view := s.Overlay.Keepers(); !q.isLaptop && slices.ContainsFunc(view.From(from.ID, 2), func(k peer.Info) bool { return k.ID == s.Self.ID }) {
@@ -145,7 +140,7 @@ func (s *Service) serveTally(now peer.Time, from peer.Identity, q inquiry, respo
 	m.holds = copies > 0
 	m.missed, m.words = s.missedOn(now, q.seats)
 	if q.compares {
-		m.missed, m.survivors = nil, s.Index.Survivors(s.Overlay.Keepers().Arc, maxLabs)
+		m.missed, m.survivors = nil, s.Index.Survivors(s.Overlay.Keepers().Arc, presence.MaxLabs)
 	}
 	visit := func(key blob.Key, _ []ring.ID) { m.tags = append(m.tags, tagOf(key)) }
 	if q.detail != byKey {
@@ -287,23 +282,23 @@ func (m *statement) Read(r *wire.Reader) {
 	}
 	for range r.Count(maxMissed) {
 		lab := peer.ReadInfo(r)
-		state := restingIf(lab.Nightly)
+		state := presence.RestingIf(lab.Nightly)
 		if lab.LeftOn {
 			state = presence.Away
 		}
-		m.missed = append(m.missed, partners.Missed{Contact: lab.Contact, Campus: lab.Campus, State: state, Guess: !lab.Stable, Laptop: lab.Keeper})
+		m.missed = append(m.missed, presence.Missed{Contact: lab.Contact, Campus: lab.Campus, State: state, Guess: !lab.Stable, Laptop: lab.Keeper})
 	}
 	if !r.More() {
 		return
 	}
 	m.away, m.troubles, m.survivors = readTags[uint64](r, maxTags), readGroups(r), map[ring.ID]int64{}
-	for range r.Count(maxLabs) {
+	for range r.Count(presence.MaxLabs) {
 		info := peer.ReadInfo(r)
-		lab := Lab{Contact: info.Contact, Campus: info.Campus, Nightly: info.Nightly, Laptop: !info.Stable, Word: Word{Empty: !info.Keeper}}
+		lab := presence.Lab{Contact: info.Contact, Campus: info.Campus, Nightly: info.Nightly, Laptop: !info.Stable, Word: presence.Word{Empty: !info.Keeper}}
 		readNumbers(r, &lab.At)
 		m.words = append(m.words, lab)
 	}
-	for range r.Count(maxLabs) {
+	for range r.Count(presence.MaxLabs) {
 		id := ring.ID(r.U64())
 		m.survivors[id] = int64(r.Uvarint())
 	}

@@ -26,6 +26,12 @@ const (
 // neighbours are those that a keeper asks in turn, by their places in its view. It asks each at its start, and then once in a wordPeriod.
 var neighbours = [...]int{1, -1, 2, -2}
 
+// comparing is when the next of them is asked, and how many have been.
+type comparing struct {
+	compareAt peer.Time
+	compared  int
+}
+
 // CompareLabs asks the next neighbour if that is due, and there is room.
 func (s *Service) CompareLabs(now peer.Time) {
 	if !s.Role.Current().Keeper || s.compareAt == 0 {
@@ -46,18 +52,20 @@ func (s *Service) CompareLabs(now peer.Time) {
 }
 
 // askReturned compares with the last lab to have come back, once the view has settled, if another that stays on is still away.
+// It may have seen that one drain while this node was cut off.
 func (s *Service) askReturned(now peer.Time) {
-	if s.returned.ID == 0 || now-s.returnedAt < budget.Settle {
+	labs := &s.Directory.Labs
+	if labs.Returned.ID == 0 || now-labs.ReturnedAt < budget.Settle {
 		return
 	}
-	isAway := func(lab Lab) bool {
-		return lab.LeftAt != 0 && !lab.inView && !lab.Empty && !lab.Nightly && !lab.Laptop && !s.Index.IsGivenUp(lab.ID)
+	isAway := func(lab presence.Lab) bool {
+		return lab.LeftAt != 0 && !lab.Empty && !lab.Nightly && !lab.Laptop && !s.Index.IsGivenUp(lab.ID)
 	}
-	if !slices.ContainsFunc(s.labs, isAway) {
-		s.returned = peer.Contact{}
+	if !slices.ContainsFunc(labs.Saved(), isAway) {
+		labs.Returned = peer.Contact{}
 	} else if s.Ceiling.Grant(now, upkeep.Routine, comparisonBytes) {
-		s.compareWith(now, s.returned)
-		s.returned = peer.Contact{}
+		s.compareWith(now, labs.Returned)
+		labs.Returned = peer.Contact{}
 	}
 }
 
@@ -77,10 +85,10 @@ func (s *Service) adopt(m statement) {
 	}
 	for _, lab := range m.words {
 		_, keeps := s.Directory.InView(lab.ID)
-		own, known := s.find(lab.ID)
+		own, known := s.Directory.Labs.Find(lab.ID)
 		isNews := !known || lab.At > own.At && (lab.Empty != own.Empty || lab.Laptop)
 		if isNews && !keeps && lab.ID != s.Self.ID && s.Overlay.Keepers().Arc.Contains(lab.ID) {
-			s.note(lab)
+			s.Directory.Labs.Note(lab)
 		}
 	}
 }

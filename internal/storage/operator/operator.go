@@ -80,7 +80,10 @@ func (o *Operator) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 	// An order that reaches a node which has long been running is fresh, whatever its clock says. That only hurries things.
 	isNews := o.ReadyAt != 0 && now-o.ReadyAt > budget.Refresh
-	if o.WriteOffs.add(o.Overlay.Keepers(), id, issued); isNews {
+	if o.WriteOffs.add(id, issued) {
+		o.Directory.Labs.WriteOff(o.Overlay.Keepers(), func(lab ring.ID) bool { return lab == id })
+	}
+	if isNews {
 		o.WriteOffs.namedAt[id] = now
 	}
 	if isNews || o.Wall(now).Sub(issued).Abs() < orderInForce {

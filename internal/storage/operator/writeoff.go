@@ -8,7 +8,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
 
@@ -16,10 +15,6 @@ import (
 type WriteOffs struct {
 	gone   quorum.WriteOffs // that of the index's orders
 	latest time.Time
-	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
-	seen []ring.ID
-	// draining is when some of those last said that they drain. They are not missed.
-	draining map[ring.ID]peer.Time
 	// namedAt is when the order came that names a machine, for those that came lately to a node that had long been running.
 	namedAt map[ring.ID]peer.Time
 	// called has the runs that answered a write-off which starts histories afresh, and when this process learnt of that.
@@ -33,26 +28,21 @@ type calledRun struct {
 
 // NewWriteOffs keeps the dates of the orders in gone.
 func NewWriteOffs(gone quorum.WriteOffs) *WriteOffs {
-	return &WriteOffs{gone: gone, draining: map[ring.ID]peer.Time{}, namedAt: map[ring.ID]peer.Time{}, called: map[calledRun]peer.Time{}}
+	return &WriteOffs{gone: gone, namedAt: map[ring.ID]peer.Time{}, called: map[calledRun]peer.Time{}}
 }
 
-const (
-	maxSeen = 1024
-	// orderInForce is long enough for every leader to ask everybody once more.
-	orderInForce = 10 * time.Minute
-)
+// orderInForce is long enough for every leader to ask everybody once more.
+const orderInForce = 10 * time.Minute
 
-// add takes one name of an order.
-func (w *WriteOffs) add(view peer.Keepers, id ring.ID, issued time.Time) {
+// add takes one name of an order, and reports whether that is news.
+func (w *WriteOffs) add(id ring.ID, issued time.Time) bool {
 	if issued.UnixMilli() <= w.gone[id] {
-		return
+		return false
 	}
 	if w.gone[id] = issued.UnixMilli(); issued.After(w.latest) {
 		w.latest = issued
 	}
-	if !placement.Includes(view.List, id) {
-		w.seen = slices.DeleteFunc(w.seen, func(other ring.ID) bool { return other == id })
-	}
+	return true
 }
 
 // StartAfresh reports whether the write-off of a date has come, and is still in force for some voters: one of them has answered it, and that is news.
@@ -90,47 +80,12 @@ func EpochOf(date int64) uint32 {
 	return uint32(min(max(0, time.UnixMilli(date).Unix()-since), most))
 }
 
-// Follow takes up a change of the view.
-func (w *WriteOffs) Follow(now peer.Time, wall time.Time, view peer.Keepers) {
-	// An order can arrive before the view has noticed the deaths that it speaks of.
+// Follow takes up a change of the view. An order can arrive before the view has noticed the deaths that it speaks of.
+func (o *Operator) Follow(now peer.Time) {
+	w, wall := o.WriteOffs, o.Wall(now)
 	maps.DeleteFunc(w.namedAt, func(_ ring.ID, at peer.Time) bool { return now-at >= budget.Refresh })
-	w.seen = slices.DeleteFunc(w.seen, func(id ring.ID) bool {
+	o.Directory.Labs.WriteOff(o.Overlay.Keepers(), func(id ring.ID) bool {
 		_, lately := w.namedAt[id]
-		lately = lately || wall.Sub(time.UnixMilli(w.gone[id])).Abs() < budget.Refresh
-		return lately && !placement.Includes(view.List, id)
-	})
-	for _, k := range view.List {
-		if k.Stable && !slices.Contains(w.seen, k.ID) {
-			w.seen = append(w.seen[max(0, len(w.seen)+1-maxSeen):], k.ID)
-		}
-	}
-	for _, id := range view.Drained {
-		if !placement.Includes(view.List, id) {
-			w.NoteDrain(now, id, true)
-		}
-	}
-	maps.DeleteFunc(w.draining, func(id ring.ID, at peer.Time) bool {
-		isBack := now-at > budget.Settle && placement.Includes(view.List, id)
-		return isBack || !slices.Contains(w.seen, id)
-	})
-}
-
-// NoteDrain takes a node's own word on whether it drains.
-func (w *WriteOffs) NoteDrain(now peer.Time, id ring.ID, draining bool) {
-	if delete(w.draining, id); draining && slices.Contains(w.seen, id) {
-		w.draining[id] = now
-	}
-}
-
-// IsDraining reports whether a lab machine's last word was that it drains.
-func (w *WriteOffs) IsDraining(id ring.ID) bool {
-	_, drains := w.draining[id]
-	return drains
-}
-
-// Vanished lists the lab machines that have left the view, and have neither drained nor been written off.
-func (w *WriteOffs) Vanished(view peer.Keepers) []ring.ID {
-	return slices.DeleteFunc(slices.Clone(w.seen), func(id ring.ID) bool {
-		return w.IsDraining(id) || slices.Contains(view.Drained, id) || len(view.List) > 0 && !view.Arc.Contains(id) || placement.Includes(view.List, id)
+		return lately || wall.Sub(time.UnixMilli(w.gone[id])).Abs() < budget.Refresh
 	})
 }

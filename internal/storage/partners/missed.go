@@ -6,20 +6,11 @@ import (
 	"driftwood/internal/storage/presence"
 )
 
-// Missed is a lab machine that has stopped answering, or keeping, and has not been given up.
-type Missed struct {
-	peer.Contact
-	Campus peer.Campus
-	State  presence.State // Late, Resting, or Away if its campus is dark
-	Guess  bool           // it is no partner of the node that misses it, which therefore does not know its hours
-	Laptop bool           // it is no lab machine after all, but has said that it has copies
-}
-
-// Missed lists such partners.
-func (t *Table) Missed(now peer.Time) (missed []Missed) {
+// Missed lists the partners that are.
+func (t *Table) Missed(now peer.Time) (missed []presence.Missed) {
 	for _, p := range t.list {
 		if t.isMissed(p) {
-			missed = append(missed, Missed{Contact: p.Contact, Campus: p.Campus, State: t.missedAs(now, p)})
+			missed = append(missed, presence.Missed{Contact: p.Contact, Campus: p.Campus, State: t.missedAs(now, p)})
 		}
 	}
 	return missed

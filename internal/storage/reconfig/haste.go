@@ -55,7 +55,7 @@ func (l *leader) seemsGone(m quorum.Member) bool {
 // mayHaveResigned reports whether a member has left the view, was no lab machine, and has yet to be called.
 func (l *leader) mayHaveResigned(m quorum.Member) bool {
 	f := find(l.followers, m.ID)
-	return f != nil && f.heardAt == 0 && l.HasLeftView(m.ID) && !l.Directory.IsLost(m.ID)
+	return f != nil && f.heardAt == 0 && l.HasLeftView(m.ID) && !l.Directory.Labs.IsLost(m.ID)
 }
 
 // missesTooMany reports whether a configuration should not go on without so many. Lab machines seldom die,

@@ -59,7 +59,7 @@ func New(parts Parts) *Reconfigurer {
 
 // Follow takes up a change of the role or of the view.
 func (r *Reconfigurer) Follow(now peer.Time) {
-	r.Operator.WriteOffs.Follow(now, r.Wall(now), r.Overlay.Keepers())
+	r.Operator.Follow(now)
 	if r.Role.Current().Keeper {
 		for _, k := range r.Overlay.Keepers().List {
 			r.NoteFellow(k.ID)

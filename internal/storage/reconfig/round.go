@@ -77,13 +77,13 @@ func (l *leader) approach(now peer.Time, f *follower) {
 // often enough. If it has only resigned, it reports.
 func (l *leader) wentWithOthers(now peer.Time, id ring.ID) bool {
 	manyGone := func(h quorum.History) bool { return l.CountGone(h.Newest().Members) > deadMembers }
-	return l.Directory.IsLost(id) && l.HasLeftView(id) && !l.Peers.Congested(now) && l.AnyHistory(l.span, manyGone)
+	return l.Directory.Labs.IsLost(id) && l.HasLeftView(id) && !l.Peers.Congested(now) && l.AnyHistory(l.span, manyGone)
 }
 
 // maySearch reports whether the leader may look up a silent member now. A lab machine that returns shows in the view, or reports.
 // All leaders seek the same ones, and so ask the same few nodes.
 func (l *leader) maySearch(now peer.Time, f *follower) bool {
-	if !l.Directory.IsLost(f.ID) || !l.HasLeftView(f.ID) || !l.Directory.NeedsLookup(now, f.ID) {
+	if !l.Directory.Labs.IsLost(f.ID) || !l.HasLeftView(f.ID) || !l.Directory.NeedsLookup(now, f.ID) {
 		return true
 	}
 	if now < l.searchAt || !l.Ceiling.Fits(now, upkeep.Routine, budget.LookupBytes) {

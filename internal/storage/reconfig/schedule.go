@@ -167,7 +167,7 @@ func (m *member) closesInLargeList(c quorum.Config) bool {
 // and so cannot tell the operator whom to write off.
 func (m *member) hasOutlivedKeepers(h quorum.History) bool {
 	members := h.Current().Members
-	left := slices.DeleteFunc(slices.Clone(members), func(k quorum.Member) bool { return k.ID == m.Self.ID || m.Directory.IsLost(k.ID) })
+	left := slices.DeleteFunc(slices.Clone(members), func(k quorum.Member) bool { return k.ID == m.Self.ID || m.Directory.Labs.IsLost(k.ID) })
 	return len(members) > 2*len(left)+1
 }
 

@@ -26,7 +26,7 @@ func (l *leader) awaitsView(now peer.Time) bool {
 // The configurations from before the wave serve meanwhile, unless they are a network's first.
 func (l *leader) awaitsWave(now peer.Time) bool {
 	isFirst := l.isFounding() && l.Overlay.Keepers().Count() < 2*peer.WindowSize
-	isDeadLab := func(m quorum.Member) bool { return l.Directory.IsLost(m.ID) && l.HasLeftView(m.ID) }
+	isDeadLab := func(m quorum.Member) bool { return l.Directory.Labs.IsLost(m.ID) && l.HasLeftView(m.ID) }
 	needsLeader := func(h quorum.History) bool {
 		return h.Unsettled() > 1 || l.HasRebooted(h) || slices.ContainsFunc(h.Current().Members, isDeadLab)
 	}

@@ -157,14 +157,12 @@ func (r *Reconfigurer) Duties() (histories []partition.Run[quorum.History]) {
 }
 
 // Missing lists the machines that a write-off would name: the lab machines that have left this node's view,
-// and the members that its partitions wait for and that are gone, or have another disk. hasDrained knows of drains that this node did not see.
-func (r *Reconfigurer) Missing(hasDrained func(ring.ID) bool) []ring.ID {
-	missing := slices.DeleteFunc(r.Operator.WriteOffs.Vanished(r.Overlay.Keepers()), hasDrained)
+// and the members that its partitions wait for and that are gone, or have another disk.
+func (r *Reconfigurer) Missing() []ring.ID {
+	missing := r.Directory.Labs.Vanished(r.Overlay.Keepers())
 	for _, run := range r.Index.In(partition.Everything) {
 		// Where this node is not listed its history may be old, and one that has drained may have handed off since.
-		mayHaveHandedOff := func(id ring.ID) bool {
-			return !r.Keeps(run.First) && (r.Operator.WriteOffs.IsDraining(id) || hasDrained(id))
-		}
+		mayHaveHandedOff := func(id ring.ID) bool { return !r.Keeps(run.First) && r.Directory.Labs.IsLeaving(id) }
 		missing = append(missing, slices.DeleteFunc(r.missingFrom(run.Value.History), mayHaveHandedOff)...)
 	}
 	for _, own := range r.Role.Ranges() {
