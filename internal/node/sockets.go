@@ -130,7 +130,7 @@ func (h *housekeeper) steerTunnels() {
 		h.sockets.main.BeLab()
 	}
 	keepsNothing := storage.Index.Empty() && h.folder.store.Empty()
-	h.sockets.main.SetStranded(!overlay.Self().Stable && isStranded(overlay.Keepers().List, keepsNothing, storage.Missing))
+	h.sockets.main.SetStranded(!overlay.Self().Stable && isStranded(overlay.Keepers().List, keepsNothing, storage.LostTouch))
 }
 
 func isStranded(keepers []peer.Info, keepsNothing bool, missing func() []ring.ID) bool {

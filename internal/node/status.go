@@ -136,7 +136,7 @@ func (n *Node) refusal(now peer.Time) link.Refusal {
 	}
 	stats := n.core.Link.Stats()
 	// Those that are revoked together still hear each other. Any other refusal may be a stranger's, at a dead keeper's address.
-	isOutcast := stats.Refusal == link.Revoked && len(n.core.Storage.Missing()) > len(n.core.Overlay.Keepers().List)
+	isOutcast := stats.Refusal == link.Revoked && len(n.core.Storage.LostTouch()) > len(n.core.Overlay.Keepers().List)
 	isCutOff := func() bool { return n.isLost(now) || now-n.heard > shunnedAfter || isOutcast || n.isAloneOnRing() }
 	if stats.Refusals > 0 && isCutOff() {
 		return stats.Refusal
@@ -188,7 +188,7 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("away", "%d of this node's blobs have too few copies in reach, while the other labs are cut off or starting: `driftwood health` says more", stats.Repair.Stranded)
 	}
 	inDoubt, awaitsVouch := n.core.Storage.Troubles()
-	if !isShunned && inDoubt && len(n.core.Storage.Missing()) > 0 && now-n.started > joinPatience {
+	if !isShunned && inDoubt && len(n.core.Storage.LostTouch()) > 0 && now-n.started > joinPatience {
 		add("doubt", "so many machines are missing that absent keys get 503, and puts may too: bring them back, or %s", env.WriteOffAdvice)
 	}
 	if !isShunned && awaitsVouch {

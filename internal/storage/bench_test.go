@@ -24,6 +24,8 @@ type bench struct {
 	now    peer.Time
 	alarms rpc.Alarms
 	hosts  []*host
+	// seenToDrain is what every view gives as drained.
+	seenToDrain []ring.ID
 	// tap may replace a frame on its way.
 	tap func(from, to *host, frame []byte) []byte
 	// timed, if set, is told how long each call into a node took.
@@ -126,7 +128,7 @@ func (h *host) Self() peer.Info {
 }
 
 func (h *host) Keepers() peer.Keepers {
-	keepers := peer.Keepers{Arc: ring.Whole}
+	keepers := peer.Keepers{Arc: ring.Whole, Drained: h.seenToDrain}
 	for _, other := range h.hosts {
 		if other.role.Keeper {
 			keepers.List = append(keepers.List, other.Self())

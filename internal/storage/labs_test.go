@@ -186,3 +186,69 @@ func TestACampusWithoutCopiesIsClosedOnlyInTheHoursThatItWasTold(t *testing.T) {
 		}
 	}
 }
+
+// mustMiss holds what `status` says at each host against what `write-off` finds.
+func (b *bench) mustMiss(t *testing.T, when string, want ...ring.ID) {
+	t.Helper()
+	for _, h := range b.hosts {
+		if missing := h.Missing(); h.Role.Current().Keeper && !slices.Equal(missing, want) {
+			t.Errorf("%s, %v lists %v as missing, and not %v", when, h.self.ID, missing, want)
+		}
+	}
+	if down := answerTo(b, b.hosts[len(b.hosts)-1].Health.Down); !slices.Equal(down, want) {
+		t.Errorf("%s, %v are down, and not %v", when, down, want)
+	}
+}
+
+func TestAllKeepersListALabThatDiedInItsDrain(t *testing.T) {
+	b := benchOf(8, 4)
+	b.restartWith(8, 0)
+	leaver := b.hosts[0]
+	b.seenToDrain = []ring.ID{leaver.self.ID}
+	b.drainInVain(leaver)
+	b.run(2 * time.Minute)
+	b.mustMiss(t, "while it drains")
+	b.switchOff(1)
+	b.run(90 * time.Second)
+	b.mustMiss(t, "once it is off", leaver.self.ID)
+	b.writeOff(leaver)
+	b.run(time.Second)
+	b.mustMiss(t, "once it is written off")
+}
+
+func TestAllKeepersListALabThatDiedBeforeTheyStarted(t *testing.T) {
+	b := benchOf(8, 4)
+	b.restartWith(0, 0)
+	dead := b.hosts[0].self.ID
+	b.switchOff(1)
+	b.run(time.Minute)
+	b.restartInTurn(t)
+	b.mustMiss(t, "after the restarts", dead)
+}
+
+func TestALabThatIsClosedIsNotListedAsMissing(t *testing.T) {
+	b := benchOf(8, 4)
+	b.restartWith(0, 0)
+	closing, from := b.hosts[0], uint32(fake.Wall(b.now+2*time.Minute).Unix()/60)
+	closing.Role.Off, closing.Role.Closure = 1, placement.Closure{From: from, Until: from + 600}
+	b.run(time.Minute)
+	each(b.hosts, func(h *host) { h.directory.Follow(b.now, true) })
+	b.switchOff(1)
+	b.run(5 * time.Minute)
+	b.mustMiss(t, "at night")
+}
+
+// The text is as v0.3.1 wrote it in memory.json.
+func TestTheLabsThatAnEarlierReleaseSavedAreRecalled(t *testing.T) {
+	const saved = `[{"ID":7,"Addr":"192.0.2.1:7000","Campus":3,"Nightly":true,"At":1790000000,"Told":{"From":29833340,"Until":29833940},"LeftAt":1790000400},` +
+		`{"ID":9,"Addr":"192.0.2.1:7000","Campus":4,"Laptop":true,"At":1790000500,"Empty":true}]`
+	var labs []presence.Lab
+	if err := json.Unmarshal([]byte(saved), &labs); err != nil {
+		t.Fatal(err)
+	}
+	var table presence.Labs
+	table.Recall(labs)
+	if again, err := json.Marshal(table.Saved()); err != nil || string(again) != saved {
+		t.Errorf("they are saved as %s (%v)", again, err)
+	}
+}

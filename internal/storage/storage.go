@@ -23,6 +23,7 @@ package storage
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -108,6 +109,7 @@ type Node struct {
 	intake    *intake.Intake
 	repair    *repair.Repairer
 	leeway    int       // gathered since reconfig last had a beat
+	beatAt    peer.Time // the last
 	beatFrom  peer.Time // when the next beat may come; zero before the start
 }
 
@@ -207,7 +209,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 // beat is the upkeep. It only compares what is with what should be, so that no lost message or odd order of
 // events can leave work undone.
 func (n *Node) beat(now peer.Time) {
-	n.Role.IndexFill, n.Role.Run = n.Index.Fill(), n.Index.Member
+	n.beatAt, n.Role.IndexFill, n.Role.Run = now, n.Index.Fill(), n.Index.Member
 	if n.Role.Review(now, n.log.Healthy()) {
 		n.directory.Follow(now, n.Role.Current().Keeper)
 		n.reconfig.Follow(now)
@@ -227,6 +229,7 @@ func (n *Node) beat(now peer.Time) {
 	n.operator.RenewReceipts(now)
 	n.Health.GiveWord(now, n.isEmpty())
 	n.Health.CompareLabs(now)
+	n.Health.CallUnseen(now)
 	if n.Role.TakesCopies() || n.Inventory.Len() > 0 || n.Role.Narrow() {
 		n.Role.SoundLink(now, n.partners.LatelyLost() > 0)
 	}
@@ -368,8 +371,17 @@ func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 	}
 }
 
-// Missing lists the machines that a write-off would name, as far as this node can see.
-func (n *Node) Missing() []ring.ID { return n.reconfig.Missing() }
+// Missing lists the machines that a write-off would name, as far as this node can see: the labs that are down, and the members that votes wait for.
+func (n *Node) Missing() []ring.ID { return n.withAwaited(n.Health.Missing(n.beatAt)) }
+
+// LostTouch is Missing for a node that asks whether it is the one that is cut off. Of the labs, it has all that this process has seen vanish.
+func (n *Node) LostTouch() []ring.ID { return n.withAwaited(n.Labs.Vanished(n.env.Overlay.Keepers())) }
+
+func (n *Node) withAwaited(labs []ring.ID) []ring.ID {
+	ids := append(labs, n.reconfig.Awaited()...)
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
 
 // Away lists the labs whose copies this node counts as away.
 func (n *Node) Away() []presence.Peer { return n.partners.Away() }

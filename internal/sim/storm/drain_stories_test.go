@@ -154,6 +154,21 @@ func TestKeepersListNoDrainedMachineAsMissing(t *testing.T) {
 	})
 }
 
+// A disk that is out of sight keeps its drain from ending. It has handed its votes over, so no list waits for it.
+func TestKeepersListALabThatDiedInItsDrainAsMissing(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		s.mustPut(s.Machines, 20)
+		staying, going := s.Machines[:8], s.Machines[8]
+		going.Process.Storage.Health.MayHoldMore = func() bool { return true }
+		going.Process.Drain()
+		s.Run(2 * time.Minute)
+		s.mustBeMissed(false, going, staying)
+		going.Destroy()
+		s.Run(time.Minute)
+		s.mustBeMissed(true, going, staying)
+	})
+}
+
 // Among thirty labs, some keepers have old histories that still name it.
 func TestALaptopListsNoDrainedMachineAsMissing(t *testing.T) {
 	t.Parallel()

@@ -59,11 +59,16 @@ type audit struct {
 	refused    bool                      // by a holder, so the counts mean nothing
 }
 
-func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
+// auditOfOwnWord has heard this node's account of the labs that are missed, and will ask nobody.
+func (s *Service) auditOfOwnWord(now peer.Time, seats ring.Arc) *audit {
 	a := &audit{Service: s, seats: seats, until: now + auditTime, rounds: maxRounds, holds: map[ring.ID]bool{}, named: map[ring.ID]bool{}}
 	a.awaited, a.spoken, a.words = map[ring.ID]bool{}, map[ring.ID]statement{}, map[ring.ID]presence.Word{}
 	a.noteMissed(s.missedOn(now, ring.Whole))
-	view := s.Overlay.Keepers()
+	return a
+}
+
+func (s *Service) newAudit(now peer.Time, seats ring.Arc) *audit {
+	a, view := s.auditOfOwnWord(now, seats), s.Overlay.Keepers()
 	for _, k := range view.From(s.Self.ID, peer.WindowSize) {
 		a.invite(k.Contact)
 	}

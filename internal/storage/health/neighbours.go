@@ -26,10 +26,10 @@ const (
 // neighbours are those that a keeper asks in turn, by their places in its view. It asks each at its start, and then once in a wordPeriod.
 var neighbours = [...]int{1, -1, 2, -2}
 
-// comparing is when the next of them is asked, and how many have been.
+// comparing is when the next of them is asked, and how many have been. callAt is for CallUnseen.
 type comparing struct {
-	compareAt peer.Time
-	compared  int
+	compareAt, callAt peer.Time
+	compared          int
 }
 
 // CompareLabs asks the next neighbour if that is due, and there is room.
@@ -91,23 +91,4 @@ func (s *Service) adopt(m statement) {
 			s.Directory.Labs.Note(lab)
 		}
 	}
-}
-
-// Down finds the labs in this node's view that are silent, and may have copies. It counts them as the fleet's sum does,
-// so it includes those that died in a drain, or before this node started. It calls done once.
-func (s *Service) Down(now peer.Time, done func(peer.Time, []ring.ID)) {
-	view := s.Overlay.Keepers()
-	a := s.newAudit(now, view.Arc)
-	for _, k := range view.List {
-		a.invite(k.Contact)
-	}
-	a.callRoll(now, func(now peer.Time, a *audit) {
-		var down []ring.ID
-		for _, m := range a.missed {
-			if _, spoke := a.spoken[m.ID]; !spoke && !m.Laptop && m.State != presence.Resting && !a.words[m.ID].Empty && !s.Index.IsGivenUp(m.ID) {
-				down = append(down, m.ID)
-			}
-		}
-		done(now, down)
-	})
 }

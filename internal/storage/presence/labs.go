@@ -42,6 +42,7 @@ type sighting struct {
 	place      place
 	lostAt     peer.Time // when it left the view without a word, or zero
 	drainsAt   peer.Time // when it last said that it drains, or zero
+	callAt     peer.Time // see NextToCall
 	writtenOff bool      // since it was last in view
 }
 

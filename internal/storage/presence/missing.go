@@ -13,7 +13,7 @@ import (
 // Three questions are asked of a lab that is out of view. They differ in what ends the wait.
 //
 //	Lost      May it go on beyond a cut?      Until it is back, or has begun to drain. A write-off does not stop a machine.
-//	Vanished  Is the operator to be told?     Until it is back, has begun to drain, or is written off.
+//	Vanished  Has it left for no reason?      Until it is back, has begun to drain, or is written off.
 //	Missed    May it have copies?             Until it is back, has ended its drain, or is written off.
 
 // Lost yields the labs that this process has seen leave the view without a word, each with when it did.
@@ -47,6 +47,21 @@ func (l *Labs) Vanished(view peer.Keepers) (ids []ring.ID) {
 	}
 	return ids
 }
+
+// NextToCall picks, of the labs that may have copies and whose death the view would not show, the wanted one that is longest due.
+func (l *Labs) NextToCall(now peer.Time, view peer.Keepers, isWanted func(Lab) bool) (next Lab, found bool) {
+	for lab := range l.All() {
+		isHidden := (lab.place == unseen || lab.drainsAt != 0) && view.Arc.Contains(lab.ID) && !placement.Includes(view.List, lab.ID)
+		isFirst := lab.callAt <= now && (!found || lab.callAt < next.callAt)
+		if isHidden && isFirst && !lab.Empty && !lab.Laptop && isWanted(lab) {
+			next, found = lab, true
+		}
+	}
+	return next, found
+}
+
+// CallAgainAt says when a lab is next due.
+func (l *Labs) CallAgainAt(id ring.ID, at peer.Time) { l.row(id).callAt = at }
 
 // Missed is a lab machine that has stopped answering, or keeping, and has not been given up.
 type Missed struct {

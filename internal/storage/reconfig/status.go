@@ -156,10 +156,8 @@ func (r *Reconfigurer) Duties() (histories []partition.Run[quorum.History]) {
 	return histories
 }
 
-// Missing lists the machines that a write-off would name: the lab machines that have left this node's view,
-// and the members that its partitions wait for and that are gone, or have another disk.
-func (r *Reconfigurer) Missing() []ring.ID {
-	missing := r.Directory.Labs.Vanished(r.Overlay.Keepers())
+// Awaited lists the members that this node's partitions wait for and that are gone, or have another disk. It may name one twice.
+func (r *Reconfigurer) Awaited() (missing []ring.ID) {
 	for _, run := range r.Index.In(partition.Everything) {
 		// Where this node is not listed its history may be old, and one that has drained may have handed off since.
 		mayHaveHandedOff := func(id ring.ID) bool { return !r.Keeps(run.First) && r.Directory.Labs.IsLeaving(id) }
@@ -171,8 +169,7 @@ func (r *Reconfigurer) Missing() []ring.ID {
 	for _, l := range r.leaders {
 		missing = append(missing, l.absentees()...)
 	}
-	slices.Sort(missing)
-	return slices.Compact(missing)
+	return missing
 }
 
 func (r *Reconfigurer) missingFrom(h quorum.History) (missing []ring.ID) {
