@@ -23,8 +23,8 @@ const (
 
 // Missing lists the labs that are down as far as this node knows. It may name one twice.
 func (s *Service) Missing(now peer.Time) []ring.ID {
-	a := s.auditOfOwnWord(now, ring.Whole)
-	ids := s.Directory.Labs.Vanished(s.Overlay.Keepers())
+	view := s.Overlay.Keepers()
+	a, ids := s.auditOfOwnWord(now, view.Arc), s.Directory.Labs.Vanished(view)
 	for _, m := range a.missed {
 		switch {
 		case m.State == presence.Resting && !m.Guess:

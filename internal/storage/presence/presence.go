@@ -1,5 +1,5 @@
 // Package presence says what has become of the peers that a node watches: each is alive, late, away, resting or gone.
-// It is told of answers and silences, and does no I/O.
+// It is told of answers and silences, and does no I/O. A Table has the peers that are sent heartbeats, and Labs those that the view has shown.
 //
 // One peer's state depends on the others'. Labs that fall silent together with their whole campuses are cut off, and not destroyed
 // (dark.go), while labs that fall silent all over campuses that are up may be dying (losses.go).
