@@ -80,8 +80,8 @@ func (s *Service) CallUnseen(now peer.Time) {
 			return
 		}
 		labs.CallAgainAt(lab.ID, now)
-		for _, heir := range s.Overlay.Keepers().From(lab.ID, 1) {
-			s.compareWith(now, heir.Contact)
+		if next := s.Overlay.Keepers().From(lab.ID, 1); len(next) > 0 && s.Ceiling.Grant(now, upkeep.Routine, comparisonBytes) {
+			s.compareWith(now, next[0].Contact)
 		}
 	})
 }
