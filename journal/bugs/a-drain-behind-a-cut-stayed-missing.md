@@ -10,6 +10,7 @@
 
 **What stays.** `status` does not list a lab that died in its drain. It asks nobody, and cannot tell that from a lab that still drains. `health` and `write-off` do ask, and name it.
 The two lists were not merged, since a laptop has `missing` too, and only keepers have the other.
+[They since have been](../decisions/one-table-of-peers.md), and a keeper now lists that lab.
 
 **Test.** `TestKeepersThatWereCutOffFromADrainComeToListNoDrainedMachineAsMissing`.
 
