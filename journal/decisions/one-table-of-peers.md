@@ -80,7 +80,7 @@ Whether a node is itself cut off or revoked is still judged by what this process
 |---|---|
 | The one table alone, against cb87723a: `storm --seeds 40 --digests` | All 40 digests are the same, and no promise is broken. The tests of `storage/...` pass. |
 | With the calls, before their last two small changes: 8 storms | No promise is broken. One digest differs. |
-| The final code: the stories | 264 of 476 had passed when time ran out, and none had failed. They include all 97 whose names or files speak of drains, third copies, slow labs, away labs or write-offs. |
+| The final code: the stories | Of 476, 264 had passed and 16 were skipped when time ran out, and none had failed. All 97 whose names or files speak of drains, third copies, slow labs, away labs or write-offs were played: 92 passed, and five ended as the known issues that they are marked as. |
 | The final code: the trials `health` and `outages`, and the tests of `storage` on labs, drains and health | They pass. |
 | The four new tests of `status`, on the one table alone | All fail, as they should. |
 | The command's `TestAWriteOffNames...`, on real processes | They pass. |
