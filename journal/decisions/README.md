@@ -92,6 +92,7 @@
 - [One bounded cache, on golang-lru](one-bounded-cache.md)
 - [The protocols are assembled once](one-core.md)
 - [Old data formats in one place](one-migration.md)
+- [One table of peers](one-table-of-peers.md)
 - [One window for all of a node's transfers](one-window.md)
 - [Expelling a member and taking a blob down, with no server](orders.md)
 - [A simulator that can show overload](overload-simulator.md)

@@ -23,10 +23,6 @@
 - **Upkeep** with full stores, above all as every lab reboots, and beside clones. [The runs](upkeep-with-blocks-and-receipts.md). Handshakes in a calm are no fewer.
 - **Lectures.** Seeks miss at 1 and 4 Mbit/s. A student at home goes straight to the holders only where it knows the keepers, which is rare in a large fleet.
 
-## Not merged
-
-[One table for four lists of missing labs](../decisions/one-table-of-peers.patch) is built on b3bcc3d3, and has its design with it. It still owes 196 stories, storms, the trials of power cuts, and the race detector.
-
 ## Runs
 
 - **Nine scenarios of the promises** at 854f7b1f, and all of them since. `everything-at-once.py` missed the 99% of 404s in a calm on shared cores.
