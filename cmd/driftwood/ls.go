@@ -41,7 +41,7 @@ func (c lsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	top, err := from.library.Open(ctx, from.key)
+	top, err := from.library.Enter(ctx, from.key)
 	if err == nil {
 		top, err = from.library.Descend(ctx, top, from.path)
 	}

@@ -134,11 +134,23 @@ func (l *Library) openPart(ctx context.Context, span Span) (Body, error) {
 	if err != nil {
 		return Body{}, err
 	}
-	if err := span.check(body); err != nil {
+	plain, err := span.plaintext(body)
+	if err != nil {
 		body.Close()
+	}
+	return plain, err
+}
+
+// plaintext checks a part's blob, and returns what it stands for.
+func (s Span) plaintext(body Body) (Body, error) {
+	plain, err := body.decrypted(s.Secret), s.check(body)
+	if err == nil {
+		err = s.checkSum(plain)
+	}
+	if err != nil {
 		return Body{}, err
 	}
-	return body, nil
+	return plain, nil
 }
 
 // check holds a part's blob to what its manifest says. Readers of ranges go by the proof, so no reader may go by the key alone:
@@ -172,8 +184,10 @@ func (s Span) ReadIn(file io.ReaderAt) (Body, bool) {
 	if _, err := file.ReadAt(data, s.Offset); err != nil {
 		return Body{}, false
 	}
+	s.Secret.Crypt(data, 0)
 	body, ok := bodyOf(s.Key, data)
-	return body, ok && s.check(body) == nil
+	body, err := s.plaintext(body)
+	return body, ok && err == nil
 }
 
 // Read returns the verified bytes of a span.
@@ -186,13 +200,13 @@ func (l *Library) Read(ctx context.Context, span Span) ([]byte, error) {
 	return body.all()
 }
 
-func getManifest[T any](ctx context.Context, l *Library, key blob.Key, limit int64, parse func([]byte) (T, error)) (parsed T, err error) {
+func getManifest[T any](ctx context.Context, l *Library, key blob.Key, secret manifest.Secret, limit int64, parse func([]byte) (T, error)) (parsed T, err error) {
 	body, err := l.open(ctx, key, limit)
 	if err != nil {
 		return parsed, err
 	}
 	defer body.Close()
-	err = body.parse(ctx, func(text []byte) (err error) {
+	err = body.decrypted(secret).parse(ctx, func(text []byte) (err error) {
 		parsed, err = parse(text)
 		return err
 	})

@@ -137,5 +137,6 @@ func (r *run) readAt(t *transfer, p []byte, offset int64) (int, error) {
 		ready = t.to
 	}
 	n, err := t.excerpt.ReadAt(p[:min(int64(len(p)), ready-offset)], offset-t.Offset)
+	t.Secret.Crypt(p[:n], offset-t.Offset)
 	return n, brokeOff(err)
 }

@@ -40,17 +40,24 @@ type Library struct {
 	// Watch, if it is set, has the store's gets of a blob bring a range of it first, and shows that as it grows.
 	// Without it, or if it declines, a reader waits for whole parts.
 	Watch func(r blob.Range, grown func(ready int64)) (_ blob.Excerpt, ok bool)
+	// Unlock, if it is set, lets Enter open restricted editions.
+	Unlock Unlock
 
 	store     Store
 	files     *memo.Table[manifest.Entry, manifest.List]
 	gauge     gauge
 	roots     *memo.Table[blob.Key, manifest.Entry]
-	folders   *memo.Table[blob.Key, listing]
+	folders   *memo.Table[folderKey, listing]
 	proofs    *proofs
 	warmer    warmer
 	patience  time.Duration // with a proof that makes no headway
 	readAhead *semaphore.Weighted
 	hintReads *semaphore.Weighted
+}
+
+type folderKey struct {
+	key    blob.Key
+	secret manifest.Secret
 }
 
 // listing is a parsed folder, with what would otherwise be counted at each use.
@@ -67,7 +74,7 @@ func NewLibrary(store Store) *Library {
 		patience:  max(patient.patience, leastPatience),
 		store:     store,
 		roots:     memo.New[blob.Key, manifest.Entry](rememberedRoots, remembered),
-		folders:   memo.New[blob.Key, listing](manifest.MaxFolderSize, remembered),
+		folders:   memo.New[folderKey, listing](manifest.MaxFolderSize, remembered),
 		proofs:    newProofs(),
 		warmer:    warmer{done: memo.New[blob.Key, struct{}](rememberedRoots, remembered)},
 		files:     memo.New[manifest.Entry, manifest.List](rememberedParts, remembered),
@@ -103,7 +110,7 @@ func (l *Library) rootOf(ctx context.Context, key blob.Key, body Body) (manifest
 	}
 	err := body.parse(ctx, func(text []byte) error {
 		if manifest.IsFolder(text) {
-			folder, err := l.parseFolder(key, text)
+			folder, err := l.parseFolder(folderKey{key: key}, text)
 			root = manifest.Entry{Kind: manifest.KindFolder, Key: key, Size: folder.size, Count: folder.count}
 			return err
 		}
@@ -142,10 +149,11 @@ func (l *Library) List(ctx context.Context, entry manifest.Entry) (manifest.Fold
 }
 
 func (l *Library) list(ctx context.Context, entry manifest.Entry, limit int) (listing, error) {
-	folder, ok := l.folders.Get(entry.Key)
+	key := folderKey{entry.Key, entry.Secret}
+	folder, ok := l.folders.Get(key)
 	if !ok || folder.encodedSize > limit {
 		var err error
-		folder, err = getManifest(ctx, l, entry.Key, int64(limit), func(text []byte) (listing, error) { return l.parseFolder(entry.Key, text) })
+		folder, err = getManifest(ctx, l, entry.Key, entry.Secret, int64(limit), func(text []byte) (listing, error) { return l.parseFolder(key, text) })
 		if err != nil {
 			return listing{}, err
 		}
@@ -158,9 +166,9 @@ func (l *Library) list(ctx context.Context, entry manifest.Entry, limit int) (li
 	return folder, nil
 }
 
-func (l *Library) parseFolder(key blob.Key, body []byte) (listing, error) {
+func (l *Library) parseFolder(key folderKey, body []byte) (listing, error) {
 	entries, err := manifest.ParseFolder(body)
-	if err != nil {
+	if err := cmp.Or(err, checkEntries(key.secret, entries)); err != nil {
 		return listing{}, err
 	}
 	folder := listing{entries: entries, encodedSize: len(body)}
@@ -215,6 +223,9 @@ type Span struct {
 	Key          blob.Key
 	Offset, Size int64
 	Proof        blob.Proof
+	Secret       manifest.Secret
+
+	sum blob.Key // of the plaintext, if that is a whole file and encrypted
 }
 
 // End is the offset of the next span.
@@ -223,7 +234,10 @@ func (s Span) End() int64 { return s.Offset + s.Size }
 // Spans yields a file's parts in order, from the one that holds offset. An error is the last yield.
 func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) iter.Seq2[Span, error] {
 	return func(yield func(Span, error) bool) {
-		next := offset
+		next, sum := offset, blob.Key{}
+		if file.IsOneBlob {
+			sum = file.Sum
+		}
 		var each func(start int64, load func() (manifest.List, error)) bool
 		each = func(start int64, load func() (manifest.List, error)) bool {
 			for isLast := false; !isLast; {
@@ -241,7 +255,7 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 					if part.IsList && !each(at, func() (manifest.List, error) { return l.innerParts(ctx, part) }) {
 						return false
 					}
-					if !part.IsList && !yield(Span{part.Key, at, part.Size, part.Proof}, nil) {
+					if !part.IsList && !yield(Span{part.Key, at, part.Size, part.Proof, part.Secret, sum}, nil) {
 						return false
 					}
 					at += part.Size
@@ -258,7 +272,7 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 // Equal sums show nothing, since they are only the manifests' word.
 func (l *Library) IsSameFile(ctx context.Context, a, b manifest.Entry) (bool, error) {
 	if a.Key == b.Key || a.Sum != b.Sum || !a.IsCut() || !b.IsCut() {
-		return a.Key == b.Key && a.Sum == b.Sum, nil
+		return a.Key == b.Key && a.Sum == b.Sum && a.Secret == b.Secret, nil
 	}
 	next, stop := iter.Pull2(l.Spans(ctx, b, 0))
 	defer stop()
@@ -275,9 +289,9 @@ func (l *Library) IsSameFile(ctx context.Context, a, b manifest.Entry) (bool, er
 }
 
 // CheckTakedown returns client.ErrGone if a file was taken down by its key or by its sum. The sum of a
-// file that was cut is no blob's key, so no get would notice.
+// file that was cut is no blob's key, so no get would notice. That of an encrypted file is told to nobody.
 func (l *Library) CheckTakedown(ctx context.Context, file manifest.Entry) error {
-	if err := CheckKey(ctx, l.store, file.Key); err != nil || !file.IsCut() {
+	if err := CheckKey(ctx, l.store, file.Key); err != nil || !file.IsCut() || file.Secret != "" {
 		return err
 	}
 	return CheckKey(context.WithValue(ctx, sumOf{}, file.Key), l.store, file.Sum)
@@ -304,16 +318,16 @@ func CheckKey(ctx context.Context, store Store, key blob.Key) error {
 
 func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifest.List, error) {
 	if !entry.IsCut() {
-		return manifest.List{{Key: entry.Key, Size: entry.Size}}, nil
+		return manifest.List{{Key: entry.Key, Size: entry.Size, Secret: entry.Secret}}, nil
 	}
 	if err := l.CheckTakedown(ctx, entry); err != nil {
 		return nil, err
 	}
-	file, err := getManifest(ctx, l, entry.Key, manifest.MaxPartsSize, manifest.ParseFile)
+	file, err := getManifest(ctx, l, entry.Key, entry.Secret, manifest.MaxPartsSize, manifest.ParseFile)
 	if err == nil && (file.Sum != entry.Sum || file.Parts.Size() != entry.Size) {
 		err = manifest.Malformed("%s is not the file that it was said to be", entry.Key)
 	}
-	return file.Parts, err
+	return file.Parts, cmp.Or(err, checkParts(entry.Secret, file.Parts))
 }
 
 // partsOf is outerParts, but remembers them where files are read by ranges. Each needs the manifest, and a full disk has no cache.
@@ -329,9 +343,9 @@ func (l *Library) partsOf(ctx context.Context, entry manifest.Entry) (manifest.L
 }
 
 func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.List, error) {
-	parts, err := getManifest(ctx, l, list.Key, manifest.MaxPartsSize, manifest.ParseList)
+	parts, err := getManifest(ctx, l, list.Key, list.Secret, manifest.MaxPartsSize, manifest.ParseList)
 	if err == nil && parts.Size() != list.Size {
 		err = manifest.Malformed("list %s is not as long as its file says", list.Key)
 	}
-	return parts, err
+	return parts, cmp.Or(err, checkParts(list.Secret, parts))
 }

@@ -87,7 +87,7 @@ func newProofs() *proofs {
 }
 
 func nameless(file manifest.Entry) manifest.Entry {
-	return manifest.Entry{Kind: manifest.KindFile, Key: file.Key, Sum: file.Sum, Size: file.Size}
+	return manifest.Entry{Kind: manifest.KindFile, Key: file.Key, Sum: file.Sum, Size: file.Size, Secret: file.Secret, IsOneBlob: file.IsOneBlob}
 }
 
 func (ps *proofs) verdictOn(file manifest.Entry) verdict {
@@ -264,6 +264,8 @@ func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (prov
 		return provenFile{}, cmp.Or(context.Cause(ctx), err)
 	}
 	proven := provenFile{file, file.Size <= blob.MaxSize && manifest.Is(head)}
-	l.proofs.proven.Put(file.Sum, proven, 1)
+	if file.Secret == "" { // or its sum would open it
+		l.proofs.proven.Put(file.Sum, proven, 1)
+	}
 	return proven, nil
 }

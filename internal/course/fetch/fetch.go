@@ -101,7 +101,7 @@ func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest 
 }
 
 func attempt(ctx context.Context, library *course.Library, key blob.Key, path, dest string, progress Progress, options Options, order *order) (Result, error) {
-	entry, err := library.Open(ctx, key)
+	entry, err := library.Enter(ctx, key)
 	if err == nil {
 		entry, err = library.Descend(ctx, entry, path)
 	}

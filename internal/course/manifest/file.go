@@ -22,7 +22,8 @@ type Part struct {
 	Size   int64
 	IsList bool
 	// Proof lets some of a part be checked without the rest. Manifests that were written by v0.3.1 have none.
-	Proof blob.Proof
+	Proof  blob.Proof
+	Secret Secret
 }
 
 // List is a run of parts. As a manifest of its own it holds no further lists, so a file of any size
@@ -58,7 +59,7 @@ func (parts List) appendTo(body []byte) []byte {
 		if part.IsList {
 			kind = "list"
 		}
-		body = fmt.Appendf(body, "%s %s %d", kind, part.Key, part.Size)
+		body = fmt.Appendf(body, "%s %s %d", kind, keyField(part.Key, part.Secret), part.Size)
 		if part.Proof != (blob.Proof{}) {
 			body = proofText.AppendEncode(append(body, ' '), part.Proof[:])
 		}
@@ -100,7 +101,8 @@ type partsParser struct {
 
 func (p *partsParser) add(l *line) Part {
 	kind := l.field()
-	part := Part{IsList: kind == "list", Key: l.key(l.field())}
+	part := Part{IsList: kind == "list"}
+	part.Key, part.Secret = l.keyAndSecret(l.field())
 	size, proof, hasProof := strings.Cut(l.rest, " ")
 	part.Size = l.number(size, maxTotal-p.size)
 	if hasProof {

@@ -39,6 +39,9 @@ const (
 type Entry struct {
 	Name string // empty for the root of a tree
 	Kind Kind
+	// Secret decrypts the blob that Key names, in a restricted course. There Key says nothing of Sum, and IsOneBlob says that it names a file's bytes.
+	Secret    Secret
+	IsOneBlob bool
 	// Key names a manifest, unless it equals Sum: then it names the file's bytes.
 	Key   blob.Key
 	Sum   blob.Key // of a file: its sha256sum
@@ -50,7 +53,7 @@ type Entry struct {
 func (e Entry) IsFolder() bool { return e.Kind == KindFolder }
 
 // IsCut reports whether Key names a File.
-func (e Entry) IsCut() bool { return !e.IsFolder() && e.Key != e.Sum }
+func (e Entry) IsCut() bool { return !e.IsFolder() && e.Key != e.Sum && !e.IsOneBlob }
 
 // Folder is the manifest of a folder: its entries, in the byte order of their names.
 type Folder []Entry
@@ -83,8 +86,10 @@ func (f Folder) Encode() []byte {
 			detail = e.Count
 		} else if e.IsCut() {
 			detail = e.Sum
+		} else if e.IsOneBlob {
+			detail = "=" + e.Sum.String()
 		}
-		body = fmt.Appendf(body, "%s %s %d %v %s\n", e.Kind, e.Key, e.Size, detail, e.Name)
+		body = fmt.Appendf(body, "%s %s %d %v %s\n", e.Kind, keyField(e.Key, e.Secret), e.Size, detail, e.Name)
 	}
 	return body
 }
@@ -107,15 +112,20 @@ func ParseFolder(body []byte) (Folder, error) {
 }
 
 func parseEntry(l *line) Entry {
-	e := Entry{Kind: Kind(l.field()), Key: l.key(l.field()), Size: l.number(l.field(), maxTotal)}
+	e := Entry{Kind: Kind(l.field())}
+	e.Key, e.Secret = l.keyAndSecret(l.field())
+	e.Size = l.number(l.field(), maxTotal)
 	switch detail := l.field(); {
 	case e.IsFolder():
 		e.Count = l.number(detail, MaxCount)
 	case e.Kind != KindFile && e.Kind != KindProgram:
 		l.require(false, "unknown kind")
-	case detail == "-":
+	case detail == "-" && e.Secret == "":
 		e.Sum = e.Key
 		l.require(e.Size <= MaxPartSize, "too large for one part")
+	case strings.HasPrefix(detail, "=") && e.Secret != "":
+		e.Sum, e.IsOneBlob = l.key(detail[1:]), true
+		l.require(e.Size <= MaxPartSize && e.Sum != blob.Key{}, "too large for one part, or without a sum")
 	default:
 		e.Sum = l.key(detail)
 		l.require(e.IsCut(), "a file of one blob has no sum of its own")

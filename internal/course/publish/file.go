@@ -52,8 +52,7 @@ func (p *publication) file(r io.Reader, isRoot bool) (manifest.Entry, error) {
 	if len(head) > manifest.MaxPartSize || isRoot && manifest.Is(head) {
 		return p.cut(io.MultiReader(bytes.NewReader(head), r))
 	}
-	key, err := p.add(head, int64(len(head)))
-	return manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: key, Size: int64(len(head))}, err
+	return p.add(head, int64(len(head)))
 }
 
 // cut finds the end of each part while the one before is hashed, both for its key and for the file's sum.
@@ -75,9 +74,13 @@ func (p *publication) cut(r io.Reader) (manifest.Entry, error) {
 			return manifest.Entry{}, err
 		}
 		body := bytes.Clone(chunk.Data)
+		plain := body
+		if p.options.Secret != nil { // which changes the body in place
+			plain = bytes.Clone(body)
+		}
 		hashing.Go(func() error { return parts.add(body) })
 		hashing.Go(func() error {
-			_, err := sum.Write(body)
+			_, err := sum.Write(plain)
 			return err
 		})
 	}
@@ -108,29 +111,35 @@ type partsWriter struct {
 
 func (w *partsWriter) add(body []byte) error {
 	if len(w.tail) == w.listLength {
-		key, err := w.p.add(w.tail.Encode(), 0)
+		list, err := w.p.add(w.tail.Encode(), 0)
 		if err != nil {
 			return err
 		}
-		w.lists, w.tail = append(w.lists, manifest.Part{Key: key, Size: w.tail.Size(), IsList: true}), nil
+		w.lists, w.tail = append(w.lists, manifest.Part{Key: list.Key, Secret: list.Secret, Size: w.tail.Size(), IsList: true}), nil
 	}
+	secret, _ := w.p.encrypt(body)
 	key, proof := blob.Digest(body)
 	_, err := w.p.addHashed(key, body, int64(len(body)))
-	w.tail = append(w.tail, manifest.Part{Key: key, Size: int64(len(body)), Proof: proof})
+	w.tail = append(w.tail, manifest.Part{Key: key, Size: int64(len(body)), Proof: proof, Secret: secret})
 	return err
 }
 
 func (w *partsWriter) finish(sum blob.Key) (manifest.Entry, error) {
-	if err := course.CheckKey(w.p.ctx, w.p.store, sum); err != nil { // it is no blob's key, so no put would notice
-		return manifest.Entry{}, err
+	isOpen := w.p.options.Secret == nil // or else its sum is told to nobody
+	if isOpen {
+		if err := course.CheckKey(w.p.ctx, w.p.store, sum); err != nil { // it is no blob's key, so no put would notice
+			return manifest.Entry{}, err
+		}
 	}
 	file := manifest.File{Sum: sum, Parts: append(w.lists, w.tail...)}
 	body := file.Encode()
 	if len(body) > manifest.MaxPartsSize {
 		return manifest.Entry{}, errors.New("the file has too many parts for one manifest: divide it")
 	}
-	key, err := w.p.add(body, 0)
-	entry := manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: sum, Size: file.Parts.Size()}
-	w.p.hints = append(w.p.hints, entry)
+	added, err := w.p.add(body, 0)
+	entry := manifest.Entry{Kind: manifest.KindFile, Key: added.Key, Secret: added.Secret, Sum: sum, Size: file.Parts.Size()}
+	if isOpen {
+		w.p.hints = append(w.p.hints, entry)
+	}
 	return entry, err
 }

@@ -3,6 +3,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -28,12 +29,15 @@ type Options struct {
 	// Progress is told of bytes of content as they are acknowledged, or reused from before.
 	// It is called from many goroutines.
 	Progress func(bytes int64, reused bool)
+	// Secret, if it is set, is that of a restricted course, and has every blob encrypted.
+	Secret []byte
 }
 
 // Result is a finished publication.
 type Result struct {
-	Root manifest.Entry
-	Sent int64 // the bytes of the blobs that were new or short of copies, manifests included
+	Root  manifest.Entry
+	Index manifest.Entry // if the tree is encrypted: the ordinary folder that lists all its blobs
+	Sent  int64          // the bytes of the blobs that were new or short of copies, manifests included
 }
 
 // publication is the work on one tree. One goroutine reads, cuts and hashes, children before their
@@ -50,6 +54,8 @@ type publication struct {
 	batch batch            // that is being gathered
 	path  string           // of the file or folder that is being added, if it is on a disk
 	sent  atomic.Int64
+
+	ciphertexts map[blob.Key]int64 // with their sizes
 
 	repairsDue func() time.Time // repairPatience after its first call
 }
@@ -98,18 +104,22 @@ func run(ctx context.Context, store course.Store, options Options, build func(*p
 	if options.Progress == nil {
 		options.Progress = func(int64, bool) {}
 	}
-	p := &publication{store: store, options: options, known: map[blob.Key]standing{}}
+	p := &publication{store: store, options: options, known: map[blob.Key]standing{}, ciphertexts: map[blob.Key]int64{}}
 	p.window, p.ctx = course.NewWindow(ctx)
 	p.repairsDue = sync.OnceValue(func() time.Time { return time.Now().Add(repairPatience) })
 	p.learnEarlier()
 	root, err := build(p)
+	var index manifest.Entry
+	if err == nil && options.Secret != nil {
+		index, err = p.index()
+	}
 	if err == nil {
 		err = p.finish()
 	}
 	if err := p.window.Close(err); err != nil {
 		return Result{}, err
 	}
-	return Result{Root: root, Sent: p.sent.Load()}, nil
+	return Result{Root: root, Index: index, Sent: p.sent.Load()}, nil
 }
 
 func (p *publication) learn(key blob.Key, s standing) {
@@ -118,12 +128,17 @@ func (p *publication) learn(key blob.Key, s standing) {
 	}
 }
 
-// add hands over a blob, and sends the one before it.
-func (p *publication) add(body []byte, content int64) (blob.Key, error) {
-	return p.addHashed(blob.KeyOf(body), body, content)
+// add hands over a blob, and sends the one before it. It returns that as a file of one blob.
+func (p *publication) add(body []byte, content int64) (manifest.Entry, error) {
+	secret, sum := p.encrypt(body)
+	key, err := p.addHashed(blob.KeyOf(body), body, content)
+	return manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: cmp.Or(sum, key), Size: int64(len(body)), Secret: secret, IsOneBlob: secret != ""}, err
 }
 
 func (p *publication) addHashed(key blob.Key, body []byte, content int64) (blob.Key, error) {
+	if p.options.Secret != nil {
+		p.ciphertexts[key] = int64(len(body))
+	}
 	previous := p.last
 	p.last = &upload{key, body, content, p.path}
 	if previous == nil {

@@ -23,6 +23,11 @@ func Path(ctx context.Context, store course.Store, path string, options Options)
 // Publish carries the plan out. It succeeds only with a tree that was on the disk, all of it at one moment, after all but its root had been sent.
 func (p *Plan) Publish(ctx context.Context, store course.Store, options Options) (Result, error) {
 	p.read = nil
+	if options.Secret != nil {
+		if err := p.root.checkEncryptable(); err != nil {
+			return Result{}, err
+		}
+	}
 	result, err := run(ctx, store, options, func(to *publication) (root manifest.Entry, err error) {
 		t := &treeReader{publication: to, plan: p}
 		if p.root.isFolder {
@@ -142,6 +147,7 @@ func (p *publication) folder(folder manifest.Folder, heldBelow int) (entry manif
 	if held > manifest.MaxFolderSize || entry.Count > manifest.MaxCount {
 		return entry, 0, fmt.Errorf("too many entries (%d here, %d in all): divide the folder, or publish an archive of it", len(folder), entry.Count)
 	}
-	entry.Key, err = p.add(body, 0)
+	added, err := p.add(body, 0)
+	entry.Key, entry.Secret = added.Key, added.Secret
 	return entry, held, err
 }

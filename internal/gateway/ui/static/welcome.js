@@ -47,7 +47,7 @@ function askToJoin(link, { server, network, campus, provider }) {
     html('label', { class: 'row' }, always, 'Start Driftwood whenever I log in to this computer'),
     html('div', { class: 'row' }, html('button', { class: 'primary', onclick }, provider ? 'Sign in' : 'Join'), html('button', { onclick: () => askForLink('') }, 'Use another link')),
     problem)));
-  view.focus();
+  always.focus();
 }
 
 const start = () => askForLink(location.hash.includes('dw1_') ? location.hash.slice(1) : '');
