@@ -133,7 +133,7 @@ func (n *Node) end(now peer.Time, key blob.Key, got blobs.Got) {
 	if n.Storage.Inventory.Banned(key) { // the order came during the search
 		got = blobs.Got{Err: env.ErrGone}
 	}
-	unknown := errors.Is(got.Err, env.ErrNotFound) || env.InGap(got.Err)
+	unknown := errors.Is(got.Err, env.ErrNotFound) || errors.Is(got.Err, env.ErrFreed) || env.InGap(got.Err)
 	for _, r := range readers {
 		switch {
 		case r.gone(), r.campus:

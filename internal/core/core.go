@@ -115,9 +115,7 @@ func (n *Node) addStorage(self peer.Identity, c storage.Config) {
 	}
 	c.Briefed = func(now peer.Time) bool { return n.Orders != nil && n.Orders.Briefed(now) }
 	n.Storage, n.searches = storage.New(c), map[blob.Key]*search{}
-	n.Storage.Health.Warranted = func(now peer.Time, id ring.ID, warrant []byte) bool {
-		return n.config.Authority.Warranted(warrant, id, n.Link.Wall(now))
-	}
+	n.Storage.Health.Warranted, n.Storage.Freeing.Authority = authority{n}.Warranted, authority{n}
 	n.Storage.Blobs.Door.Searches = n.countSearches
 	n.find, n.Storage.Campus.Get = n.Storage.Blobs.Get, n.getForCampus
 }

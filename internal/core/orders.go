@@ -48,6 +48,7 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 			n.Link.Revoke(id)
 			n.config.Host.Expel(id)
 			n.Overlay.Forget(now, id)
+			n.Storage.Freeing.Review(id)
 			if order.Ends() == member.NeverExpires { // else it is a reader, which has no copies and no votes
 				n.Storage.Revoke(now, id, order.Time())
 			}
@@ -59,6 +60,9 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.Orders.Notify(now, n.Link.ShutOutBy(now, order), order)
 		for _, id := range n.Link.TakeKeys(order) {
 			n.config.Host.Expel(id)
+		}
+		if order.Kind == member.Rekey {
+			n.Storage.Freeing.Review(order.Node())
 		}
 	case member.Takedown:
 		banned := slices.DeleteFunc(order.Keys(), blob.Key.IsOfNothing) // every empty file of every course is that blob
@@ -91,6 +95,10 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.Storage.WithdrawVouch(order.Withdrawn())
 	case member.DefaultQuota, member.MemberQuota:
 		n.Storage.Quotas.Take(order.Quota())
+	case member.SetWait:
+		n.Storage.Freeing.SetWait(order.Wait())
+	case member.Close:
+		n.Storage.Freeing.Close(order.Closure(), order.Time())
 	case member.Found:
 		n.Founded, n.Storage.Index.Founder = true, order.Founder
 	}

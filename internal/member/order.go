@@ -245,6 +245,10 @@ func (o Order) String() string {
 		return fmt.Sprintf("start %d ranges of keys afresh", len(o.Spans()))
 	case DefaultQuota, MemberQuota:
 		return o.describeQuota()
+	case SetWait:
+		return o.describeWait()
+	case Close:
+		return o.describeClosure()
 	default:
 		return fmt.Sprintf("kind-%d %x", o.Kind, o.subject)
 	}

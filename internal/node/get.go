@@ -183,6 +183,8 @@ func explain(err error) error {
 		return api.Errorf(client.ErrGapAfterReboots, "%w", err)
 	case errors.Is(err, env.ErrLost):
 		return api.Errorf(client.ErrLost, "%w", err)
+	case errors.Is(err, env.ErrFreed):
+		return api.Errorf(client.ErrFreed, "%w", err)
 	case errors.Is(err, env.ErrGone):
 		return api.Errorf(client.ErrGone, "%w", err)
 	case errors.Is(err, core.ErrOverloaded):

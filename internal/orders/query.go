@@ -77,6 +77,14 @@ func (g *Gossip) HasAll(now peer.Time) bool {
 	return g.Informed(now) && g.hasMembers() && !g.lists.isBehind(now)
 }
 
+// CompleteAt is when the node last asked a partner that had nothing more. It is zero while the node may lack an order that is general, or about a member.
+func (g *Gossip) CompleteAt(now peer.Time) peer.Time {
+	if !g.Informed(now) || !g.hasMembers() || g.fetchesMembers() {
+		return 0
+	}
+	return g.comparedAt
+}
+
 // InformedOf reports whether the node would have a key's takedown, if there were one. If not, it tries to find out,
 // so the caller should soon call again.
 func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {

@@ -60,6 +60,11 @@ const (
 	Witness               // do your full datagrams reach a third campus?
 	Tags                  // these copies have these tags: add them, and tell me yours
 	Usage                 // who pays for your copies?
+	Release               // keep these releases
+	Releases              // your releases on this arc, but for those that I have
+	Pending               // what is about to be freed?
+	Consent               // may these blobs be freed?
+	Free                  // they may: delete your copies
 
 	kinds
 )
@@ -155,6 +160,8 @@ var rules = [kinds]rule{
 	Health:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping},
 	Tally:   {mayAsk: keeper, mayAnswer: keeper, work: brief},
 	Usage:   {mayAsk: anybody, mayAnswer: keeper, work: sweeping, lenient: true},
+	Release: {mayAsk: anybody, mayAnswer: keeper, work: brief},
+	Pending: {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Losses:  {mayAsk: anybody, mayAnswer: keeper, work: sweeping, lenient: true},
 	Stop:    {mayAsk: anybody, mayAnswer: anybody, work: sweeping},
 	Muster:  {mayAsk: keeper, mayAnswer: keeper},
@@ -182,6 +189,9 @@ var rules = [kinds]rule{
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, vital: true},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Tags:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Releases:  {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Consent:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Free:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Statement: {mayAsk: anybody, mayAnswer: keeper, work: sweeping, patient: true},

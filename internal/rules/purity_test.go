@@ -39,7 +39,7 @@ var partlyHarmless = map[string]*regexp.Regexp{
 	module + "internal/mark": oneOf(`Hit`),
 	// The rest of member makes keys and ids, from the system's randomness.
 	module + "internal/member": oneOf(`Certificate|Credential|Expiry|Max\w+|Network|Order|OrderKind|PublicKey\w*|Read\w+|Sheet\w*|Signature|Takedown\w*|Terms|Writ|` +
-		`Doors?|Keyring|LapseAt|Rekey|Abandon|Afresh|\w+Quota|Replace|Summons|Found|Lapse|LegacyWriteOff|NeverExpires|Revoke|RollCall|StandingVouch|Vouch|Withdrawal|WriteOff|WriteOffCount`),
+		`Release|SetWait|Close|Doors?|Keyring|LapseAt|Rekey|Abandon|Afresh|\w+Quota|Replace|Summons|Found|Lapse|LegacyWriteOff|NeverExpires|Revoke|RollCall|StandingVouch|Vouch|Withdrawal|WriteOff|WriteOffCount`),
 }
 
 func oneOf(names string) *regexp.Regexp { return regexp.MustCompile("^(" + names + ")$") }

@@ -4,6 +4,7 @@
 //
 //	outage                            tells whether machines can be stopped
 //	health       usage                sums up the fleet for its operator; and who pays for its copies
+//	freeing                           deletes the copies that nobody wants any more
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
 //	exchange                          swaps and merges reports: key records first, then histories
 //	belief                            judges which reports may be merged
@@ -37,6 +38,7 @@ import (
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/freeing"
 	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
@@ -84,6 +86,8 @@ type Node struct {
 	Health *health.Service
 	Outage *outage.Service
 	Usage  *usage.Service
+	// Freeing is to be given its Authority, and told of the orders that concern it.
+	Freeing *freeing.Service
 	// Quotas is to be told of every such order, however old.
 	Quotas tag.Quotas
 	// Campus is to be given the way to get a blob for others.
@@ -137,8 +141,13 @@ func New(c Config) *Node {
 	})
 	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir})
 	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role, MayRecord: n.reconfig.MayRecord, Quotas: &n.Quotas})
+	n.Freeing = freeing.New(freeing.Parts{
+		Env: e, Log: n.log, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Relay: n.relay, Role: n.Role, Directory: dir,
+		InDoubt: func() bool { inDoubt, _ := n.Troubles(); return inDoubt },
+	})
 	n.repair = repair.New(repair.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
+		Spares: n.Freeing.Spares,
 	})
 	n.Campus = campus.New(campus.Parts{Env: e, Inventory: n.Inventory, Fetcher: fetcher, Directory: dir, Role: n.Role, Private: c.Private})
 	n.Blobs = blobs.New(blobs.Parts{
@@ -229,6 +238,7 @@ func (n *Node) beat(now peer.Time) {
 	n.operator.RenewReceipts(now)
 	n.Health.GiveWord(now, n.isEmpty())
 	n.Health.CompareLabs(now)
+	n.Freeing.Beat(now)
 	n.Health.CallUnseen(now)
 	if n.Role.TakesCopies() || n.Inventory.Len() > 0 || n.Role.Narrow() {
 		n.Role.SoundLink(now, n.partners.LatelyLost() > 0)
@@ -419,7 +429,7 @@ func (n *Node) Released() bool { return !n.Role.KeptLately() && n.reconfig.Relea
 // or it was taken down, or never acknowledged.
 func (n *Node) Secured(now peer.Time, key blob.Key, done func(peer.Time, bool)) {
 	n.Blobs.Where(now, key, func(now peer.Time, holders []blobs.Holder, err error) {
-		if env.NeedsNoCopy(err) {
+		if env.NeedsNoCopy(err) && (err != env.ErrFreed || !n.Inventory.Has(key) || n.Freeing.IsDead(key)) { // a record may lag behind a new tag
 			done(now, true)
 			return
 		}
@@ -468,7 +478,7 @@ func (n *Node) Stats() Stats {
 			Configurations: n.env.Calls.UpkeepOf(rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet),
 			Pulls:          n.env.Calls.UpkeepOf(rpc.Split, rpc.List),
 			Relays:         n.env.Calls.UpkeepOf(rpc.Relay, rpc.Publish),
-			Copies:         n.env.Calls.UpkeepOf(rpc.Copy, rpc.Vouch),
+			Copies:         n.env.Calls.UpkeepOf(rpc.Copy, rpc.Vouch, rpc.Releases, rpc.Consent, rpc.Free),
 		},
 		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance),
 		RepairBytes:      n.env.Calls.Bytes(rpc.Repair),

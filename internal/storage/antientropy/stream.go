@@ -26,7 +26,9 @@ const (
 // worth is the bytes that count as repair when records are delivered. A note's proof is part of its key.
 func worth(records keyindex.Records) (bytes int) {
 	for _, record := range records {
-		bytes += recordBytes + len(record.Proof)*5/4
+		if !record.IsFreed() { // freeing delivers nothing, so it is upkeep
+			bytes += recordBytes + len(record.Proof)*5/4
+		}
 	}
 	return bytes
 }

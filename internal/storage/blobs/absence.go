@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -37,13 +38,14 @@ type search struct {
 	heard     func(peer.Time, ballot, rpc.Reply)
 	done      func(now peer.Time, verdict error)
 
-	poll     *poll      // under way, or the last
-	recorded bool       // somebody has the record
-	holders  []ring.ID  // those that it names
-	exists   bool       // somebody has a copy, if only out of reach
-	isLost   bool       // nobody has, and no machine is awaited
-	gap      quorum.Gap // the worst of the partitions that it has read
-	verdict  error      // nil until it is done: env.ErrNotFound, or why that cannot be said
+	poll     *poll             // under way, or the last
+	recorded bool              // somebody has the record
+	holders  []ring.ID         // those that it names
+	latest   keyindex.Location // of those records
+	exists   bool              // somebody has a copy, if only out of reach
+	isLost   bool              // nobody has, and no machine is awaited
+	gap      quorum.Gap        // the worst of the partitions that it has read
+	verdict  error             // nil until it is done: env.ErrNotFound, or why that cannot be said
 }
 
 func (s *search) start(now peer.Time) {
@@ -67,7 +69,9 @@ func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent 
 		s.recorded = s.recorded || len(b.records) > 0
 		s.exists = s.exists || b.answer.Has || b.answer.Withheld
 		for _, record := range b.records {
-			s.holders = append(s.holders, record.Holders()...)
+			if s.holders = append(s.holders, record.Holders()...); record.Newer(s.latest) {
+				s.latest = record.Location
+			}
 		}
 		s.heard(now, b, reply)
 	}
@@ -105,6 +109,10 @@ func (s *search) soFar() error {
 // giveUp ends a search that has nobody left to ask. If all who should have the blob are without it, others may still have a copy that the record does not name.
 func (s *search) giveUp(now peer.Time) {
 	isSilent := func(id ring.ID) bool { return !s.poll.tally.Has(id) && !s.Index.IsGivenUp(id) }
+	if s.latest.IsFreed() && !s.exists && s.poll.conclusive() { // or else the record of a later put might be among the silent
+		s.finish(now, env.ErrFreed)
+		return
+	}
 	if !s.recorded || s.exists || slices.ContainsFunc(s.holders, isSilent) || slices.ContainsFunc(s.poll.named, func(k peer.Contact) bool { return isSilent(k.ID) }) {
 		s.finish(now, s.soFar())
 		return

@@ -224,7 +224,11 @@ const firstVersion = 1
 
 func (s *Service) serveWrite(now peer.Time, from peer.Identity, m write, respond rpc.Respond) {
 	key := m.record.Key
-	if _, known := s.Index.Get(key); !known {
+	old, known := s.Index.Get(key)
+	if old.IsFreed() { // which hides no copy
+		m.record.Version = old.Version + 1
+	}
+	if !known || old.IsFreed() {
 		if !s.Index.MayFile(key, from.ID) {
 			respond(now, ballot{})
 			return

@@ -271,6 +271,10 @@ func (g *get) conclude(now peer.Time, verdict error) {
 	if g.searching == finished {
 		return
 	}
+	if verdict == env.ErrFreed && g.fetch.FirstOffer == 0 {
+		g.fetch.Abandon(now, verdict)
+		return
+	}
 	if errors.Is(verdict, env.ErrNotFound) || env.InGap(verdict) {
 		if g.fetch.FirstOffer == 0 && !g.fetch.Recorded() {
 			g.fetch.Abandon(now, verdict)

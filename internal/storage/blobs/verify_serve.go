@@ -118,7 +118,7 @@ func (s *Service) serveRehash(now peer.Time, from peer.Identity, m rehashRequest
 	var tagged, sound keyset.Bits
 	one := rpc.Countdown(now, 2, func(now peer.Time) { respond(now, tagged.And(sound).And(m.keys.Where(s.keeps))) })
 	keep := func(now peer.Time) {
-		s.Inventory.Keep(now, slices.Concat(m.keys, m.toTag), func(int) tag.Set { return tags }, func(now peer.Time, kept keyset.Bits) {
+		s.Inventory.Claim(now, slices.Concat(m.keys, m.toTag), tags, func(now peer.Time, kept keyset.Bits) {
 			tagged = kept
 			one(now)
 		})

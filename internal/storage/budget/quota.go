@@ -51,6 +51,11 @@ const (
 	Claims
 	// Scans is the copies that are gone through for a member that asks how they are doing.
 	Scans
+	// Releases is the new ones of an owner, and Signatures those of releases that are checked for a sender.
+	Releases
+	Signatures
+	// Comparisons is the bytes that this node itself spends on finding the releases that it lacks.
+	Comparisons
 	// Complaints and Remarks are the times that a member is named in the log.
 	Complaints
 	Remarks
@@ -85,6 +90,9 @@ var quotaRules = [quotas]struct {
 	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
 	Scans:         {peer.Allowance{Rate: 100_000, Burst: 4_000_000}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
+	Releases:      {peer.Allowance{Rate: 0.05, Burst: 2048}, "it signs too many releases"},
+	Signatures:    {peer.Allowance{Rate: 4, Burst: 2048}, ""},
+	Comparisons:   {peer.Allowance{Rate: 300, Burst: 30_000}, ""},
 	Remarks:       {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 }
 

@@ -114,8 +114,13 @@ var (
 // ErrOverQuota is a put's, if only its publisher's quota keeps it from three copies.
 var ErrOverQuota = errors.New("the publisher has reached its quota")
 
-// NeedsNoCopy reports whether err says that a blob was taken down, or never acknowledged.
-func NeedsNoCopy(err error) bool { return errors.Is(err, ErrGone) || errors.Is(err, ErrNotFound) }
+// ErrFreed is for a blob whose holders have deleted it on purpose. It is no 404 and no 410, since somebody may put it again.
+var ErrFreed = errors.New("the blob was freed, since every edition that had it was retired: only a new put brings it back")
+
+// NeedsNoCopy reports whether err says that a blob was taken down, was freed, or was never acknowledged.
+func NeedsNoCopy(err error) bool {
+	return errors.Is(err, ErrGone) || errors.Is(err, ErrFreed) || errors.Is(err, ErrNotFound)
+}
 
 // ErrLost is the "retry later" for a blob whose recorded holders have all answered, and without it. It proves nothing: a cache may yet have one.
 var ErrLost = errors.New("every machine that was known to hold this blob has lost it: ask its publisher to publish or put it again, which mends it")

@@ -216,11 +216,11 @@ func (a *audit) ask(now peer.Time, holders []peer.Contact, q inquiry, heard func
 	}
 }
 
-// records leaves out those that promise no copy: of blobs that were taken down, tentative ones, and aliases.
+// records leaves out those that promise no copy: of blobs that were taken down or freed, tentative ones, and aliases.
 func (s *Service) records(first blob.Key, last ring.ID) iter.Seq2[blob.Key, keyindex.Location] {
 	return func(yield func(blob.Key, keyindex.Location) bool) {
 		for r := range s.Index.From(first, last) {
-			if !partition.IsAlias(r.Key) && !r.IsTentative() && !s.Inventory.Banned(r.Key) && !yield(r.Key, r.Location) {
+			if !partition.IsAlias(r.Key) && !r.IsTentative() && !r.IsFreed() && !s.Inventory.Banned(r.Key) && !yield(r.Key, r.Location) {
 				return
 			}
 		}

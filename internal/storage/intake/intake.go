@@ -225,7 +225,7 @@ func (n *Intake) displace(now peer.Time, sender ring.ID) bool {
 func (n *Intake) serveConfirm(_ peer.Time, from peer.Identity, m Confirmation, respond rpc.Respond) {
 	n.Bodies.Touch(m.Key, func(now peer.Time, there bool) {
 		if there {
-			n.keep(now, m.Key, tag.Of(from.ID, m.Claim), func(now peer.Time, receipt Receipt) { respond(now, receipt) })
+			n.keep(now, Request{Key: m.Key, Reason: placement.Put, Tags: tag.Of(from.ID, m.Claim)}, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
 		} else {
 			respond(now, NoBody)
 		}
@@ -233,17 +233,22 @@ func (n *Intake) serveConfirm(_ peer.Time, from peer.Identity, m Confirmation, r
 }
 
 // keep is the only source of a Stored that leaves this node, whether the copy is new or was here already.
-func (n *Intake) keep(now peer.Time, key blob.Key, tags tag.Set, done func(peer.Time, Receipt)) {
-	n.Partners.TellOthers(n.Inventory.Keep(now, keyset.Keys{key}, func(int) tag.Set { return tags }, func(now peer.Time, kept keyset.Bits) {
+func (n *Intake) keep(now peer.Time, r Request, done func(peer.Time, Receipt)) {
+	answer := func(now peer.Time, kept keyset.Bits) {
 		switch {
 		case kept.Has(0):
 			done(now, Stored)
-		case n.Inventory.Has(key):
+		case n.Inventory.Has(r.Key):
 			done(now, Busy)
 		default:
 			done(now, NoBody)
 		}
-	}))
+	}
+	if r.Reason == placement.Put {
+		n.Partners.TellOthers(n.Inventory.Claim(now, keyset.Keys{r.Key}, r.Tags, answer))
+	} else {
+		n.Partners.TellOthers(n.Inventory.Keep(now, keyset.Keys{r.Key}, tag.Sets{r.Tags}.At, answer))
+	}
 }
 
 func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Requests, respond rpc.Respond) {
@@ -398,7 +403,7 @@ func (n *Intake) take(now peer.Time, from peer.Identity, r Request, done func(pe
 	l.add(from.ID, r.Size, 1)
 	a.waiters = append(a.waiters, func(now peer.Time, receipt Receipt) {
 		if l.add(from.ID, r.Size, -1); receipt == Stored {
-			n.keep(now, r.Key, r.Tags, done)
+			n.keep(now, r, done)
 		} else {
 			done(now, receipt)
 		}

@@ -35,9 +35,10 @@ func (others) Hash() uint64 { return 0 }
 
 type entry struct {
 	others
-	tags   tag.Set
-	heeded uint32 // see Heed
-	room   uint32 // that each of its payers is charged
+	tags    tag.Set
+	heeded  uint32 // see Heed
+	blocks  uint16 // that each of its payers is charged
+	excused uint8  // a bit for each of its tags that is not
 }
 
 // While the inventory loads, heeded marks the entries that only the log has told of. A table of their own would double its memory.
@@ -47,6 +48,8 @@ const logged, loggedAsGivenUp = 1, 2
 type Inventory struct {
 	// Bad counts the copies that were found corrupt.
 	Bad int64
+	// Claimed, if set, is told of each tag that a publisher gives a copy, even again. It reports whether it has logged something that must be synced with the tag.
+	Claimed func(blob.Key, tag.Set) (isLogged bool)
 
 	bodies   env.Bodies
 	log      *wal.Log

@@ -68,6 +68,16 @@ func (v *Inventory) Keep(now peer.Time, keys keyset.Keys, tags func(place int) t
 	return grown
 }
 
+// Claim is Keep for a publisher's own word, in a put or a verification.
+func (v *Inventory) Claim(now peer.Time, keys keyset.Keys, tags tag.Set, done func(now peer.Time, kept keyset.Bits)) (grown keyset.Keys) {
+	for _, key := range keys {
+		if v.Claimed != nil && v.Has(key) && v.Claimed(key, tags) {
+			v.tagsDue = v.log.Appended()
+		}
+	}
+	return v.Keep(now, keys, func(int) tag.Set { return tags }, done)
+}
+
 // Tags returns those of a copy, even if it is Unfound. Of any other blob it returns tag.Nothing.
 func (v *Inventory) Tags(key blob.Key) tag.Set {
 	if c, has := v.copies.Get(key); has {
@@ -126,12 +136,26 @@ func (v *Inventory) setTags(key blob.Key, tags tag.Set) {
 		}
 	}
 	if c.tags == tag.Untagged {
-		c.room = uint32(placement.Footprint(v.bodies.Size(key)))
+		c.blocks = uint16(placement.Footprint(v.bodies.Size(key)) / placement.Block)
 	}
 	v.charge(key, c, -1)
-	c.tags = tags
+	c.tags, c.excused = tags, 0
 	v.charge(key, c, 1)
 	v.copies.Put(key, c)
+}
+
+// Excuse leaves the tags at some places out of a copy's charges, until its tags change.
+func (v *Inventory) Excuse(key blob.Key, places uint8) {
+	if c, has := v.copies.Get(key); has && c.excused != places {
+		v.charge(key, c, -1)
+		c.excused = places
+		v.charge(key, c, 1)
+		v.copies.Put(key, c)
+	}
+}
+
+func (c entry) charge() Charge {
+	return Charge{c.tags, c.excused, int64(c.blocks) * placement.Block, c.others}
 }
 
 // An account is what one member pays for in this store.
@@ -142,10 +166,10 @@ type account struct {
 
 // charge has each payer pay for a copy in full, and once.
 func (v *Inventory) charge(key blob.Key, c entry, times int64) {
-	tags := c.tags.AppendTags(make([]tag.Tag, 0, tag.MaxTags))
+	tags := c.charge().AppendTags(make([]tag.Tag, 0, tag.MaxTags))
 	for _, t := range slices.CompactFunc(tags, func(a, b tag.Tag) bool { return a.Payer == b.Payer }) {
 		of := account{t.Payer, key.IsNote()}
-		if v.charged[of] += times * int64(c.room); v.charged[of] == 0 {
+		if v.charged[of] += times * c.charge().Room; v.charged[of] == 0 {
 			delete(v.charged, of)
 		}
 	}
@@ -156,16 +180,26 @@ func (v *Inventory) Charged(payer ring.ID, notes bool) int64 { return v.charged[
 
 // A Charge is what Charges tells of one copy.
 type Charge struct {
-	Tags    tag.Set
+	tags    tag.Set
+	excused uint8
 	Room    int64 // zero if nobody pays
 	Holders []ring.ID
+}
+
+// AppendTags appends those that pay.
+func (c Charge) AppendTags(tags []tag.Tag) []tag.Tag {
+	place := -len(tags) - 1
+	return slices.DeleteFunc(c.tags.AppendTags(tags), func(tag.Tag) bool {
+		place++
+		return place >= 0 && c.excused&(1<<place) != 0
+	})
 }
 
 // Charges yields the copies from the key first on, up to the position last.
 func (v *Inventory) Charges(first blob.Key, last ring.ID) iter.Seq2[blob.Key, Charge] {
 	return func(yield func(blob.Key, Charge) bool) {
 		for key, c := range v.copies.From(first, last) {
-			if !yield(key, Charge{c.tags, int64(c.room), c.others}) {
+			if !yield(key, c.charge()) {
 				return
 			}
 		}

@@ -42,6 +42,15 @@ func (l Location) Holders() []ring.ID {
 // IsTentative reports whether it only leads to a few copies that had no record. They may be all that a refused put has left.
 func (l Location) IsTentative() bool { return l.Version == 0 && l.holders[0] != 0 }
 
+// IsFreed reports whether the blob's holders have deleted it, since nobody wanted it.
+func (l Location) IsFreed() bool { return l.Version > 1 && l.holders[0] == 0 }
+
+// Freed is what replaces l then. Its version is so far ahead that a holder which has missed it cannot outbid it by chance.
+func (l Location) Freed() Location {
+	const lead = 64
+	return Location{Version: l.Version + lead}
+}
+
 // Newer reports whether l replaces other.
 func (l Location) Newer(other Location) bool {
 	return cmp.Or(cmp.Compare(l.Version, other.Version), slices.Compare(l.holders[:], other.holders[:])) > 0

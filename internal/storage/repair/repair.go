@@ -40,6 +40,8 @@ type Parts struct {
 	Relay     *antientropy.Relay
 	Role      *role.Role
 	Directory *directory.Directory
+	// Spares reports whether a blob with these copies is freed, or is about to be. It then needs neither a copy nor a record.
+	Spares func(blob.Key, []placement.Copy) bool
 }
 
 // Stats is a snapshot for status pages and metrics.
@@ -336,7 +338,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	}
 	var sure bool
 	a.copies, sure = r.Partners.Others(key, append(make([]placement.Copy, 0, placement.Copies+1), self))
-	if !sure || r.Inventory.Putting(key) || !r.Inventory.Has(key) {
+	if !sure || r.Inventory.Putting(key) || !r.Inventory.Has(key) || r.Spares(key, a.copies) {
 		return a
 	}
 	a.need, a.sure = placement.NeedOf(a.copies, r.choice), true

@@ -106,7 +106,7 @@ func (s *Service) serve(now peer.Time, from peer.Identity, q Question, respond r
 			m.next = key
 		default:
 			if m.counted++; q.Scope != Names || key.IsNote() {
-				tags = c.Tags.AppendTags(tags[:0])
+				tags = c.AppendTags(tags[:0])
 				s.add(m.rows, from.ID, q.Scope, key, c, tags)
 			}
 		}

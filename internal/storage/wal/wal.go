@@ -32,9 +32,10 @@ const (
 	Receipt   Kind = 20 // of package keyindex
 	Grain     Kind = 24 // of package role
 	Tags      Kind = 28 // of package inventory
+	Freeing   Kind = 29 // of package freeing
 )
 
-var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor, Receipt, Tags}
+var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor, Receipt, Tags, Freeing}
 
 const (
 	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.

@@ -1,0 +1,215 @@
+// Package freeing deletes the copies that nobody wants any more. docs/design/space.md has the rules, and tag/model checks them.
+//
+// Owners' releases and the operator's closures end tags (book.go). Releases go to all keepers (spread.go).
+// A sweep finds the copies whose tags are all dead (sweep.go), and once their wait is over their holders free them together (round.go).
+//
+// No calendar decides anything here. A keeper counts a wait in its own running time, which a wrong clock cannot advance.
+package freeing
+
+import (
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/antientropy"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/role"
+	"driftwood/internal/storage/wal"
+	"driftwood/internal/tag"
+)
+
+// Authority is what freeing needs to know of the network's keys and orders.
+type Authority interface {
+	// Released is member.Network.Released.
+	Released(member.Release) bool
+	// Honours reports whether, by the orders so far, a member is not revoked and this is its key.
+	Honours(member.Certificate) bool
+	IsRevoked(ring.ID) bool
+	// OrdersAt is when this node last asked another for orders, and lacked none. It is zero while it may be behind.
+	OrdersAt(now peer.Time) peer.Time
+	// Warranted reports whether a member asks for the operator.
+	Warranted(now peer.Time, member ring.ID, warrant []byte) bool
+}
+
+// Parts is what freeing works with.
+type Parts struct {
+	*env.Env
+	Log       *wal.Log
+	Inventory *inventory.Inventory
+	Index     *keyindex.Index
+	Partners  *partners.Table
+	Relay     *antientropy.Relay
+	Role      *role.Role
+	Directory *directory.Directory
+	// InDoubt reports whether so many of this keeper's fellows are out of reach that an order might be too.
+	InDoubt func() bool
+}
+
+// Service is one node's part.
+type Service struct {
+	Parts
+	// Authority is to be set before the start.
+	Authority Authority
+	// Freed counts the copies that this run has deleted.
+	Freed int64
+
+	book
+	startedAt, beatAt peer.Time
+	steadyFrom        peer.Time // since when it has been a keeper that is in no doubt, or peer.Never
+	judgeAt           peer.Time // when that is next looked at
+	comparison        comparison
+	sweep             sweep
+	search            search
+}
+
+const (
+	// grace follows each wait, so that an order which was given within it has reached the nodes that are asked for orders.
+	grace = 5 * time.Second
+	// A holder asks for consent after askAfter, by when the others have compared orders too. By the calendar alone it asks later still.
+	askAfter, presumeAfter = grace + 7*time.Second, 4 * grace
+	// longestCatchUp is how long after its start a node allows that it has yet to hear of a release.
+	longestCatchUp = 5 * budget.Refresh
+)
+
+// New begins to serve.
+func New(parts Parts) *Service {
+	s := &Service{Parts: parts, book: newBook(parts.Log), steadyFrom: peer.Never}
+	s.Log.Attach(&s.book)
+	s.Inventory.Claimed = s.claimed
+	rpc.Handle(s.Calls, rpc.Release, s.serveReleases)
+	rpc.Handle(s.Calls, rpc.Releases, s.serveComparison)
+	rpc.Handle(s.Calls, rpc.Pending, s.servePending)
+	rpc.Handle(s.Calls, rpc.Consent, s.serveConsent)
+	rpc.Handle(s.Calls, rpc.Free, s.serveFree)
+	return s
+}
+
+// Beat is the upkeep of a node that may store. It does nothing until the operator has set a wait.
+func (s *Service) Beat(now peer.Time) {
+	ran := now - s.beatAt
+	if s.beatAt = now; s.startedAt == 0 {
+		s.startedAt, ran = now, 0
+	}
+	s.dropVoid()
+	if s.advanceSweep(now); s.wait.Length == 0 {
+		s.steadyFrom = peer.Never
+		return
+	}
+	if ran <= budget.Call { // any longer is a sleep, or a jump of the clock
+		s.advance(ran)
+	}
+	s.compare(now)
+	if s.isEmpty() {
+		s.steadyFrom = peer.Never
+	} else {
+		s.judgeSelf(now)
+	}
+	if s.Role.CopiesCount() {
+		s.seek(now)
+	}
+}
+
+func (s *Service) judgeSelf(now peer.Time) {
+	if now < s.judgeAt {
+		return
+	}
+	s.judgeAt = now + budget.Call
+	if s.steadyFrom = min(s.steadyFrom, now); !s.Role.Current().Keeper || s.InDoubt() {
+		s.steadyFrom = peer.Never
+	}
+}
+
+// isOver is this keeper's own word that the wait of some dead tags has ended, and that no order which was given within it says otherwise.
+func (s *Service) isOver(now peer.Time, f fate) bool {
+	ordersAt := s.Authority.OrdersAt(now)
+	return f.isDead && s.wait.Length > 0 && ordersAt != 0 && ordersAt-grace >= s.steadyFrom && f.age-(now-ordersAt) >= s.wait.Length+grace
+}
+
+// fateOf is that of this node's copy. Notes are never freed.
+func (s *Service) fateOf(key blob.Key) fate {
+	if key.IsNote() || s.isEmpty() || !s.Inventory.Has(key) {
+		return fate{}
+	}
+	return s.judge(s.Inventory.Tags(key))
+}
+
+// isDue reports whether it is worth asking the other holders to free a copy. A keeper that was switched off has counted
+// too little of the wait, so it also goes by the calendar and by the key's record. Those only make it ask.
+func (s *Service) isDue(now peer.Time, key blob.Key) bool {
+	f := s.fateOf(key)
+	if _, isLate := s.lateness(key); !f.isDead || isLate || s.wait.Length == 0 {
+		return false
+	}
+	return f.age >= s.wait.Length+askAfter || s.isRecordedFreed(key) ||
+		!f.isDoubted && s.Wall(now).Sub(time.UnixMilli(f.signed)) >= s.wait.Length+presumeAfter
+}
+
+func (s *Service) isRecordedFreed(key blob.Key) bool {
+	record, _ := s.Index.Get(key)
+	return record.IsFreed()
+}
+
+// Spares reports whether repair is to leave a blob and its record alone, since it is freed or is about to be.
+// It is given all the copies that repair counts. While one is out of reach nothing is freed, so the blob is repaired.
+func (s *Service) Spares(key blob.Key, copies []placement.Copy) bool {
+	if s.wait.Number == 0 {
+		return false
+	}
+	if s.isRecordedFreed(key) {
+		mayLackRelease := s.wait.Length > 0 && !s.comparison.hasEnded && s.beatAt-s.startedAt < longestCatchUp
+		return s.fateOf(key).isDead || mayLackRelease && !s.Inventory.Tags(key).IsPermanent()
+	}
+	return allAnswer(copies) && s.isDue(s.beatAt, key)
+}
+
+// IsFreeing reports whether the operator has ever set a wait.
+func (s *Service) IsFreeing() bool { return s.wait.Number > 0 }
+
+// claimed begins a copy's wait anew if a publisher gives it a tag that is dead already, as an upload with an old stamp does.
+// Any other tag's wait begins later anyway, when its release comes.
+func (s *Service) claimed(key blob.Key, tags tag.Set) (isLogged bool) {
+	if key.IsNote() || s.isEmpty() || !s.judge(tags).isDead {
+		return false
+	}
+	s.setLate(key, s.odometer)
+	return true
+}
+
+// Wait is the order that is in force.
+func (s *Service) Wait() tag.Wait { return s.wait }
+
+// SetWait takes the operator's order. It is to be told of every such order, however old.
+func (s *Service) SetWait(wait tag.Wait) {
+	if s.lastOrder = max(s.lastOrder, wait.Number); wait.Outranks(s.wait) {
+		s.wait = wait
+		s.revision++
+	}
+}
+
+// Close takes the operator's order, given at the time issued. It is to be told of every such order, however old.
+func (s *Service) Close(order tag.Closure, issued time.Time) {
+	s.lastOrder = max(s.lastOrder, order.Number)
+	s.close(order, issued.UnixMilli(), s.Authority.IsRevoked(order.Owner))
+}
+
+// Review is for each order that revokes a member, or gives it a new key. That voids its releases.
+func (s *Service) Review(owner ring.ID) {
+	s.voidUnless(owner, s.Authority.Honours)
+	if s.Authority.IsRevoked(owner) {
+		s.noteRevoked(owner)
+	}
+}
+
+// IsClosed reports whether the operator has retired a course.
+func (s *Service) IsClosed(course tag.Course) bool {
+	return s.closureOf(course) != nil || s.closureOf(tag.Course{Owner: course.Owner}) != nil
+}
