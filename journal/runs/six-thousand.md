@@ -2,3 +2,31 @@
 
 **The question.** Which limits of `consortium-after-waves` does today's code break among 6,000 real nodes, and by what cause? The 60,000 may be tried only once these pass.
 One machine of 32 cores carries 2,400 nodes at half of its processors, and has neither round trips nor a split. So the answer needs twenty VMs of eight cores, with 300 nodes each, as among 60,000.
+
+**The method.** Five sites of four VMs are 10 to 60 ms apart, with 0.1% loss and 1,500-byte packets. The split puts the first two sites, which have the large campus and ten others, against the rest. Blobs have 1 kB, and one in a thousand has 2 MB.
+Each build was played once, with `--nodes 6000 --dense`. A run takes 20 minutes and 58 core-hours.
+
+## b0df8154
+
+[The whole report.](six-thousand-b0df8154.txt) **No answer was wrong in 1.9 million gets,** and all 79,441 blobs were read back. Other tenants took 4 to 8% of the processors.
+
+| Phase | Gets in reach and in time, % | Most datagrams, over the calm's | The worst node's upkeep, B/s |
+|---|---|---|---|
+| Boot | | | **7,862** |
+| Fill: 99.6% of puts | | | 4,943 |
+| Churn | 100 | 1.27 | **5,259** |
+| A crowd | 100 | 1.10 | 3,357 |
+| A campus is lost | 99.997 | 1.83 | 3,950 |
+| It returns | **99.68** | **2.30** | **6,607** |
+| A split | 99.07 | **4.33** | **13,230** |
+| It heals | 99.998 | **2.04** | **8,741** |
+| Every lab restarts | **97.33** | **4.71** | **9,360** |
+| The next minute | 100 | 1.58 | **9,428** |
+
+What the nodes' counters show:
+
+- **A split has two bursts.** In its first ten seconds every node's ring takes 2,100 to 2,300 B/s, eight times the calm's, and a lab's view of the keepers takes 6,700. From then to 45 s each lab copies stranded blobs, up to 11.5 a second, at about 25 datagrams each.
+  Such copies take what clients leave idle and are charged by their bytes, so nothing holds tiny ones back. That is the peak of datagrams, and where gets are refused.
+- **The split's worst lab spends half on configurations:** 6,601 B/s, and 5,456 in the heal. No simulated trial had shown that.
+- **In a restart's first 20 s** a lab spends up to 5,800 B/s on the view, 7,300 on comparing holders and 1,100 on the roster, and makes 20 to 34 handshakes a second.
+- **Nearly every miss is a refusal as overloaded,** on hosts that are under half busy over the phase. In the split 715 more were told that no holder could be reached, though one could.
