@@ -10,9 +10,12 @@ import (
 // as the network might have.
 const InboxSize = 2048
 
-// StaleAfter is how long a message may wait in this machine and still be read. It is long, since a late reply still
+// OverdueAfter is how long most messages may wait in this machine and still be read. It is long, since a late reply still
 // finishes work that has been paid for. Package rpc gives up a new request much sooner.
-const StaleAfter = 2 * time.Second
+const OverdueAfter = 2 * time.Second
+
+// StaleAfter is how long the rest may, which are those of repair and of heartbeats. Their callers wait for as long in an overload.
+const StaleAfter = 10 * time.Second
 
 // helloStaleAfter is as short as a request's, since a hello is new work too, and the dearest. Its sender has sent another by then.
 const helloStaleAfter = 500 * time.Millisecond

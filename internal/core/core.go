@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"time"
 
+	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/link"
 	"driftwood/internal/member"
@@ -149,6 +150,7 @@ func (n *Node) attach(id mux.LayerID, layer peer.Layer) {
 
 // NoteWait is told how long a datagram lay unread, which is how the node knows that it is overloaded.
 func (n *Node) NoteWait(now peer.Time, datagram []byte, waited time.Duration) {
+	n.Mux.Overdue = waited > admission.OverdueAfter
 	if !link.IsHello(datagram) { // or a flood of them would have the node turn its clients away
 		n.peers.NoteLag(now, waited)
 	}

@@ -59,6 +59,8 @@ type Mux struct {
 	Stray func(now peer.Time, bytes int)
 	// Detour, if set, gives the address to which a message for a member really goes. It must not call the Mux.
 	Detour func(now peer.Time, to peer.Contact) netip.AddrPort
+	// Overdue says that the datagram which comes next has waited so long that only a vital message is worth reading.
+	Overdue bool
 
 	link     *link.Link
 	campus   peer.Campus
@@ -89,6 +91,7 @@ func (m *Mux) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
 	m.excused = 0
 	m.NoteDatagram(from, datagram)
 	m.link.Receive(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram, port{m})
+	m.Overdue = false
 }
 
 // Tick ticks the layers from the bottom up. Those that are not due get their turn too, which may save them a wake-up of their own.
@@ -156,6 +159,9 @@ func (port) IsForKeepers(message []byte) bool {
 // Only the overlay hears a clone of this node, which the other layers would take for themselves.
 func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {
 	if from.ID == p.link.Credential.ID && layerOf(message) != Overlay {
+		return
+	}
+	if p.Overdue && (layerOf(message) != Storage || !rpc.IsVital(message[1:])) {
 		return
 	}
 	if from.Campus != p.campus {

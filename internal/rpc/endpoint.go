@@ -144,6 +144,9 @@ const (
 	firstWait, laterWait = 200 * time.Millisecond, 300 * time.Millisecond
 	// patience is counted in tries and not in time, so that a node that has slept blames nobody for it.
 	patience = 4
+	// swampedWait is each wait of a vital call while processors are far behind. A keeper tells of no lag beyond half a second,
+	// though it may be several. A copy that is given up is made all the same, and then once more elsewhere.
+	swampedWait = 2500 * time.Millisecond
 	// leastPatience is longer than a busy machine's pause, which four round trips on one campus are not.
 	leastPatience = 250 * time.Millisecond
 	// stall is how long a peer that is at work may show no progress before another is asked as well.
@@ -266,6 +269,8 @@ func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.D
 		return 9 * time.Second / patience
 	case e.isSlow(now, c):
 		return slowWait
+	case rules[c.kind].vital && e.Peers.Swamped(now):
+		return swampedWait
 	case c.near > 0 && c.unanswered == 1 && c.heard: // it waits for another campus
 		return min(max(c.near/2, 2*(now-c.began)), 2*firstWait)
 	case c.near > 0 && c.unanswered == 2:

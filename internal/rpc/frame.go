@@ -75,6 +75,12 @@ func IsForKeepers(message []byte) bool {
 	return ok && f.typ == frameRequest && !rules[f.kind].mayAnswer(peer.Identity{MayPublish: true})
 }
 
+// IsVital reports whether a frame belongs to a call on which a blob's third copy may hang.
+func IsVital(message []byte) bool {
+	f, ok := readFrame(message)
+	return ok && rules[f.kind].vital
+}
+
 // send cuts a body into frames, and returns the IP bytes that they cost.
 func (e *Endpoint) send(now peer.Time, to peer.Contact, typ frameType, kind Kind, number uint32, body []byte) (cost int) {
 	return e.sendParts(now, to, typ, kind, number, body, nil)

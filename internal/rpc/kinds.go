@@ -110,7 +110,7 @@ type rule struct {
 	// A broad request goes to many at once, of whom any few will do. So it too is sent only twice.
 	broad bool
 	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
-	// which has one part, though the caller has slept.
+	// which has one part, though the caller has slept. It outwaits an overload.
 	vital bool
 	// A told request gets no reply, so it is over once it has been handled.
 	told bool
@@ -177,7 +177,7 @@ var rules = [kinds]rule{
 	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, told: true},
 	Publish: {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
 	List:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
-	Share:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
+	Share:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief, vital: true},
 	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true, vital: true},
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 

@@ -1,9 +1,12 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +26,12 @@ func gainOnSeeds(t *testing.T, seeds ...uint64) {
 		t.Skip("it simulates minutes")
 	}
 	t.Parallel()
+	var allNeeded, allMade atomic.Int64
+	t.Cleanup(func() {
+		if needed, made := allNeeded.Load(), allMade.Load(); 2*made > 3*needed {
+			t.Errorf("of %d copies only %d were needed, which is under two thirds", made, needed)
+		}
+	})
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -37,15 +46,18 @@ func gainOnSeeds(t *testing.T, seeds ...uint64) {
 			for _, m := range slices.Clone(s.stored[0].Holders()[:2]) {
 				m.Destroy()
 			}
-			short, minutes := len(s.withCopies(2)), 0
+			short, minutes, before := len(s.withCopies(2)), 0, s.copies(math.MaxInt)
 			for left := short; left > 0; minutes++ {
 				s.Run(time.Minute)
-				before := left
-				if left = len(s.withCopies(2)); left >= before || s.Broken != nil {
-					t.Fatalf("in minute %d, %d blobs at two copies became %d: %v", minutes+1, before, left, s.Broken)
+				were := left
+				if left = len(s.withCopies(2)); left >= were || s.Broken != nil {
+					t.Fatalf("in minute %d, %d blobs at two copies became %d: %v", minutes+1, were, left, s.Broken)
 				}
 			}
-			t.Logf("%d blobs at two copies are mended in %d minutes", short, minutes)
+			made := s.copies(math.MaxInt) - before
+			t.Logf("%d blobs at two copies are mended in %d minutes, with %d copies", short, minutes, made)
+			allNeeded.Add(int64(short))
+			allMade.Add(int64(made))
 		})
 	}
 }
@@ -91,15 +103,7 @@ func TestRepairHasItsShareAndItsOrderInAnOverload(t *testing.T) {
 
 // play goes on until the riskiest blobs are mended: all after two deaths, and the last copies after more.
 func (o *ordeal) play(seed uint64, dead int) error {
-	f := &fleet{World: whole.New(seed), Config: Config{Nodes: 25, AlwaysOn: 0.5, Blobs: 50}, out: io.Discard}
-	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
-	f.begin("cold start")
-	s := f.strain()
-	s.stored = s.Stock(4000, s.blobSize)
-	defer s.calm((*strained).processors, true)()
-	s.resizeHosts(coresPerNode * float64(s.Nodes))
-	defer s.Poisson(8*getsPerNode*float64(s.Nodes), func() { s.get(s.Pick((*whole.Machine).Running)) })()
-	s.Run(15 * time.Second)
+	s := flooded(seed)
 	for _, m := range s.stored[0].Holders()[:2] {
 		m.Destroy()
 	}
@@ -120,6 +124,58 @@ func (o *ordeal) play(seed uint64, dead int) error {
 		return s.Broken
 	}
 	return err
+}
+
+// flooded is a fleet with full stores whose hosts have had nine times their gets for some seconds.
+func flooded(seed uint64) *strained {
+	f := &fleet{World: whole.New(seed), Config: Config{Nodes: 25, AlwaysOn: 0.5, Blobs: 50}, out: io.Discard}
+	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
+	f.begin("cold start")
+	s := f.strain()
+	s.stored = s.Stock(4000, s.blobSize)
+	s.calm((*strained).processors, true)
+	s.resizeHosts(coresPerNode * float64(s.Nodes))
+	s.Poisson(8*getsPerNode*float64(s.Nodes), func() { s.get(s.Pick((*whole.Machine).Running)) })
+	s.Run(15 * time.Second)
+	return s
+}
+
+// The deaths take whole campuses, so what they leave is stranded. Only a copy that a blob lacked counts towards its tenth.
+func TestStrandedBlobsHaveATenthOfAnOverloadedProcessor(t *testing.T) {
+	const copyCost = 1100 * time.Microsecond // at the two ends, with the sync
+	if testing.Short() {
+		t.Skip("it simulates minutes")
+	}
+	t.Parallel()
+	for seed := uint64(1); seed <= 8; seed++ {
+		s := flooded(seed)
+		labs, onCampus := s.Select(func(m *whole.Machine) bool { return m.AlwaysOn }), map[int]int{}
+		for _, m := range labs {
+			onCampus[m.Campus]++
+		}
+		slices.SortStableFunc(labs, func(a, b *whole.Machine) int {
+			return cmp.Or(onCampus[a.Campus]-onCampus[b.Campus], a.Campus-b.Campus)
+		})
+		for _, m := range labs[:5] {
+			m.Destroy()
+		}
+		s.Run(whole.RepairTime)
+		var o ordeal
+		before := s.copies(3)
+		o.weigh(s, 3*whole.RepairTime)
+		share := float64(s.copies(3)-before) * copyCost.Seconds() / o.work
+		if share < 0.1 || s.Broken != nil {
+			t.Errorf("seed %d: the copies that were needed had %.1f%% of the processors: %v", seed, 100*share, s.Broken)
+		}
+	}
+}
+
+// copies counts those of all blobs, up to so many of each.
+func (s *strained) copies(most int) (sum int) {
+	for _, b := range s.stored {
+		sum += min(b.Sound, most)
+	}
+	return sum
 }
 
 // coresPerNode was 70% busy in the calm when each small body needed a transfer. It is fixed,
