@@ -73,7 +73,7 @@ var stormPlants = map[string]stormPlant{
 	"believe a home's bytes": {
 		[]bug{{"blob/blob.go", "if sum == key {", "if true {"}}, whole.RightBytes, "homes that lie"},
 	"leave a copy that is already stored untagged": {
-		[]bug{{"storage/intake/intake.go", "n.keep(now, r.Key, r.Tags, done)", "done(now, receipt)"}}, whole.TagsHold, ""},
+		[]bug{{"storage/intake/intake.go", "n.keep(now, r, done)", "done(now, receipt)"}}, whole.TagsHold, ""},
 	"verify without tagging": {
 		[]bug{{"storage/blobs/verify_serve.go", "if m.Untagged {", "if true {"}}, whole.TagsHold, ""},
 	"answer for a tag before its sync": {
