@@ -248,7 +248,7 @@ func (f *fetch) transfer(ctx context.Context, request bulk.Request) error {
 	}
 
 	request.Key, request.Size, request.Class, request.Prompt, request.Trails = f.key, blob.ChainSize(f.size), f.purpose.Class(), f.inMemory, &f.trails
-	request.ForOthers = f.first.ForOthers
+	request.ForOthers, request.Away = f.first.ForOthers, f.first.Away
 	report, err := f.Transport.Fetch(ctx, request, &f.sink)
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {

@@ -2,7 +2,6 @@ package campus
 
 import (
 	"slices"
-	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/partition"
@@ -12,13 +11,10 @@ import (
 // A laptop that is far from its campus, as at home, gains nothing from a relay there, which would also load the campus's
 // uplink both ways. So it asks the holders first, and turns to the campus if they are busy or silent: a crowd still shares its fetches.
 
-// No round trip within a campus takes as long as awayTrip, unless it has waited in a queue.
-const awayTrip = 20 * time.Millisecond
-
 // isNearerToHolders reports whether a likely holder is hardly further off than the campus. To look the holders up would cost all the gain.
 func (v *Visit) isNearerToHolders(now peer.Time) bool {
 	own := v.Peers.LeastRoundTrip(v.Self.Campus)
-	if own < awayTrip || v.wired() || v.errand != 0 {
+	if !v.AwayFromCampus() || v.wired() || v.errand != 0 {
 		return false
 	}
 	likely := placement.Rank(v.key, v.Directory.Guess(now, partition.Of(v.key)), nil, placement.Copies)

@@ -145,6 +145,8 @@ type Source struct {
 	Patience time.Duration
 	// ForOthers, on a transfer's first source, has it wait behind the node's own gets if the link is slow.
 	ForOthers bool
+	// Away, on a transfer's first source, is Env.AwayFromCampus.
+	Away bool
 	// Dropped takes back a source that a Transfer was given. It ends the pieces that it has begun, and may be added again.
 	Dropped bool
 }

@@ -202,7 +202,7 @@ func (f *Fetch) begin(now peer.Time, first env.Source) {
 	}
 	f.attempts++
 	f.Size, f.pace, f.yielding, f.movedAt = first.Size, pace{}, false, now
-	first.ForOthers = f.ForOthers || f.purpose == env.ForPut
+	first.ForOthers, first.Away = f.ForOthers || f.purpose == env.ForPut, f.n.AwayFromCampus()
 	f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first, f.transferred)
 	f.readBy = 0
 	f.expectRead(now, first)

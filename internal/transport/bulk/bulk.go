@@ -72,8 +72,8 @@ type Request struct {
 	Sources <-chan Source
 	// Class decides the fetch's share of the links, here and at its sources.
 	Class traffic.Class
-	// ForOthers is pull.Fetch's.
-	ForOthers bool
+	// ForOthers and Away are pull.Fetch's.
+	ForOthers, Away bool
 	// Prompt says that the writer never waits for a disk, so that the goroutine which receives a piece may write it.
 	Prompt bool
 	// Trails, if not nil, is told with each piece whether a source has more to send.

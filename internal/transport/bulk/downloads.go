@@ -56,7 +56,7 @@ func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Re
 		} else {
 			c.fetch = d.reader.Resume(now, request.Size, request.Had, request.Class, c.wake)
 		}
-		c.fetch.ForOthers, c.over = request.ForOthers, c.fetch.Taken()
+		c.fetch.ForOthers, c.fetch.Away, c.over = request.ForOthers, request.Away, c.fetch.Taken()
 	})
 	err := c.run(ctx, request.Sources)
 	return c.finish(), err

@@ -32,11 +32,11 @@ type capacity struct {
 func (c *capacity) pace() float64 { return c.peak * (1 + c.headroom) }
 
 // meet must come before a source is asked.
-func (c *capacity) meet(source ring.ID) {
+func (c *capacity) meet(source ring.ID, putsBack bool) {
 	if c.from != 0 && c.from != source { // a second witness is about to be heard
 		c.short, c.from = 0, 0
 	}
-	if source != c.blamed && c.before > 0 {
+	if putsBack && source != c.blamed && c.before > 0 {
 		c.peak, c.before = max(c.peak, c.before), 0
 	}
 }

@@ -32,15 +32,18 @@ type Offer struct {
 	Guess  time.Duration // stands in for that
 	Rate   float64       // that the source can spare
 	Class  traffic.Class
+	// InOrder says that the pieces are played as they come. A flood would hold the first up behind later ones, so the transfer starts from what was last carried.
+	InOrder bool
 }
 
 // Path is one source's part of a Window. It measures the round trip, and by the window's own rule keeps a source that is
 // slower than the rest from taking more of it than it can fill.
 type Path struct {
-	window *Window
-	floor  *Floor
-	source ring.ID
-	class  traffic.Class
+	window  *Window
+	floor   *Floor
+	source  ring.ID
+	class   traffic.Class
+	inOrder bool
 
 	limit    float64   // on the datagrams in flight
 	filledAt peer.Time // when that last held something back
@@ -55,14 +58,17 @@ type Path struct {
 // Open begins a transfer.
 func (w *Window) Open(now peer.Time, o Offer) Path {
 	standing, unknown := w.Standing(now), o.Floor.least == peer.Never
-	p := Path{window: w, floor: o.Floor, source: o.Source, class: o.Class, base: o.Floor.Least(o.Guess), least: peer.Never, leastInHosts: peer.Never, queue: standing}
+	p := Path{window: w, floor: o.Floor, source: o.Source, class: o.Class, inOrder: o.InOrder, base: o.Floor.Least(o.Guess), least: peer.Never, leastInHosts: peer.Never, queue: standing}
 	if o.RTT > 0 {
 		p.queue = o.Floor.Queue(now, o.RTT, standing)
 		p.base = max(o.RTT-p.queue, 0)
 	}
+	w.capacity.meet(o.Source, !o.InOrder)
 	w.meet(now, &p, unknown)
 	rate := min(o.Rate, w.Rate(now))
-	if now < w.contestedUntil && o.Class == traffic.Client {
+	if o.InOrder && w.Queues(now) && w.carried > 0 { // the link is full, whatever the peak is taken to be
+		rate = min(rate, w.carried)
+	} else if now < w.contestedUntil && o.Class == traffic.Client {
 		rate *= contestedShare
 	} else if o.Class != traffic.Client { // it goes on where the last one left off, for a ticket promises only a client's share
 		rate = min(w.Rate(now), 2*w.Carried(now))
@@ -126,7 +132,7 @@ func (p *Path) Arrived(now peer.Time, count int, rtt, inHosts time.Duration) {
 	queue := p.floor.Queue(now, rtt, w.Standing(now))
 	base, first := max(rtt-queue, 0), p.least == peer.Never
 	longer := base > p.base+allowedQueue && p.floor.detoured() > 0
-	if longer { // so nobody else was there
+	if longer && !p.inOrder { // so nobody else was there. A path that fills a slow link by itself keeps a level queue too
 		p.resize(max(p.limit, w.Peak()*base.Seconds()))
 		w.contestedUntil = now
 	}

@@ -123,7 +123,6 @@ func (w *Window) HasRoom(now peer.Time) bool {
 
 // meet notes a new transfer, whose campus may have had no floor.
 func (w *Window) meet(now peer.Time, p *Path, unknown bool) {
-	w.capacity.meet(p.source)
 	if w.idle(now) && now-w.wokeAt >= forgetTime {
 		w.wake(now, p, unknown)
 	}

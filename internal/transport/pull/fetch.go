@@ -39,6 +39,8 @@ var (
 type Fetch struct {
 	// ForOthers has it wait behind the node's own gets while the link is slow. Others can turn elsewhere, and those cannot.
 	ForOthers bool
+	// Away says that the node is far from its own campus. All sources then come by one link, and so share one window.
+	Away bool
 
 	assembly
 	seat
@@ -51,7 +53,8 @@ type Fetch struct {
 	movedAt   peer.Time
 	behind    time.Duration // the slowest pace that is put up with
 	firstByte time.Duration
-	inLine    bool // its sources may not open the body yet: see mostUnpaid
+	inLine    bool // it asks for no more just now: see mostUnpaid and isAheadOfItsTime
+	metQueue  bool // it has an order, and the link has been full since it began
 	stalled   bool
 }
 

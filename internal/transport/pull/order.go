@@ -15,6 +15,8 @@ import (
 const (
 	// longestIdle is how long a fetch with an order may take nothing from a relay. Storage would soon turn to other sources.
 	longestIdle = 300 * time.Millisecond
+	// longestAhead is more than a reader of a file begins its next part ahead. Two fetches that overlap for longer are two players'.
+	longestAhead = 2 * time.Second
 	// promptPiece is a piece's time at 25 Mbit/s.
 	promptPiece = 20 * time.Millisecond
 )
@@ -47,6 +49,19 @@ func (r *Reader) putBeforeOtherOrders(f *Fetch) {
 	first := slices.IndexFunc(r.fetches, func(other *Fetch) bool { return other.order != nil })
 	f.due = r.fetches[first].due
 	r.fetches = slices.Insert(without(r.fetches, f), first, f)
+}
+
+// isAheadOfItsTime reports whether a fetch with an order would only take a full link from an earlier one, as the next part of a lecture would,
+// or what was playing before a seek. The window alone gives it all that the earlier one's path has no room for yet.
+func (r *Reader) isAheadOfItsTime(now peer.Time, f *Fetch) bool {
+	if f.order == nil {
+		return false
+	}
+	f.metQueue = f.metQueue || r.near.Queues(now) || r.far.Queues(now)
+	return f.metQueue && slices.ContainsFunc(r.fetches[:slices.Index(r.fetches, f)], func(earlier *Fetch) bool {
+		asks := earlier.fresh < earlier.pieces || slices.ContainsFunc(earlier.streams, (*stream).hasPending)
+		return earlier.order != nil && earlier.active() && asks && now-max(f.began, earlier.began) < longestAhead
+	})
 }
 
 // cut is what a slot is for.

@@ -57,3 +57,60 @@ func TestASeekGoesBeforeWhatWasPlayingAndTheNextPartDoesNot(t *testing.T) {
 		t.Errorf("the seek lacks %d steps, what was playing %d, and the next part %d", seek.missing, playing.missing, next.missing)
 	}
 }
+
+// A home is a laptop on a slow link with a deep buffer, far from its campus.
+type home struct {
+	*node
+	claim blob.Claim
+}
+
+func newHome(seed uint64, rate float64) home {
+	h := home{newNetwork(seed).add(rate, 80*ms), blob.Claim{Size: 40 * blob.BlockSize}}
+	h.down.depth, h.site = 300*ms, &campus{id: onSite, trunk: queue{rate: lab, depth: 50 * ms}}
+	return h
+}
+
+// play fetches from a step to the body's end, from a new lab.
+func (h home) play(from int, isOnCampus bool) *Fetch {
+	var order []blob.Cut
+	for step := from; step < blob.Steps(h.claim.Size); step++ {
+		order = append(order, h.claim.CutOf(step))
+	}
+	source, size := h.add(lab, 0), blob.ChainSize(h.claim.Size)
+	if isOnCampus {
+		source.site = h.site
+	}
+	f := h.reader.StartInOrder(h.now, size, 0, order, traffic.Client, func() {})
+	f.Away = true
+	(&transfer{Fetch: f, at: h.node}).addFor(size, source)
+	return f
+}
+
+func TestNoSeekFloodsAHomesLinkOnceItsRateIsKnown(t *testing.T) {
+	for seed := range uint64(40) {
+		h := newHome(seed, 1e6)
+		for seek := range 4 {
+			f := h.play(10, seek%2 == int(seed%2))
+			h.runFor(3 * time.Second)
+			h.reader.Stop(h.now, f)
+			if h.runFor(time.Second); seek > 0 && h.down.drops > 5 {
+				t.Errorf("seed %d: seek %d lost %d datagrams", seed, seek, h.down.drops)
+			}
+			h.down.drops = 0
+		}
+	}
+}
+
+func TestTheNextPartTakesLittleOfAFullLinkFromTheOneThatPlays(t *testing.T) {
+	for seed := range uint64(40) {
+		h := newHome(seed, 4e6)
+		h.gossips = true
+		playing := h.play(blob.Steps(h.claim.Size)-20, false)
+		h.runFor(400 * ms)
+		next := h.play(0, false)
+		h.runUntil(func() bool { return playing.missing == 0 })
+		if early := next.pieces - next.missing; early > 1 {
+			t.Errorf("seed %d: %d steps of the next part came first", seed, early)
+		}
+	}
+}

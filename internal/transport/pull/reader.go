@@ -127,10 +127,10 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 		return false
 	}
 	window, guess := r.far, distantRTT
-	if source.Near {
+	if source.Near && !f.Away {
 		window, guess = r.near, campusRTT
 	}
-	offer := congestion.Offer{Source: source.ID, Floor: r.floors.Of(source.Campus), RTT: source.RTT, Guess: guess, Rate: min(float64(t.rate), r.limit), Class: f.class}
+	offer := congestion.Offer{Source: source.ID, Floor: r.floors.Of(source.Campus), RTT: source.RTT, Guess: guess, Rate: min(float64(t.rate), r.limit), Class: f.class, InOrder: f.order != nil}
 	offer.Floor.Suppose(source.UsualRTT)
 	r.lastStream += 2 - r.lastStream%2
 	if !source.Near {
@@ -190,7 +190,7 @@ func (r *Reader) Tick(now peer.Time) {
 	r.tickedAt, r.tickBy, r.arrivals, r.backlog = now, now+tickEvery, 0, 0
 	open := r.openBytes()
 	for _, f := range r.fetches {
-		if f.inLine = f.firstByte == 0 && open[f.class]+f.size > mostUnpaid; f.inLine {
+		if f.inLine = f.firstByte == 0 && open[f.class]+f.size > mostUnpaid || r.isAheadOfItsTime(now, f); f.inLine {
 			f.movedAt, f.behind = now, 0
 		}
 		if f.excuse(now, elapsed-counted); f.active() {
