@@ -108,7 +108,7 @@ func (c reopenCommand) Run() error {
 
 type serveCommand struct {
 	authorityDir
-	Listen string     `default:":7472" placeholder:"IP:PORT" help:"The TCP port for joining and renewing (default ${default})."`
+	Listen []string   `default:":7472" placeholder:"IP:PORT" help:"The TCP ports for joining and renewing (default ${default}). Members that cannot reach the one in their token try 443."`
 	Join   []addrPort `required:"" placeholder:"IP:PORT" help:"The members that every credential names. Name always-on machines on several campuses."`
 	API    string     `type:"pasted" placeholder:"IP:PORT" help:"A node that finds each newcomer a few random members to try first, and that is given any revocation or takedown that it has lost."`
 	Token  string     `env:"DRIFTWOOD_TOKEN" type:"pasted" placeholder:"TOKEN" help:"That node's token, if it is on another machine."`
@@ -122,13 +122,21 @@ func (c serveCommand) Run(ctx context.Context) error {
 	if len(c.Join) > member.MaxJoin {
 		return usageError{fmt.Errorf("--join: name %d members at most", member.MaxJoin)}
 	}
+	if len(c.Listen) == 0 {
+		return usageError{errors.New("--listen: name a port")}
+	}
 	issuer, err := authority.OpenToAdmit(c.Dir)
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", c.Listen)
-	if err != nil {
-		return fmt.Errorf("%w (stop what has that port, or choose another with --listen)", err)
+	var listeners []net.Listener
+	for _, addr := range c.Listen {
+		listener, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("%w (stop what has that port, or choose another with --listen)", err)
+		}
+		defer listener.Close()
+		listeners = append(listeners, listener)
 	}
 	log := host.NewLog(os.Stderr)
 	defer log.Close()
@@ -145,8 +153,10 @@ func (c serveCommand) Run(ctx context.Context) error {
 	if held, _ := issuer.OnHold(time.Now()); len(held) > 0 {
 		server.Log.Warn("open tokens are on hold: after a reboot run `driftwood authority reopen DIR --not-restored`, and after a restore delete DIR/invitations", "count", len(held))
 	}
-	server.Log.Info("listening", "network", issuer.Network().String(), "door", issuer.Signer().Number, "addr", listener.Addr())
-	serving.Go(func() error { return server.Serve(ctx, listener) })
+	for _, listener := range listeners {
+		server.Log.Info("listening", "network", issuer.Network().String(), "door", issuer.Signer().Number, "addr", listener.Addr())
+		serving.Go(func() error { return server.Serve(ctx, listener) })
+	}
 	return serving.Wait()
 }
 

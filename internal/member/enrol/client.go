@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
@@ -83,8 +84,35 @@ func checkServer(state *tls.ConnectionState, network member.Network, known membe
 	return doors.Latest, order, nil
 }
 
-// post sends nothing until verify has accepted the server.
+// httpsPort is the only one that some networks pass. Tests change it.
+var httpsPort = "443"
+
+// post sends nothing until verify has accepted the server. If it meets none at the credential's port, it tries that of HTTPS.
 func post(ctx context.Context, c member.Credential, path string, body []byte, verify func(tls.ConnectionState) error) ([]byte, error) {
+	var hasMet atomic.Bool // so the request may have been sent, and a token spent
+	meet := func(state tls.ConnectionState) error {
+		hasMet.Store(true)
+		return verify(state)
+	}
+	answer, err := postOnce(ctx, c, path, body, meet)
+	host, port, _ := net.SplitHostPort(c.Authority)
+	if hasMet.Load() || host == "" || port == httpsPort {
+		return answer, err
+	}
+	var isAuthority atomic.Bool
+	c.Authority = net.JoinHostPort(host, httpsPort)
+	answer, secondErr := postOnce(ctx, c, path, body, func(state tls.ConnectionState) error {
+		refusal := verify(state)
+		isAuthority.Store(refusal == nil)
+		return refusal
+	})
+	if !isAuthority.Load() { // it may well be a web server
+		return nil, err
+	}
+	return answer, secondErr
+}
+
+func postOnce(ctx context.Context, c member.Credential, path string, body []byte, verify func(tls.ConnectionState) error) ([]byte, error) {
 	config, err := showing(c.PrivateKey, member.Order{})
 	if err != nil {
 		return nil, err
