@@ -14,6 +14,8 @@ func chooseRun(system string, user int, env func(string) string) string {
 	switch {
 	case system == "darwin" && env("TMPDIR") != "": // it is the user's own, and no backup has it
 		return filepath.Join(env("TMPDIR"), "driftwood")
+	case system == "windows" && env("TEMP") != "": // likewise, and a note is void after a reboot all the same
+		return filepath.Join(env("TEMP"), "driftwood-run")
 	case system != "linux":
 		return ""
 	case user == 0 || env("USER") == ServiceUser:

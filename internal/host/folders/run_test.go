@@ -17,6 +17,7 @@ func TestEachPlatformsRunFolder(t *testing.T) {
 		{"linux", 1000, map[string]string{"XDG_RUNTIME_DIR": "/run/user/1000"}, "/run/user/1000/driftwood"},
 		{"linux", 1000, map[string]string{"TMPDIR": "/tmp"}, "/dev/shm/driftwood-1000"},
 		{"darwin", 501, map[string]string{"TMPDIR": "/var/folders/x/T/"}, "/var/folders/x/T/driftwood"},
+		{"windows", -1, map[string]string{"TEMP": "C:/Temp"}, "C:/Temp/driftwood-run"},
 		{"windows", -1, nil, ""},
 	} {
 		if got := chooseRun(c.system, c.user, func(name string) string { return c.env[name] }); filepath.ToSlash(got) != c.want {
