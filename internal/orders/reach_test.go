@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -125,6 +126,17 @@ func TestANodeWithNoNetworkServesItsUserWithinTwoSeconds(t *testing.T) {
 	n, began := f.add(), f.now
 	n.delay, n.calling = time.Hour, true
 	f.await(t, time.Minute, func(m *node) bool { return m != n || m.Unanswered(f.now) })
+	if f.now-began > 2*time.Second {
+		t.Error("its user waits", f.now-began)
+	}
+}
+
+func TestANodeWithNoNetworkServesADurableCopyWithinTwoSeconds(t *testing.T) {
+	known.Issue(t, "its user waits")
+	f := newFleet(6)
+	n, began := f.add(), f.now
+	n.delay, n.calling = time.Hour, true
+	f.await(t, time.Minute, func(m *node) bool { return m != n || m.Offline(f.now) })
 	if f.now-began > 2*time.Second {
 		t.Error("its user waits", f.now-began)
 	}
