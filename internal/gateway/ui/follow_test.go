@@ -2,6 +2,10 @@ package ui_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -79,4 +83,21 @@ func TestStudentFollowsACourseAndPlaysItOnTheTrain(t *testing.T) {
 	page.await("$('video').currentTime > 50.5")
 	page.click("Stop following")
 	page.awaitText("Keep it on this machine")
+}
+
+func TestThePageSaysWhyItCannotFollowIfTheNodeCannotTellItsUser(t *testing.T) {
+	t.Parallel()
+	network := localtest.Start(t, 3)
+	publish(t, network, makeCourse(t), "tides-101")
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: network.Nodes()[1].API})
+	forward.ModifyResponse = func(answer *http.Response) error {
+		answer.Header.Del("WWW-Authenticate") // as if the student had dismissed the browser's prompt for the token
+		return nil
+	}
+	proxy := httptest.NewServer(forward)
+	t.Cleanup(proxy.Close)
+	page := openPage(t, proxy.URL+"/#/course/tides-101")
+	page.awaitText("the node does not know that you are its user")
+	page.await("$('.follow button') == null")
+	page.look("stranger")
 }

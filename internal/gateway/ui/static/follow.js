@@ -1,4 +1,4 @@
-// Following: the courses that this node keeps whole on its machine. Only its own user is shown any of this.
+// Following: the courses that this node keeps whole on its machine. Only its own user is shown them.
 
 import { call, join, poll } from './api.js';
 import { ask, html, icon, refresh } from './dom.js';
@@ -11,9 +11,13 @@ let known; // the last list, so that a new view does not jump when the next one 
 const titleOf = course => course.ref.split('@')[0];
 
 // watch calls draw with the followed courses, until signal aborts or the node says that they are not this user's to see.
-function watch(signal, draw) {
+function watch(signal, draw, explain = () => {}) {
   const refused = new AbortController();
-  const update = () => call('/v1/follows').then(courses => draw((known = courses)), refusal => [401, 403].includes(refusal.status) && refused.abort());
+  const update = () => call('/v1/follows').then(courses => draw((known = courses)), refusal => {
+    if (![401, 403].includes(refusal.status)) return;
+    refused.abort();
+    explain(refusal);
+  });
   if (known) draw(known);
   poll(pollMs, AbortSignal.any([signal, refused.signal]), update);
   return update;
@@ -75,6 +79,11 @@ export function followBar(key, edition, signal) {
     course = courses.find(c => c.ref === ref) ?? courses.find(c => c.whole?.key === ref);
     bar.hidden = false;
     draw();
+  }, ({ status, message }) => {
+    refresh(bar, html('span', { class: 'soft' }, status === 403
+      ? 'This node is another user’s, so you cannot follow or publish courses here.'
+      : `You cannot follow or publish courses here, since the node does not know that you are its user. It says: ${message}`));
+    bar.hidden = false;
   });
   function draw() {
     refresh(button, course ? 'Stop following' : [icon('download'), 'Follow']);
