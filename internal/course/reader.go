@@ -130,6 +130,12 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 // Err returns the failure that ended reading, for callers whose copying loop hides it.
 func (r *Reader) Err() error { return r.err }
 
+// Retry forgets that failure.
+func (r *Reader) Retry() {
+	r.Rest()
+	r.err = nil
+}
+
 // Rest gives up the parts that the reader holds. Its next Read gets them again, and still checks the file's sum.
 func (r *Reader) Rest() {
 	if r.part != nil && r.part.from <= r.offset && r.offset <= r.part.to {

@@ -36,7 +36,7 @@ func TestAnEncryptedTreeReadsBackAndItsIndexReachesEveryBlob(t *testing.T) {
 	}
 	result, library := encrypt(t, store, tree), course.NewLibrary(store)
 	read := 0
-	err := library.ReadTree(t.Context(), result.Root, nil, func(path string, entry manifest.Entry, content io.Reader) error {
+	err := library.ReadTree(t.Context(), result.Root, func(func()) {}, nil, func(path string, entry manifest.Entry, content io.Reader) error {
 		if entry.IsFolder() {
 			return nil
 		}

@@ -18,9 +18,11 @@ const (
 )
 
 // ReadTree is WalkAround with the content of each file, whose first part is at hand by then. gone is told of files too.
-func (l *Library) ReadTree(ctx context.Context, root manifest.Entry, gone func(path string), visit func(path string, entry manifest.Entry, content io.Reader) error) error {
+// mayRest is given a function that lets go of all the parts which are held, for visit to call if it must wait long.
+func (l *Library) ReadTree(ctx context.Context, root manifest.Entry, mayRest func(rest func()), gone func(path string), visit func(path string, entry manifest.Entry, content io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	t := &treeReader{library: l, ctx: ctx, gone: gone, visit: visit, window: leastTreeAhead}
+	mayRest(t.rest)
 	err := l.WalkAround(ctx, root, func(path string) { t.queue = append(t.queue, &treeEntry{path: path, isGone: true}) }, t.enqueue)
 	for err == nil && len(t.queue) > 0 {
 		err = t.visitFirst()
@@ -119,6 +121,17 @@ func (t *treeReader) await(e *treeEntry) (io.Reader, error) {
 		t.window = max(t.window-e.bytes, leastTreeAhead)
 	}
 	return e.opened.value, e.opened.err
+}
+
+func (t *treeReader) rest() {
+	for _, e := range t.queue {
+		if e.opened != nil {
+			<-e.opened.done
+			e.opened.value.Rest()
+		}
+		t.library.readAhead.Release(e.room)
+		e.room = 0
+	}
 }
 
 func (t *treeReader) dropFirst() {

@@ -42,10 +42,10 @@ func TestALookupOfAMomentAgoDoesNotSpeakForALaterEdition(t *testing.T) {
 		reader, name := w.member(false), algebra.by(alice.Self.ID)
 		older := w.ok(reader.Resolve(w.Context(), name))
 		his := w.ok(bob.Publish(w.Context(), name, blob.Key{7}))
-		if got := w.ok(reader.Lately(w.Context(), name, older.ID())); got.ID() != older.ID() {
+		if got := w.ok(reader.Lately(w.Context(), name, older.ID(), LatelyLifetime)); got.ID() != older.ID() {
 			w.Errorf("for its own edition it has looked again, and found %s", got.ID())
 		}
-		if got := w.ok(reader.Lately(w.Context(), name, his.ID())); got.ID() != his.ID() {
+		if got := w.ok(reader.Lately(w.Context(), name, his.ID(), LatelyLifetime)); got.ID() != his.ID() {
 			w.Errorf("for a later one it has %s", got.ID())
 		}
 	})

@@ -54,7 +54,7 @@ type Registry struct {
 	memory    memory
 	lookups   singleflight.Group
 	recent    *memo.Table[Name, Name] // what lookups that were not confirmed have lately led to
-	lately    *memo.Table[Name, Resolved]
+	lately    *memo.Table[Name, dated]
 	histories *memo.Table[string, []Edition]
 	checked   *memo.Table[string, record] // by proof, so that Own does not check every signature after each edition
 	leads     *memo.Table[Name, lead]
@@ -68,7 +68,7 @@ func New(config Config) *Registry {
 	g := &Registry{
 		Config: config, memory: newMemory(config.Disk),
 		recent:    memo.New[Name, Name](recentNames, recentLifetime),
-		lately:    memo.New[Name, Resolved](recentNames, latelyLifetime),
+		lately:    memo.New[Name, dated](recentNames, LatelyLifetime),
 		histories: memo.New[string, []Edition](historyRoom, historyLifetime),
 		leads:     memo.New[Name, lead](leadRoom, leadLifetime),
 		checked:   memo.New[string, record](checkedRecords, historyLifetime),

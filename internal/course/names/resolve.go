@@ -23,8 +23,8 @@ const (
 	// recentLifetime spares a burst of range requests, or the listing of a tree, a slow lookup apiece while the name is in doubt.
 	recentLifetime = 2 * time.Second
 	recentNames    = 1024
-	// latelyLifetime is enough for a page to load, and is how long its files may outlast a withdrawal that this node has not heard of.
-	latelyLifetime = 10 * time.Second
+	// LatelyLifetime is the longest that Lately goes by an earlier lookup.
+	LatelyLifetime = 5 * time.Minute
 )
 
 // Resolved is the newest edition in reach, and never older than one that this node has served.
@@ -68,7 +68,7 @@ func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Durati
 	case !found.final:
 		g.recent.Put(asked, answer.Name, 1)
 	}
-	g.lately.Put(asked, found.resolved(answer), 1)
+	g.lately.Put(asked, dated{found.resolved(answer), time.Now()}, 1)
 	return found.resolved(answer), nil
 }
 
@@ -244,14 +244,19 @@ func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
 	}
 }
 
+type dated struct {
+	Resolved
+	at time.Time
+}
+
 // Lately is Recent for a caller that has its edition's ID already, and needs only to know that it still stands. It returns what a lookup
-// of the last few seconds has found, unless this node has since heard of a later record or a takedown. So Confirmed may be out of date.
-func (g *Registry) Lately(ctx context.Context, asked Name, id string) (Resolved, error) {
-	if found, ok := g.lately.Get(asked); ok && !found.precedes(id) {
+// has found within some time, unless this node has since heard of a later record or a takedown. So Confirmed may be out of date.
+func (g *Registry) Lately(ctx context.Context, asked Name, id string, within time.Duration) (Resolved, error) {
+	if found, ok := g.lately.Get(asked); ok && time.Since(found.at) < within && !found.precedes(id) {
 		ctx, cancel := context.WithTimeout(ctx, diskLimit)
 		defer cancel()
 		if g.Remembered(ctx, found.Name).Record == found.Record {
-			return found, nil
+			return found.Resolved, nil
 		}
 	}
 	return g.Recent(ctx, asked)

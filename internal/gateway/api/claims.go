@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -24,6 +25,16 @@ func (s *Server) underClaim(r *http.Request) *http.Request {
 			r.URL.Path, r.URL.RawPath = c.prefix+strings.TrimPrefix(r.URL.Path, "/"), ""
 			break
 		}
+	}
+	return r
+}
+
+// withoutHeadsRange ignores the Range of a HEAD, as HTTP says (RFC 9110, 14.2). A gateway with a claim has a protocol of its own: S3 honours it.
+func (s *Server) withoutHeadsRange(r *http.Request) *http.Request {
+	isClaimed := func(c claim) bool { return strings.HasPrefix(r.URL.Path, c.prefix) }
+	if r.Method == http.MethodHead && r.Header.Get("Range") != "" && !slices.ContainsFunc(s.claims, isClaimed) {
+		r = r.Clone(r.Context())
+		r.Header.Del("Range")
 	}
 	return r
 }

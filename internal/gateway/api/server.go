@@ -131,7 +131,7 @@ func (s *Server) MountPages(path string, gateway http.Handler) {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	r = s.underClaim(r)
+	r = s.withoutHeadsRange(s.underClaim(r))
 	w = ForPeople(w, r)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if !s.isPublic() {

@@ -8,15 +8,18 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -190,4 +193,67 @@ func TestOnlyEightFilesAreCutAtOnce(t *testing.T) {
 		}
 		time.Sleep(10 * time.Minute) // for the rest to be dropped
 	})
+}
+
+func TestAPausedZipHoldsNoPartAndIsWholeHoursLater(t *testing.T) {
+	for _, pauseAt := range []int64{100, 300_000, 2 << 20, 3<<20 + 150_000} {
+		synctest.Test(t, func(t *testing.T) {
+			store, server := &lender{Store: coursetest.NewStore()}, api.New(nil, "")
+			files.Register(server, files.NewCourses(names.Config{Store: store}))
+			var entries []manifest.Entry
+			for i, size := range []int{100_000, 100_000, 3 << 20, 100_000, 100_000} {
+				content := coursetest.Random(byte(i), size)
+				entries = append(entries, store.AddFile(content, slices.Collect(slices.Chunk(content, 1<<20))...))
+				entries[i].Name = fmt.Sprint(i)
+			}
+			folder := store.AddFolder("", entries...)
+			download := func(pause time.Duration) []byte {
+				browser := connect(t, server)
+				fmt.Fprint(browser, "GET /files/", folder.Key, "/?zip HTTP/1.1\r\nHost: localhost\r\n\r\n")
+				answer, err := http.ReadResponse(bufio.NewReader(browser), nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				start, _ := io.ReadAll(io.LimitReader(answer.Body, pauseAt))
+				if time.Sleep(pause); pause > 0 && store.lent.Load() != 0 {
+					t.Errorf("a pause at %d holds %d parts", pauseAt, store.lent.Load())
+				}
+				rest, _ := io.ReadAll(answer.Body)
+				return append(start, rest...)
+			}
+			if want, got := download(0), download(8*time.Hour); len(want) < 3<<20 || !bytes.Equal(got, want) {
+				t.Errorf("after a pause at %d came %d bytes of %d", pauseAt, len(got), len(want))
+			}
+		})
+	}
+}
+
+func TestASeekInAGapIsAnsweredInTimeAndGetsItsBytesAfterIt(t *testing.T) {
+	for _, isCutOff := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			store, server, began := coursetest.NewStore(), api.New(nil, ""), time.Now()
+			files.Register(server, files.NewCourses(names.Config{Store: store, Node: store}))
+			content := coursetest.Random(1, 2<<20)
+			file := store.AddFile(content, content[:1<<20], content[1<<20:])
+			file.Name = "lecture.mp4"
+			folder := store.AddFolder("", file)
+			store.CutOff(isCutOff)
+			store.Before(func(call coursetest.Call) error {
+				if call.Method == "Get" && call.Key == blob.KeyOf(content[1<<20:]) && time.Since(began) < 10*time.Minute {
+					return client.ErrRetryLater
+				}
+				return nil
+			})
+			player := connect(t, server)
+			fmt.Fprint(player, "GET /files/", folder.Key, "/lecture.mp4 HTTP/1.1\r\nHost: localhost\r\nIcy-MetaData: 1\r\nRange: bytes=1500000-\r\n\r\n")
+			answer, err := http.ReadResponse(bufio.NewReader(player), nil)
+			if err != nil || time.Since(began) > 10*time.Second {
+				t.Fatal(err, time.Since(began))
+			}
+			got, _ := io.ReadAll(answer.Body)
+			if isCutOff && !bytes.Equal(got, content[1_500_000:]) || !isCutOff && answer.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("cut off: %v; it got %d, and %d bytes", isCutOff, answer.StatusCode, len(got))
+			}
+		})
+	}
 }

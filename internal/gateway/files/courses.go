@@ -42,6 +42,7 @@ type Courses struct {
 	Catalogue  *catalogue.Catalogue // or nil
 	Scratch    vfs.FS               // where a gateway may hold a large file for a moment, if anywhere
 
+	node      names.Node // or nil
 	registry  *names.Registry
 	tagger    *course.Tagger
 	uploads   *semaphore.Weighted
@@ -62,7 +63,7 @@ func NewCourses(config names.Config) *Courses {
 	tagger := course.NewTagger(library)
 	config.Tag = tagger.Tag
 	return &Courses{
-		Store: store, Library: library, tagger: tagger, MayPublish: config.Self.MayPublish, registry: names.New(config),
+		Store: store, Library: library, node: config.Node, tagger: tagger, MayPublish: config.Self.MayPublish, registry: names.New(config),
 		uploads: semaphore.NewWeighted(uploadRoom), renders: semaphore.NewWeighted(rendersAtOnce), window: course.NewSharedWindow(),
 		addresses: memo.New[string, manifest.Entry](rememberedFiles, rememberedFor), sniffed: memo.New[manifest.Entry, string](rememberedFiles, rememberedFor),
 	}

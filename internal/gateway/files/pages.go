@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
@@ -40,10 +41,15 @@ func openedIn(r *http.Request) (id string, isInAddress bool) {
 	return "", false
 }
 
-// findForPage is findAsked for /files/.
+// findForPage is findAsked for /files/. A page's files may outlast a withdrawal that this node has not heard of for as long as the page loads.
+// A player's seeks may for minutes, as its answer would if it played on. On a slow link a lookup would take a tenth of each seek's time.
 func (c *Courses) findForPage(r *http.Request) (Found, error) {
 	at := r.PathValue("path")
 	id, isInAddress := openedIn(r)
+	within := loadingSeconds * time.Second
+	if pins := r.URL.Query()["edition"]; len(pins) == 1 && isSeek(r) && !isKey(r.PathValue("ref")) && !strings.HasPrefix(at, names.EditionsFolder) {
+		id, isInAddress, within = pins[0], true, names.LatelyLifetime
+	}
 	if !names.IsID(id) || strings.TrimSuffix(at, "/") == names.EditionsFolder {
 		return c.findAsked(r, c.FindAddress)
 	}
@@ -51,7 +57,7 @@ func (c *Courses) findForPage(r *http.Request) (Found, error) {
 		id, at, isInAddress = own, rest, true
 	}
 	lately := func(ctx context.Context, name names.Name) (names.Resolved, error) {
-		return c.registry.Lately(ctx, name, id)
+		return c.registry.Lately(ctx, name, id, within)
 	}
 	found, err := c.findInEdition(r.Context(), lately, r.PathValue("ref"), id, at)
 	found.held, found.isOfPage = isInAddress, true

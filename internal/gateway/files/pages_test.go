@@ -183,3 +183,22 @@ func TestOpeningAPageHasItsFolderReadAhead(t *testing.T) {
 		t.Error("nobody has asked for its style")
 	}
 }
+
+func TestOnlyAPlayersSeekWaitsForNoLookupAndNoneOutlastsAKnownWithdrawal(t *testing.T) {
+	s := newSite(t)
+	player := func(address, ranges string) filestest.Answer {
+		return s.Do("GET", address, "", "Range", ranges, "Icy-MetaData", "1")
+	}
+	pinned := player("/files/c/quiz/a.pdf", "bytes=0-").Request.URL.RequestURI()
+	before := s.listings.Load()
+	if got := player(pinned, "bytes=8-"); got.Text != "one" || s.listings.Load() != before || got.Header.Get(client.ConfirmedHeader) != "" {
+		t.Errorf("%q after %d listings, with %v", got.Text, s.listings.Load()-before, got.Header)
+	}
+	if got := s.Do("GET", pinned, "", "Range", "bytes=8-"); got.Header.Get(client.ConfirmedHeader) != "true" || s.listings.Load() == before {
+		t.Error("a program's range had no lookup:", got.Header)
+	}
+	s.Client.WithdrawCourse(t.Context(), "c")
+	if got := player(pinned, "bytes=8-"); got.StatusCode != http.StatusGone {
+		t.Error("after a withdrawal:", got.Status)
+	}
+}

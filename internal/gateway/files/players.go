@@ -26,6 +26,12 @@ func isPlayer(r *http.Request) bool {
 	return dest == "video" || dest == "audio" || isRadio(r)
 }
 
+// isSeek reports whether a player asks for a later part of a file.
+func isSeek(r *http.Request) bool {
+	from, _, _ := rangeOf(r)
+	return from > 0 && isPlayer(r)
+}
+
 // holdToEdition redirects a client that will seek to an address that cannot change. It reports whether it has answered.
 func (c *Courses) holdToEdition(w http.ResponseWriter, r *http.Request, file Found) bool {
 	if !file.FollowsName() {

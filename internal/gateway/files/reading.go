@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/gateway/api"
@@ -23,6 +24,22 @@ type reading struct {
 	*course.Reader
 	file   manifest.Entry
 	answer atomic.Pointer[heldStatus] // once the file has been found
+	// isInGap is nil unless the request is a player's seek. It reports whether the node has been cut off since that.
+	isInGap func() bool
+}
+
+// Read begins the answer to a seek that finds no network, though it has no byte yet. The player then waits out the gap,
+// as it would for a web server. It would take a refusal for the end of the lecture.
+func (g *reading) Read(p []byte) (int, error) {
+	n, err := g.Reader.Read(p)
+	answer := g.answer.Load()
+	if !client.MayPass(err) || g.isInGap == nil || answer.status != http.StatusPartialContent || answer.sent.Load() || !g.isInGap() {
+		return n, err
+	}
+	answer.finish(nil)
+	_ = http.NewResponseController(answer.ResponseWriter).Flush() // a player that has left ends the read
+	g.Retry()
+	return g.Reader.Read(p)
 }
 
 func (c *Courses) newReading(r *http.Request, file manifest.Entry) *reading {
@@ -35,6 +52,9 @@ func (c *Courses) newReading(r *http.Request, file manifest.Entry) *reading {
 		return isLater || answer != nil && answer.sent.Load()
 	}), file)
 	g.Until, g.Steady, g.Forwards = until, r.Header.Get("Range") == "" && !isPlayer(r), true
+	if began := time.Now(); isSeek(r) && c.node != nil {
+		g.isInGap = func() bool { return c.node.WasCutOff(began) }
+	}
 	return g
 }
 

@@ -20,6 +20,8 @@ import (
 const (
 	// A zip ends with a list of its entries, which is held until then. maxZipped of them take up to 100 MB.
 	maxZipped, roomPerZipped = 250_000, 400
+	// A zip of up to maxPaused entries may be paused. A larger one would keep too much of that room from others meanwhile.
+	maxPaused = 10_000
 	// leftOutList is the entry that names the others which were taken down. No course has a file of that name.
 	leftOutList = manifest.ReservedPrefix + "taken-down.txt"
 )
@@ -45,7 +47,11 @@ func (c *Courses) serveZip(w http.ResponseWriter, r *http.Request, folder Found)
 	w.Header().Set("Cache-Control", "no-store")
 	err := z.takeRoom(r.Context())
 	if err == nil && r.Method != http.MethodHead {
-		err = z.write(api.WithStreaming(r.Context(), held.sent.Load), held)
+		err = z.write(api.WithStreaming(r.Context(), held.sent.Load), held, func(rest func()) {
+			if folder.Count <= maxPaused {
+				api.AllowPause(r, rest)
+			}
+		})
 	}
 	if err != nil && held.sent.Load() {
 		api.BreakOff(r) // it has no Content-Length, so only a broken connection shows that it is not whole
@@ -67,10 +73,10 @@ func (z *zipper) takeRoom(ctx context.Context) error {
 	return room.Take(ctx, z.folder.Count*roomPerZipped)
 }
 
-func (z *zipper) write(ctx context.Context, w io.Writer) error {
+func (z *zipper) write(ctx context.Context, w io.Writer, mayRest func(rest func())) error {
 	archive := &zipWriter{out: bufio.NewWriterSize(w, 64<<10), date: z.folder.Date()}
 	isWhole := true
-	err := z.library.ReadTree(ctx, z.folder.Entry, func(name string) {
+	err := z.library.ReadTree(ctx, z.folder.Entry, mayRest, func(name string) {
 		archive.leaveOut(path.Join(z.name, name))
 		isWhole = false
 	}, func(name string, entry manifest.Entry, content io.Reader) error {

@@ -25,6 +25,16 @@ func TestAnETagCannotBeTakenForAnMD5(t *testing.T) {
 	}
 }
 
+func TestOnlyS3HonoursTheRangeOfAHead(t *testing.T) {
+	g := filestest.Start(t, Register)
+	key := g.Publish("c", g.Store.AddSmallFile("a", "first")).Key
+	for path, want := range map[string]int64{"/s3/" + key + "/a": 2, "/files/" + key + "/a": 5, "/files/c/a": 5} {
+		if got := g.Do("HEAD", path, "", "Range", "bytes=1-2"); got.ContentLength != want || (got.StatusCode == 200) != (want == 5) {
+			t.Errorf("%s: %s %v", path, got.Status, got.Header)
+		}
+	}
+}
+
 func TestAnEmptyFolderHasTheTypeOfOne(t *testing.T) {
 	g := filestest.Start(t, Register)
 	bucket := "/s3/" + g.Publish("c", g.Store.AddFolder("empty")).Key
