@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/member"
 	"driftwood/internal/known"
+	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )

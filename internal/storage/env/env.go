@@ -44,7 +44,9 @@ func (e *Env) Believable(now peer.Time, counter uint32) bool {
 }
 
 // AwayFromCampus reports whether the node is far from its own campus, as at home. No round trip within one takes so long, unless it has waited in a queue.
-func (e *Env) AwayFromCampus() bool { return e.Peers.LeastRoundTrip(e.Self.Campus) >= 20*time.Millisecond }
+func (e *Env) AwayFromCampus() bool {
+	return e.Peers.LeastRoundTrip(e.Self.Campus) >= 20*time.Millisecond
+}
 
 // Assert states an invariant. A node that has broken one stops, for it could otherwise give a wrong answer.
 func Assert(holds bool, invariant string) {
