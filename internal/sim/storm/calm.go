@@ -41,6 +41,7 @@ func (s *storm) calm() {
 	s.demand(SameRecords, s.Await(mendTime, s.checkRecords()))
 	s.finishTakedowns()
 	s.demand(whole.TagsHold, s.Await(mendTime, s.CheckTags))
+	s.finishRetirements()
 	if s.Chance(0.2) {
 		s.retireOne()
 	}

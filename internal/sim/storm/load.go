@@ -95,6 +95,8 @@ func (s *storm) readAt(m *whole.Machine, b *whole.Blob) {
 			s.counts["answer: get not found"]++
 		case errors.Is(a.Err, env.ErrGone):
 			s.counts["answer: get taken down"]++
+		case errors.Is(a.Err, env.ErrFreed):
+			s.counts["answer: get freed"]++
 		default:
 			s.counts["answer: get in doubt"]++
 		}

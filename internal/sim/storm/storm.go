@@ -43,6 +43,7 @@ type Outcome struct {
 type storm struct {
 	*whole.World
 	shape
+	library
 	seed   uint64
 	counts map[string]int
 
@@ -121,7 +122,7 @@ func (s *storm) plan() {
 	if s.seed >= laterSeeds && s.Chance(0.25) {
 		s.mix = append(s.mix, oneOf(s, laterFaults...))
 	}
-	if s.seed >= networkSeeds {
+	if s.seed >= networkSeeds && (s.seed < retiringSeeds || s.Chance(0.1)) {
 		s.mix, s.HasIPv6 = append(s.mix, oneOf(s, networkFaults...)), true
 	}
 	s.operator = oneOf(s, absent, absent, absent, attentive, attentive, trusting)
@@ -198,7 +199,7 @@ func (s *storm) rage() {
 	s.Tell("the operator is %s, and the waits are %+v", s.operator, waits)
 	s.counts[fmt.Sprint("fleet: its operator is ", s.operator)]++
 	stops := []func(){
-		s.attend(),
+		s.attend(), s.teach(),
 		s.Poisson(0.6, s.put), s.Poisson(2.5, s.get), s.Poisson(0.3, s.getAbsent),
 		s.Poisson(0.05, s.readDuringPut), s.Poisson(0.03, s.orderTakedown), s.Poisson(0.2, s.republish),
 		s.Poisson(oneOf(s, 0.03, 0.1, 0.3), func() {

@@ -27,6 +27,7 @@ type Blob struct {
 	Acked bool
 	Sound int // copies with the right bytes, on the disks of machines up or down
 
+	w         *World
 	number    int
 	body      []byte
 	ackedAt   time.Duration // the first time
@@ -42,13 +43,15 @@ type Blob struct {
 	acks      []ack
 	takedowns []*order
 	wants     []want
+	editions  []*Edition
+	freed     []time.Duration // when a copy was
 	struck    []time.Duration // when a copy went other than on its holder's own decision
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
 func (w *World) NewBlob(size int64) *Blob {
 	body := binary.BigEndian.AppendUint64(nil, w.Rand.Uint64())
-	b := &Blob{Key: blob.KeyOf(body), Size: size, number: len(w.Blobs), body: body}
+	b := &Blob{Key: blob.KeyOf(body), Size: size, w: w, number: len(w.Blobs), body: body}
 	w.Blobs, w.byKey[b.Key], w.byAlias[partition.Fallback(b.Key)] = append(w.Blobs, b), b, b
 	return b
 }
@@ -121,7 +124,7 @@ func (m *Machine) Has(b *Blob) bool { return bytes.Equal(m.Process.bodies.kept(b
 // Get has a running node get a blob, and judges its answer.
 func (m *Machine) Get(b *Blob, done func(Answer)) {
 	p, answer, acked := m.Process, m.call("get", b, done), b.Acked
-	get, banned := p.inquire(b), m.HasTakedown(b)
+	get, banned, wants := p.inquire(b), m.HasTakedown(b), b.liveWants()
 	judge := func(a Answer) {
 		get.end()
 		switch {
@@ -131,6 +134,7 @@ func (m *Machine) Get(b *Blob, done func(Answer)) {
 			m.w.judgeGap(get, a.Err)
 		}
 		m.judgeTakedown(b, banned, a.Err)
+		m.w.judgeFreedAnswer(m, b, wants, a.Err)
 		answer(a)
 	}
 	p.Do(func(began peer.Time) {

@@ -21,6 +21,7 @@ const (
 	SameRun       Promise = "only a restart keeps its votes"
 	SafeDeletion  Promise = "safe deletion"
 	TagsHold      Promise = "no tag is lost"
+	OnlyTheDeadGo Promise = "only dead copies are freed"
 	NothingLost   Promise = "nothing lost"
 	AwayIsTrue    Promise = "only a dark or starting lab is away"
 	FreeDrain     Promise = "a drained machine is not missed"
@@ -94,11 +95,14 @@ func (w *World) judgeDeletion(by *Process, b *Blob) {
 		b.destroyed, b.struck = append(b.destroyed, w.now), append(b.struck, w.now)
 		return
 	}
+	if w.judgeFreeing(by, b) {
+		return
+	}
 	since := w.now - longestVouch
 	if by.resumedAt > since {
 		since = by.pausedAt - longestVouch
 	}
-	left := b.Sound
+	left := b.Sound + b.freedSince(since)
 	for _, at := range b.destroyed {
 		if at >= since {
 			left++

@@ -56,7 +56,10 @@ func (b *Blob) keptFor(tags tag.Set, since time.Duration) (copies int) {
 		}
 	}
 	first, _ := slices.BinarySearch(b.struck, since)
-	return copies + len(b.struck) - first
+	if copies += len(b.struck) - first; tags != tag.Nothing && b.w.haveEnded(tags, since, anyEnding) {
+		copies += b.freedSince(since)
+	}
+	return copies
 }
 
 func (w *World) judgeTagsOfAck(by *Machine, b *Blob, claim tag.Claim, began time.Duration) {
@@ -70,7 +73,7 @@ func (w *World) judgeTagsOfAck(by *Machine, b *Blob, claim tag.Claim, began time
 // judgeTagsOfDeletion demands that three other disks have all the tags of a copy that has just been given up.
 func (w *World) judgeTagsOfDeletion(by *Process, b *Blob, since time.Duration) {
 	const least = 3
-	if tags := by.Storage.Inventory.Tags(b.Key); b.keptFor(tags, since) < least && w.allHonest() {
+	if tags := by.Storage.Inventory.Tags(b.Key); b.keptFor(tags, since) < least && !w.haveEnded(tags, 0, anyEnding) && w.allHonest() {
 		w.Break(TagsHold, "%v deleted %v, whose tags %v under three of %v have synced", by.m, b, tags, b.holders)
 	}
 }
@@ -83,7 +86,7 @@ func (w *World) allHonest() bool {
 func (w *World) CheckTags() error {
 	const promised = 3
 	for _, b := range w.Blobs {
-		for _, wanted := range b.wants {
+		for _, wanted := range b.liveWants() {
 			lacks := func(m *Machine) bool { return m.Running() && !m.keepsFor(b, wanted.tags) }
 			has := func(m *Machine) bool { return m.Running() && m.keepsFor(b, wanted.tags) }
 			first, _ := slices.BinarySearch(b.struck, wanted.began)

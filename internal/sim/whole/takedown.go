@@ -20,8 +20,8 @@ func (p *Process) TakeDown(b *Blob) {
 // TakenDown reports whether the operator has ordered that.
 func (b *Blob) TakenDown() bool { return len(b.takedowns) > 0 }
 
-// Promised reports whether the blob must be kept. One that is taken down need not, but is still never called absent.
-func (b *Blob) Promised() bool { return b.Acked && !b.TakenDown() }
+// Promised reports whether the blob must be kept. One that is taken down or retired need not, but is still never called absent.
+func (b *Blob) Promised() bool { return b.Acked && !b.TakenDown() && !b.MayGo() }
 
 // HasTakedown reports whether the order to erase a blob is on the machine's disk.
 func (m *Machine) HasTakedown(b *Blob) bool { return slices.ContainsFunc(b.takedowns, m.hasOrder) }

@@ -22,6 +22,7 @@ import (
 
 // World is a fleet, its network and its clock.
 type World struct {
+	retirements
 	Rand     *rand.Rand
 	Machines []*Machine // in the order of their making, the destroyed too
 	Blobs    []*Blob    // in the order of their making

@@ -289,13 +289,6 @@ func (b *book) setLate(key blob.Key, since time.Duration) {
 	}
 }
 
-// lateness is how long ago a copy got a tag that was dead already, if that is within the wait.
-func (b *book) lateness(key blob.Key) (age time.Duration, isLate bool) {
-	since, is := b.late.Get(key)
-	age = b.odometer - time.Duration(since)
-	return age, is && (age < b.wait.Length || b.wait.Length == 0)
-}
-
 // The second byte of the book's records. Each then has the odometer's reading, and how long before that its wait began.
 const anOdometer, aRelease, aClosure, aLateCopy = 0, 1, 2, 3
 

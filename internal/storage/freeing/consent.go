@@ -71,7 +71,7 @@ func (s *Service) serveConsent(now peer.Time, _ peer.Identity, m plea, respond r
 
 func (s *Service) opinionOn(now peer.Time, key blob.Key, theirs tag.Set) opinion {
 	f := s.judge(theirs)
-	age, isLate := s.lateness(key)
+	age, isLate := s.lateness(now, key)
 	switch {
 	case key.IsNote() || !theirs.Covers(s.Inventory.Tags(key)):
 		return opinion{verdict: wanted}
@@ -98,8 +98,8 @@ func (s *Service) serveFree(now peer.Time, from peer.Identity, records keyindex.
 	for _, record := range records {
 		keys = append(keys, record.Key)
 	}
-	m := outcome{wanted: keys.Where(func(key blob.Key) bool { return s.Inventory.Has(key) && !s.isUnwanted(key) })}
-	records = slices.DeleteFunc(records, func(record keyindex.Record) bool { return !record.IsFreed() || !s.isUnwanted(record.Key) })
+	m := outcome{wanted: keys.Where(func(key blob.Key) bool { return s.Inventory.Has(key) && !s.isUnwanted(now, key) })}
+	records = slices.DeleteFunc(records, func(record keyindex.Record) bool { return !record.IsFreed() || !s.isUnwanted(now, record.Key) })
 	s.Index.Learn(now, from.ID, budget.Hearsay, records...)
 	for _, record := range records {
 		if s.isOver(now, s.fateOf(record.Key)) {

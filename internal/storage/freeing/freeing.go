@@ -130,8 +130,20 @@ func (s *Service) judgeSelf(now peer.Time) {
 
 // isOver is this keeper's own word that the wait of some dead tags has ended, and that no order which was given within it says otherwise.
 func (s *Service) isOver(now peer.Time, f fate) bool {
+	return f.isDead && s.hasWaited(now, f.age) && s.Authority.OrdersAt(now)-grace >= s.steadyFrom
+}
+
+// hasWaited reports whether something of some age had had its wait when this node last asked for orders.
+func (s *Service) hasWaited(now peer.Time, age time.Duration) bool {
 	ordersAt := s.Authority.OrdersAt(now)
-	return f.isDead && s.wait.Length > 0 && ordersAt != 0 && ordersAt-grace >= s.steadyFrom && f.age-(now-ordersAt) >= s.wait.Length+grace
+	return s.wait.Length > 0 && ordersAt != 0 && age-(now-ordersAt) >= s.wait.Length+grace
+}
+
+// lateness is how long ago a copy got a tag that was dead already, if that tag still waits.
+func (s *Service) lateness(now peer.Time, key blob.Key) (age time.Duration, isLate bool) {
+	since, is := s.late.Get(key)
+	age = s.odometer - time.Duration(since)
+	return age, is && !s.hasWaited(now, age)
 }
 
 // fateOf is that of this node's copy. Notes are never freed.
@@ -146,7 +158,7 @@ func (s *Service) fateOf(key blob.Key) fate {
 // too little of the wait, so it also goes by the calendar and by the key's record. Those only make it ask.
 func (s *Service) isDue(now peer.Time, key blob.Key) bool {
 	f := s.fateOf(key)
-	if _, isLate := s.lateness(key); !f.isDead || isLate || s.wait.Length == 0 {
+	if _, isLate := s.lateness(now, key); !f.isDead || isLate || s.wait.Length == 0 {
 		return false
 	}
 	return f.age >= s.wait.Length+askAfter || s.isRecordedFreed(key) ||

@@ -125,7 +125,7 @@ func (r *round) advance(now peer.Time) {
 	}
 	switch r.phase {
 	case askingHolders:
-		r.keep(func(b *condemned) bool { return b.answers == len(b.holders) })
+		r.keep(now, func(b *condemned) bool { return b.answers == len(b.holders) })
 		r.askWitnesses(now)
 	case askingWitnesses:
 		r.countAgreed(now)
@@ -142,9 +142,9 @@ func (r *round) advance(now peer.Time) {
 }
 
 // keep goes on with only the blobs that pass a test, and that are still as they were.
-func (r *round) keep(passes func(*condemned) bool) {
+func (r *round) keep(now peer.Time, passes func(*condemned) bool) {
 	r.blobs = slices.DeleteFunc(r.blobs, func(b *condemned) bool {
-		return b.isSaved || r.Inventory.Tags(b.key) != b.tags || !r.isUnwanted(b.key) || !passes(b)
+		return b.isSaved || r.Inventory.Tags(b.key) != b.tags || !r.isUnwanted(now, b.key) || !passes(b)
 	})
 }
 
@@ -212,7 +212,7 @@ func (r *round) askWitnesses(now peer.Time) {
 }
 
 func (r *round) countAgreed(now peer.Time) {
-	r.keep(func(b *condemned) bool {
+	r.keep(now, func(b *condemned) bool {
 		if b.agreed < placement.SafeCopies {
 			r.doubt(b.tags)
 		}
@@ -226,7 +226,7 @@ func (r *round) countAgreed(now peer.Time) {
 func (r *round) record(now peer.Time) (isOver bool) {
 	const resendGap = budget.Settle
 	isOver = true
-	r.keep(func(b *condemned) bool {
+	r.keep(now, func(b *condemned) bool {
 		old, _ := r.Index.Get(b.key)
 		if old.IsFreed() || now >= r.until {
 			return old.IsFreed()
@@ -283,7 +283,7 @@ func (r *round) conclude(now peer.Time) {
 		return
 	}
 	r.search.round = nil
-	r.keep(func(*condemned) bool { return true })
+	r.keep(now, func(*condemned) bool { return true })
 	for _, b := range r.blobs {
 		r.free(b.key)
 		r.search.hasFreed, r.search.nextAt = true, now
@@ -298,7 +298,7 @@ func (s *Service) free(key blob.Key) {
 }
 
 // isUnwanted reports whether this node has a copy whose tags are all dead, and none of which has come within the wait.
-func (s *Service) isUnwanted(key blob.Key) bool {
-	_, isLate := s.lateness(key)
+func (s *Service) isUnwanted(now peer.Time, key blob.Key) bool {
+	_, isLate := s.lateness(now, key)
 	return s.wait.Length > 0 && s.fateOf(key).isDead && !isLate
 }

@@ -50,7 +50,7 @@ func (s *Service) advanceSweep(now peer.Time) {
 	}
 	if !w.isUnderWay {
 		w.isUnderWay, w.revision, w.counted = true, s.revision, 0
-		s.forgetLate()
+		s.forgetLate(now)
 	}
 	hasEnded := w.step(s, func(key blob.Key) bool {
 		if s.excuse(key); s.fateOf(key).isDead {
@@ -85,9 +85,9 @@ func (s *Service) excuse(key blob.Key) {
 	s.Inventory.Excuse(key, dead)
 }
 
-func (s *Service) forgetLate() {
+func (s *Service) forgetLate(now peer.Time) {
 	for _, key := range s.late.Keys(blob.Key{}, ring.Whole.Last, s.late.Len()) {
-		if _, isLate := s.lateness(key); !isLate || !s.Inventory.Has(key) {
+		if _, isLate := s.lateness(now, key); !isLate || !s.Inventory.Has(key) {
 			s.late.Remove(key)
 		}
 	}
