@@ -54,6 +54,8 @@ type BlobHealth struct {
 	Stranded int64 `json:"stranded"`
 	// Unsure could not be counted, since their holders disagree.
 	Unsure int64 `json:"unsure"`
+	// Freed were retired, and deleted on purpose. They are no part of Total.
+	Freed int64 `json:"freed"`
 }
 
 // Waiting has shares of all keys.

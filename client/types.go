@@ -29,6 +29,8 @@ type Placement struct {
 	Key     string `json:"key"`
 	Size    int64  `json:"size"`
 	Holders []Peer `json:"holders"`
+	// ForCourses counts those of them that keep it only for courses, which may be retired.
+	ForCourses int `json:"for_courses,omitempty"`
 }
 
 // Status is what a node knows of itself and its surroundings.

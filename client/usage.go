@@ -24,6 +24,8 @@ type SpaceUsage struct {
 type PublisherUsage struct {
 	ID    string `json:"id"`
 	Bytes int64  `json:"bytes"`
+	// RetiredBytes are those of Bytes that nobody wants any more. They go when their wait is over.
+	RetiredBytes int64 `json:"retired_bytes,omitempty"`
 	// QuotaBytes is missing if the member has no quota. For another member it is also missing until the operator sets one.
 	QuotaBytes *int64 `json:"quota_bytes,omitempty"`
 	// OtherBytes are of the blobs and notes that it has put for no course. Only a member's own usage has them.
@@ -35,6 +37,8 @@ type PublisherUsage struct {
 type CourseUsage struct {
 	Name  string `json:"name"` // in full
 	Bytes int64  `json:"bytes"`
+	// RetiredBytes are as in PublisherUsage.
+	RetiredBytes int64 `json:"retired_bytes,omitempty"`
 }
 
 // Usage returns that of the node's own member, by course. With all it has every publisher's total instead.

@@ -50,7 +50,10 @@ func ReadBlob(r io.Reader, size, limit int64) ([]byte, error) {
 
 func (r remote) Copies(ctx context.Context, key blob.Key) (int, error) {
 	placement, err := r.node.Where(ctx, key.String())
-	return len(placement.Holders), forgiving(err)
+	if err != nil {
+		return 0, forgiving(err)
+	}
+	return CountCopies(ctx, placement)
 }
 
 func (r remote) Verify(ctx context.Context, keys []blob.Key) ([]blob.Key, error) {

@@ -26,6 +26,27 @@ const (
 var errFewCopies = fmt.Errorf("%w: under three copies of it are in reach: wait for repair or push it again, and meanwhile read it with `driftwood fetch SHA256`",
 	client.ErrRetryLater)
 
+var errOnlyForCourses = fmt.Errorf("%w: only a course has it, and that may be retired: push it, and meanwhile read it with `driftwood fetch SHA256`",
+	client.ErrPrecondition)
+
+type lastingKey struct{}
+
+// OnlyLasting has Store.Copies count only the copies that are kept for ever. It is for one who is about to give up its own.
+func OnlyLasting(ctx context.Context) context.Context {
+	return context.WithValue(ctx, lastingKey{}, true)
+}
+
+// CountCopies is the answer of Store.Copies.
+func CountCopies(ctx context.Context, found client.Placement) (int, error) {
+	switch {
+	case ctx.Value(lastingKey{}) == nil:
+		return len(found.Holders), nil
+	case found.ForCourses == len(found.Holders):
+		return 0, errOnlyForCourses
+	}
+	return len(found.Holders) - found.ForCourses, nil
+}
+
 // CheckStored returns nil if the network has a file with this sha256sum, and has it as safely as an acknowledged one.
 // Fewer copies may be all that a refused upload has left. It reads no large file, nor asks after its parts.
 // Of one that was cut it is therefore not sure, and the caller should go on to OpenBytes and CheckSafe. size says only where to look first.

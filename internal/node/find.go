@@ -51,6 +51,9 @@ func describeHolders(key blob.Key, holders []blobs.Holder, window []peer.Info) c
 			holder.Addr, holder.Keeper, holder.Stable = window[i].Addr.String(), true, window[i].Stable
 		}
 		described.Size, described.Holders = h.Size, append(described.Holders, holder)
+		if h.ForCourses {
+			described.ForCourses++
+		}
 	}
 	return described
 }

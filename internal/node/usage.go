@@ -85,6 +85,12 @@ func (n *Node) describeUsage(report usage.Report) client.SpaceUsage {
 			all.Publishers = append(all.Publishers, client.PublisherUsage{ID: row.Payer.String(), QuotaBytes: n.quotaOf(row.Payer, report.Room)})
 		}
 		switch own := &all.Publishers[len(all.Publishers)-1]; {
+		case row.IsRetired && row.IsTotal:
+			own.RetiredBytes = bytes
+		case row.IsRetired:
+			if last := len(own.Courses) - 1; last >= 0 && own.Courses[last].Name == row.Course.String() {
+				own.Courses[last].RetiredBytes = bytes
+			}
 		case row.IsTotal:
 			own.Bytes = bytes
 		case row.Title == "":

@@ -159,7 +159,7 @@ func New(c Config) *Node {
 		Reserve: n.intake.Reserve, Stranded: func() int { return n.repair.Stats().Answered },
 	})
 	n.Usage = usage.New(usage.Parts{
-		Env: e, Inventory: n.Inventory, Partners: n.partners, Directory: dir,
+		Env: e, Inventory: n.Inventory, Partners: n.partners, Directory: dir, IsDead: n.Freeing.IsDead,
 		Warranted: func(now peer.Time, id ring.ID, warrant []byte) bool { return n.Health.Warranted(now, id, warrant) },
 	})
 	n.Blobs.IsFinal = n.Health.IsFinal

@@ -44,6 +44,9 @@ func Of(payer ring.ID, claim Claim) Set {
 // IsPermanent reports whether the copy is kept whatever becomes of the tags that the set lists.
 func (s Set) IsPermanent() bool { return s == Untagged || s[0] == permanentFlag }
 
+// IsLasting reports whether no course's retirement can end the copy.
+func (s Set) IsLasting() bool { return s.IsPermanent() || slices.ContainsFunc(s.Tags(), Tag.IsRaw) }
+
 // Tags lists them by payer, and then by course.
 func (s Set) Tags() []Tag { return s.AppendTags(nil) }
 

@@ -51,7 +51,7 @@ func On(sum health.Sum, names map[peer.Campus]string) client.Health {
 		AgeSeconds: math.Round(sum.Age.Seconds()*10) / 10, Missed: 1 - share(sum.Partitions),
 		Blobs: client.BlobHealth{
 			Total: b.Held() + b.None + b.Unsure, Lost: b.None, Awaited: b.Awaited, OneCopy: b.One, TwoCopies: b.Two, ThreeOrMore: b.More, Unsure: b.Unsure,
-			Stranded: min(sum.Stranded, b.One+b.Two),
+			Stranded: min(sum.Stranded, b.One+b.Two), Freed: sum.Freed,
 		},
 		Waiting: client.Waiting{Puts: share(sum.RefusingPuts), NotFound: share(sum.InDoubt), Vouch: share(sum.AwaitingVouch)},
 	}

@@ -62,7 +62,10 @@ func (s inProcess) Lend(ctx context.Context, key blob.Key, limit int64) (course.
 
 func (s inProcess) Copies(ctx context.Context, key blob.Key) (int, error) {
 	placement, err := s.node.Where(ctx, key)
-	return len(placement.Holders), outcome(ctx, err)
+	if err != nil {
+		return 0, outcome(ctx, err)
+	}
+	return course.CountCopies(ctx, placement)
 }
 
 func (s inProcess) Verify(ctx context.Context, keys []blob.Key) ([]blob.Key, error) {

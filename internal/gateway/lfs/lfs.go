@@ -96,7 +96,7 @@ type refusal struct {
 	Message string `json:"message"`
 }
 
-// batch offers for download only what has three copies: `git lfs prune --verify-remote` asks just as a pull does, and deletes what is offered.
+// batch offers for download only what has three copies that are kept for ever: `git lfs prune --verify-remote` asks just as a pull does, and deletes what is offered.
 func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	if err := api.TakeRoomForBody(r, maxBatch); err != nil {
 		return err
@@ -135,7 +135,7 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	}
 	finish := g.skipStored
 	if request.Operation == "download" {
-		finish = g.refuseFalse
+		r, finish = r.WithContext(course.OnlyLasting(r.Context())), g.refuseFalse
 		if err := g.refuseAbsent(r.Context(), objects); err != nil {
 			return err
 		}

@@ -65,7 +65,7 @@ func (s *storm) teach() (stop func()) {
 	}
 	stops := []func(){
 		onACourse(0.4, s.publishSome), onACourse(0.2, s.revertSome), onACourse(0.2, s.retireSome), onACourse(0.1, s.uploadLate),
-		onACourse(oneOf(s, 0, 0.03), s.closeForAWhile), onACourse(oneOf(s, 0, 0.03), s.steal),
+		onACourse(oneOf(s, 0.001, 0.03), s.closeForAWhile), onACourse(oneOf(s, 0.001, 0.03), s.steal),
 	}
 	return func() {
 		for _, stop := range stops {

@@ -169,6 +169,7 @@ func (s *Service) answerRead(now peer.Time, from peer.Identity, m read, mayOffer
 		if answer.Durable && !mayOffer {
 			answer = fetch.Answer{Withheld: true}
 		}
+		answer.ForCourses = m.counts && answer.Durable && !m.Key.IsNote() && !s.Inventory.Tags(m.Key).IsLasting()
 		b := ballot{answer: answer, leads: s.leads(name)}
 		if location, known := s.Index.Locate(m.Key); known {
 			b.records = keyindex.Records{{Key: m.Key, Location: location}}

@@ -199,12 +199,13 @@ func (m *ask) Read(r *wire.Reader) {
 type Answer struct {
 	Has, Durable bool
 	Withheld     bool // it has a copy, and cannot offer that just now
+	ForCourses   bool // only courses want its copy, and they may be retired. It says so only to one who counts copies
 	Offer        env.Offer
 	Others       Referrals // who holds it, if this node does not
 }
 
 func (m Answer) Write(w *wire.Writer) {
-	w.Flags(m.Has, m.Durable, m.Withheld)
+	w.Flags(m.Has, m.Durable, m.Withheld, m.ForCourses)
 	if m.Has {
 		m.Offer.Write(w)
 	}
@@ -212,7 +213,7 @@ func (m Answer) Write(w *wire.Writer) {
 }
 
 func (m *Answer) Read(r *wire.Reader) {
-	r.Flags(&m.Has, &m.Durable, &m.Withheld)
+	r.Flags(&m.Has, &m.Durable, &m.Withheld, &m.ForCourses)
 	if m.Has {
 		m.Offer.Read(r)
 	}

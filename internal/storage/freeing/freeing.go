@@ -7,6 +7,7 @@
 package freeing
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -84,7 +85,7 @@ const (
 func New(parts Parts) *Service {
 	s := &Service{Parts: parts, book: newBook(parts.Log), steadyFrom: peer.Never}
 	s.Log.Attach(&s.book)
-	s.Inventory.Claimed = s.claimed
+	s.Inventory.Claimed, s.Partners.Expiry = s.claimed, s
 	rpc.Handle(s.Calls, rpc.Release, s.serveReleases)
 	rpc.Handle(s.Calls, rpc.Releases, s.serveComparison)
 	rpc.Handle(s.Calls, rpc.Pending, s.servePending)
@@ -183,8 +184,16 @@ func (s *Service) Spares(key blob.Key, copies []placement.Copy) bool {
 	return allAnswer(copies) && s.isDue(s.beatAt, key)
 }
 
-// IsFreeing reports whether the operator has ever set a wait.
-func (s *Service) IsFreeing() bool { return s.wait.Number > 0 }
+// IsFreeing implements partners.Expiry.
+func (s *Service) IsFreeing() bool { return s.wait.Length > 0 }
+
+// HadDeadTags implements partners.Expiry.
+func (s *Service) HadDeadTags(key blob.Key) bool {
+	return !key.IsNote() && slices.ContainsFunc(s.Inventory.Tags(key).Tags(), func(t tag.Tag) bool {
+		t.Stamp = 1
+		return s.judgeTag(t).isDead
+	})
+}
 
 // claimed begins a copy's wait anew if a publisher gives it a tag that is dead already, as an upload with an old stamp does.
 // Any other tag's wait begins later anyway, when its release comes.

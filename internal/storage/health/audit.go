@@ -47,6 +47,7 @@ type audit struct {
 	named  map[ring.ID]bool // by a record
 
 	blobs      Blobs
+	freed      int64
 	naming     *Losses // if set, it names those that it finds, and ends where it would have to estimate
 	halted     bool
 	divided    bool                      // see inLanes
@@ -216,11 +217,11 @@ func (a *audit) ask(now peer.Time, holders []peer.Contact, q inquiry, heard func
 	}
 }
 
-// records leaves out those that promise no copy: of blobs that were taken down or freed, tentative ones, and aliases.
+// records leaves out those that promise no copy: of blobs that were taken down, tentative ones, and aliases.
 func (s *Service) records(first blob.Key, last ring.ID) iter.Seq2[blob.Key, keyindex.Location] {
 	return func(yield func(blob.Key, keyindex.Location) bool) {
 		for r := range s.Index.From(first, last) {
-			if !partition.IsAlias(r.Key) && !r.IsTentative() && !r.IsFreed() && !s.Inventory.Banned(r.Key) && !yield(r.Key, r.Location) {
+			if !partition.IsAlias(r.Key) && !r.IsTentative() && !s.Inventory.Banned(r.Key) && !yield(r.Key, r.Location) {
 				return
 			}
 		}
@@ -245,6 +246,12 @@ func (a *audit) weigh(now peer.Time, q inquiry, done func(now peer.Time, parts [
 	}
 	part := 0
 	visit := func(key blob.Key, at keyindex.Location) {
+		if at.IsFreed() {
+			if q.detail == inAll { // which each arc is weighed in once
+				a.freed++
+			}
+			return
+		}
 		for key.Position() > parts[part].arc.Last {
 			part++
 		}
@@ -399,7 +406,9 @@ func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
 	var records []keyindex.Record
 	copies, away := map[uint64]int{}, map[uint64]bool{}
 	note := func(key blob.Key, at keyindex.Location) {
-		records = append(records, keyindex.Record{Key: key, Location: at})
+		if !at.IsFreed() {
+			records = append(records, keyindex.Record{Key: key, Location: at})
+		}
 	}
 	heard := func(m statement) {
 		for _, tag := range m.tags {

@@ -96,7 +96,7 @@ func (s *Service) sumSelf(now peer.Time, done func(peer.Time, Sum)) {
 	s.newAudit(now, own).run(now, arcs, func(now peer.Time, a *audit) {
 		sum := s.describe(now, a)
 		if !a.refused {
-			sum.Blobs, sum.Partitions = a.blobs, max(0, int64(led)-a.unaudited)
+			sum.Blobs, sum.Freed, sum.Partitions = a.blobs, a.freed, max(0, int64(led)-a.unaudited)
 		}
 		if s.Reconfig.Starting() {
 			sum.Starting = int64(led)

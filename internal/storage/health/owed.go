@@ -54,7 +54,7 @@ func (s *Service) serveOwn(now peer.Time, from peer.Identity, keepers []peer.Inf
 		return s.records(first, page.Last)
 	}
 	visit := func(key blob.Key, at keyindex.Location) {
-		if scanned++; key.Position() <= page.Last && len(page.Losses) < maxLosses && mayHold(from.ID, key, at.Holders(), keepers) {
+		if scanned++; !at.IsFreed() && key.Position() <= page.Last && len(page.Losses) < maxLosses && mayHold(from.ID, key, at.Holders(), keepers) {
 			if page.Losses = append(page.Losses, Loss{key, slices.Contains(at.Holders(), from.ID)}); len(page.Losses) == maxLosses/2 {
 				page.Last = key.Position()
 			}

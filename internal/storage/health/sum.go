@@ -32,6 +32,8 @@ type Sum struct {
 	Blobs Blobs
 	// Stranded are the blobs that are short only of copies that are away, as their holders last found.
 	Stranded int64
+	// Freed are the blobs that were deleted on purpose. Blobs leaves them out.
+	Freed    int64
 	Campuses []Campus
 	Troubles Groups
 	// Resigned are former lab machines that run and still have copies, as in a drain.
@@ -108,6 +110,7 @@ func addNumbers(to, from []*int64) {
 func (s *Sum) add(other Sum) {
 	addNumbers(s.numbers(), other.numbers())
 	s.Troubles, s.Stranded = s.Troubles.plus(other.Troubles), min(s.Stranded+other.Stranded, most)
+	s.Freed = min(s.Freed+other.Freed, most)
 	s.Resigned = slices.Concat(s.Resigned, other.Resigned[:min(len(other.Resigned), MaxResigned-len(s.Resigned))])
 	for _, theirs := range other.Campuses {
 		i := slices.IndexFunc(s.Campuses, func(c Campus) bool { return c.ID == theirs.ID })
@@ -212,14 +215,16 @@ func readGroups(r *wire.Reader) (list Groups) {
 	return list
 }
 
-// A Sum has no room for more fields. So Stranded travels as the first of its troubles, and Dark as the name of a campus's Down.
-const strandedName, darkName = "stranded", "dark"
+// A Sum has no room for more fields. So Stranded and Freed travel as the first of its troubles, and Dark as the name of a campus's Down.
+const strandedName, freedName, darkName = "stranded", "freed", "dark"
 
 func (s Sum) Write(w *wire.Writer) {
 	writeNumbers(w, (*int64)(&s.Age), (*int64)(&s.life))
 	writeNumbers(w, s.numbers()...)
-	if s.Stranded > 0 {
-		s.Troubles = Groups{{Name: strandedName, Count: s.Stranded}}.plus(s.Troubles)
+	for _, rider := range []Group{{Name: strandedName, Count: s.Stranded}, {Name: freedName, Count: s.Freed}} {
+		if rider.Count > 0 {
+			s.Troubles = Groups{rider}.plus(s.Troubles)
+		}
 	}
 	s.Troubles.write(w)
 	w.Uvarint(uint64(len(s.Campuses)))
@@ -242,10 +247,13 @@ func (s *Sum) Read(r *wire.Reader) {
 	readNumbers(r, (*int64)(&s.Age), (*int64)(&s.life))
 	readNumbers(r, s.numbers()...)
 	s.Troubles = readGroups(r)
-	if i := slices.IndexFunc(s.Troubles, func(g Group) bool { return g.Name == strandedName }); i >= 0 {
-		s.Stranded = s.Troubles[i].Count
-		s.Troubles = slices.Delete(s.Troubles, i, i+1)
+	take := func(name string) (count int64) {
+		if i := slices.IndexFunc(s.Troubles, func(g Group) bool { return g.Name == name }); i >= 0 {
+			count, s.Troubles = s.Troubles[i].Count, slices.Delete(slices.Clone(s.Troubles), i, i+1)
+		}
+		return count
 	}
+	s.Stranded, s.Freed = take(strandedName), take(freedName)
 	for range r.Count(maxCampuses) {
 		c := Campus{ID: peer.Campus(r.U16()), Name: readName(r)}
 		readNumbers(r, c.numbers()...)

@@ -48,7 +48,9 @@ func (v *Inventory) Keep(now peer.Time, keys keyset.Keys, tags func(place int) t
 				v.setTags(key, merged)
 				v.logTags(key, merged)
 				delete(v.leaving, key)
-				grown = append(grown, key)
+				if grown = append(grown, key); v.Grown != nil {
+					v.Grown(key)
+				}
 			}
 		}
 	}

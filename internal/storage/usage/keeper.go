@@ -43,7 +43,7 @@ func (m statement) Write(w *wire.Writer) {
 	}
 	for _, row := range slices.SortedFunc(maps.Keys(m.rows), Row.compare) {
 		w.U64(uint64(row.Payer))
-		w.Flags(row.IsTotal)
+		w.Flags(row.IsTotal, row.IsRetired)
 		if w.Bytes([]byte(row.Title)); row.Title != "" {
 			w.U64(uint64(row.Owner))
 		}
@@ -58,9 +58,9 @@ func (m *statement) Read(r *wire.Reader) {
 		*number = int64(min(r.Uvarint(), mostUnits/unit))
 	}
 	m.rows = map[Row]int64{}
-	for range r.Count(maxRows + 2*tag.MaxTags) {
+	for range r.Count(maxRows + 4*tag.MaxTags) {
 		row := Row{Payer: ring.ID(r.U64())}
-		r.Flags(&row.IsTotal)
+		r.Flags(&row.IsTotal, &row.IsRetired)
 		if row.Title = string(r.Bytes()); row.Title != "" {
 			if row.Owner = ring.ID(r.U64()); !tag.IsTitle(row.Title) {
 				r.Fail()
@@ -75,7 +75,10 @@ func (a Row) compare(b Row) int {
 	return cmp.Or(cmp.Compare(a.Payer, b.Payer), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Title, b.Title), cmp.Compare(a.rank(), b.rank()))
 }
 
-func (a Row) rank() int { return slices.Index([]bool{true, false}, a.IsTotal) }
+// rank has a total first, and each row before its retired part.
+func (a Row) rank() int {
+	return 2*slices.Index([]bool{true, false}, a.IsTotal) + slices.Index([]bool{false, true}, a.IsRetired)
+}
 
 // mayAsk keeps the names of other members' courses, which may be unlisted, for the operator.
 func (s *Service) mayAsk(now peer.Time, from peer.Identity, q Question) bool {
@@ -130,12 +133,19 @@ func (s *Service) add(rows map[Row]int64, asker ring.ID, scope Scope, key blob.K
 			holders++
 		}
 	}
+	isDead := s.IsDead(key)
+	count := func(row Row) {
+		rows[row] += c.Room * unit / holders
+		if row.IsRetired = true; isDead {
+			rows[row] += c.Room * unit / holders
+		}
+	}
 	for i, t := range tags {
 		if isFirst := i == 0 || tags[i-1].Payer != t.Payer; isFirst && scope != Names {
-			rows[Row{Payer: t.Payer, IsTotal: true}] += c.Room * unit / holders
+			count(Row{Payer: t.Payer, IsTotal: true})
 		}
 		if scope == Own || scope != Publishers && !t.IsRaw() {
-			rows[Row{Payer: t.Payer, Course: t.Course}] += c.Room * unit / holders
+			count(Row{Payer: t.Payer, Course: t.Course})
 		}
 	}
 }

@@ -34,6 +34,8 @@ type Parts struct {
 	Inventory *inventory.Inventory
 	Partners  *partners.Table
 	Directory *directory.Directory
+	// IsDead reports whether all of a copy's tags are.
+	IsDead func(blob.Key) bool
 	// Warranted reports whether a member asks for the operator.
 	Warranted func(now peer.Time, member ring.ID, warrant []byte) bool
 }
@@ -76,6 +78,8 @@ func (m *Question) Read(r *wire.Reader) {
 type Row struct {
 	Payer   ring.ID
 	IsTotal bool
+	// IsRetired marks the part of a row's bytes that nobody wants any more, and that is about to go.
+	IsRetired bool
 	tag.Course
 }
 
