@@ -459,6 +459,7 @@ type Stats struct {
 	Repair   repair.Stats
 
 	RepairedCopies, RepairedBytes int64
+	FreedCopies                   int64
 	// MaintenanceBytes and RepairBytes are the IP bytes of messages, sent and received, without the bodies.
 	MaintenanceBytes, RepairBytes int64
 	// Upkeep is the largest parts of MaintenanceBytes.
@@ -472,7 +473,7 @@ type Upkeep struct{ Holders, Configurations, Pulls, Relays, Copies int64 }
 func (n *Node) Stats() Stats {
 	return Stats{
 		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
-		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
+		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes, FreedCopies: n.Freeing.Freed,
 		Upkeep: Upkeep{
 			Holders:        n.env.Calls.UpkeepOf(rpc.Heartbeat, rpc.Compare, rpc.Sift, rpc.Check, rpc.Share, rpc.Tags),
 			Configurations: n.env.Calls.UpkeepOf(rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet),

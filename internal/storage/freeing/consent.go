@@ -102,7 +102,7 @@ func (s *Service) serveFree(now peer.Time, from peer.Identity, records keyindex.
 	records = slices.DeleteFunc(records, func(record keyindex.Record) bool { return !record.IsFreed() || !s.isUnwanted(now, record.Key) })
 	s.Index.Learn(now, from.ID, budget.Hearsay, records...)
 	for _, record := range records {
-		if s.isOver(now, s.fateOf(record.Key)) {
+		if s.isRecordedFreed(record.Key) && s.isOver(now, s.fateOf(record.Key)) { // the caller's record may be from before the blob was put again
 			for _, id := range s.Inventory.Others(record.Key) { // the caller tells them
 				s.Partners.Note(record.Key, id, false)
 			}

@@ -67,6 +67,7 @@ type Service struct {
 	startedAt, beatAt peer.Time
 	steadyFrom        peer.Time // since when it has been a keeper that is in no doubt, or peer.Never
 	judgeAt           peer.Time // when that is next looked at
+	wasEarly          bool      // it has asked for consent in this run, and the wait was not over
 	comparison        comparison
 	sweep             sweep
 	search            search
@@ -181,8 +182,13 @@ func (s *Service) Spares(key blob.Key, copies []placement.Copy) bool {
 		mayLackRelease := s.wait.Length > 0 && !s.comparison.hasEnded && s.beatAt-s.startedAt < longestCatchUp
 		return s.fateOf(key).isDead || mayLackRelease && !s.Inventory.Tags(key).IsPermanent()
 	}
-	return allAnswer(copies) && s.isDue(s.beatAt, key)
+	// A keeper that has been off finds the others' copies gone. It must ask before it replaces them, unless its calendar has proved wrong.
+	mayBeFreed := !s.wasEarly && (s.mayAsk() || s.beatAt-s.startedAt < 2*budget.Settle)
+	return allAnswer(copies) && s.isDue(s.beatAt, key) && (mayBeFreed || s.isOver(s.beatAt, s.fateOf(key)))
 }
+
+// mayAsk is false for a keeper that is in doubt, since its fellows would be too.
+func (s *Service) mayAsk() bool { return s.steadyFrom != peer.Never || !s.Role.Current().Keeper }
 
 // IsFreeing implements partners.Expiry.
 func (s *Service) IsFreeing() bool { return s.wait.Length > 0 }

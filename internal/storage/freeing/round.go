@@ -215,6 +215,7 @@ func (r *round) countAgreed(now peer.Time) {
 	r.keep(now, func(b *condemned) bool {
 		if b.agreed < placement.SafeCopies {
 			r.doubt(b.tags)
+			r.wasEarly = true
 		}
 		return b.agreed >= placement.SafeCopies
 	})

@@ -114,7 +114,7 @@ func (s *Service) seek(now peer.Time) {
 		h.round.advance(now)
 		return
 	}
-	if s.sweep.dead == 0 || now < max(h.nextAt, h.paceAt, s.Partners.SettleAt) || s.Peers.Congested(now) {
+	if s.sweep.dead == 0 || !s.mayAsk() || now < max(h.nextAt, h.paceAt, s.Partners.SettleAt) || s.Peers.Congested(now) {
 		return
 	}
 	if h.round == nil {
