@@ -32,6 +32,7 @@ type Edition struct {
 	Lecturer    string `json:"lecturer,omitempty"`
 	Description string `json:"description,omitempty"`
 	Unlisted    bool   `json:"unlisted,omitempty"`    // the course stays out of the catalogue
+	Restricted  bool   `json:"restricted,omitempty"`  // only its readers can open it; a list of courses does not say
 	SharedWith  string `json:"shared_with,omitempty"` // the id of a second member that may publish it
 	SignedBy    string `json:"signed_by,omitempty"`   // the id of such a member, if the edition is its
 	Withdrawn   bool   `json:"withdrawn,omitempty"`   // the edition withdraws the course, and so has no key; in a History, it was withdrawn
@@ -51,6 +52,8 @@ type Revision struct {
 	Lecturer    *string `json:"lecturer,omitempty"`
 	Description *string `json:"description,omitempty"`
 	Unlisted    *bool   `json:"unlisted,omitempty"`
+	// Follows refuses a new Key unless the newest edition has this number, or has that key already.
+	Follows *uint32 `json:"follows,omitempty"`
 }
 
 // Editions are those of one course, the newest first.
@@ -76,6 +79,7 @@ type Item struct {
 	Size        int64  `json:"size"`            // of a folder: of all files beneath it
 	Count       int64  `json:"count,omitempty"` // the files and folders beneath a folder
 	SHA256      string `json:"sha256,omitempty"`
+	Encrypted   bool   `json:"encrypted,omitempty"`    // so Key names a ciphertext, and the item opens only by its path
 	ContentType string `json:"content_type,omitempty"` // as far as the name tells
 
 	Entries []Item   `json:"entries,omitzero"`  // of the folder that was asked for

@@ -14,13 +14,17 @@ import (
 )
 
 type courseCommand struct {
-	List     courseListCommand     `cmd:"" default:"withargs" help:"List the courses that this node may publish."`
-	Editions courseEditionsCommand `cmd:"" help:"List a course's editions."`
-	Describe courseDescribeCommand `cmd:"" help:"Change a course's title, lecturer or description, or its place in the catalogue."`
-	Revert   courseRevertCommand   `cmd:"" help:"Go back to the files of an earlier edition."`
-	Withdraw courseWithdrawCommand `cmd:"" help:"Have nothing list or open an edition, or a whole course, by name."`
-	Share    courseShareCommand    `cmd:"" help:"Let a second member publish a course."`
-	Unshare  courseUnshareCommand  `cmd:"" help:"Leave a course to its owner alone again."`
+	List      courseListCommand      `cmd:"" default:"withargs" help:"List the courses that this node may publish."`
+	Editions  courseEditionsCommand  `cmd:"" help:"List a course's editions."`
+	Describe  courseDescribeCommand  `cmd:"" help:"Change a course's title, lecturer or description, or its place in the catalogue."`
+	Revert    courseRevertCommand    `cmd:"" help:"Go back to the files of an earlier edition."`
+	Withdraw  courseWithdrawCommand  `cmd:"" help:"Have nothing list or open an edition, or a whole course, by name."`
+	Readers   courseReadersCommand   `cmd:"" help:"List or replace the readers of a restricted course."`
+	Open      courseOpenCommand      `cmd:"" help:"Open a sealed course to its readers."`
+	Code      courseCodeCommand      `cmd:"" help:"Print the code that opens a restricted course for anybody."`
+	ReaderKey courseReaderKeyCommand `cmd:"" help:"Print what a lecturer can list to let this machine read a restricted course."`
+	Share     courseShareCommand     `cmd:"" help:"Let a second member publish a course."`
+	Unshare   courseUnshareCommand   `cmd:"" help:"Leave a course to its owner alone again."`
 }
 
 func (courseCommand) Help() string {
@@ -196,6 +200,12 @@ func (c courseRevertCommand) Run(ctx context.Context) error {
 		return notAmong(list, c.Name, c.Edition)
 	}
 	earlier := list.Editions[at]
+	switch newest, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) { return c.client().Course(ctx, c.Name) }); {
+	case err != nil:
+		return err
+	case newest.Restricted: // its old openers are for the readers that it had then
+		return courseFlags{c.apiFlags, c.Retry}.reissue(ctx, c.Name, client.Restriction{FilesOf: earlier.Key})
+	}
 	return c.change(ctx, fmt.Sprintf("It has the files of edition %d again.", c.Edition), func(node *client.Client) (client.Edition, error) {
 		return node.SetCourse(ctx, earlier.FullName(), earlier.Key)
 	})

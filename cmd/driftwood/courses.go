@@ -48,6 +48,7 @@ func (f courseFlags) open(ctx context.Context, text string) (s source, err error
 		return s, err
 	}
 	s = source{library: course.NewLibrary(f.store(node)), ref: ref.Top, key: ref.Key, path: ref.Path, name: ref.Name}
+	s.library.Unlock = f.unlockThrough(node, ref.Code)
 	switch {
 	case !ref.HasName():
 		s.library.Kept = func(key blob.Key) blob.Key { return followedRoot(ctx, node, key) }

@@ -38,7 +38,7 @@ func startDev(t *testing.T, program localtest.Program, dir string) devRun {
 	var story strings.Builder
 	for lines := bufio.NewScanner(io.TeeReader(output, &story)); lines.Scan(); {
 		if offer := curlLine.FindStringSubmatch(lines.Text()); offer != nil {
-			if !strings.Contains(story.String(), "Killing") || !strings.Contains(story.String(), "gets verified") {
+			if !strings.Contains(story.String(), "Killing") || !strings.Contains(story.String(), "gets verified") || !strings.Contains(story.String(), "gets 403") {
 				t.Errorf("the tour left something out:\n%s", &story)
 			}
 			return devRun{command, client.New(offer[1]), offer[2]}

@@ -34,6 +34,10 @@ var scenes = map[string]string{
 		echo '# Linear Algebra' | tee algebra/README.md algebra/.env
 		echo 'Week 1: vector spaces' > algebra/week-1/notes.txt
 		head -c 9000000 /dev/urandom > algebra/week-1/lecture.mp4`,
+	"Restricted courses and exams": `
+		mkdir textbook exam
+		echo 'Vector spaces' > textbook/chapter-1.txt
+		echo 'Prove it.' > exam/paper.txt`,
 	"Guide for students": `
 		mkdir student; cd student
 		export DRIFTWOOD_HOME=$PWD/home DRIFTWOOD_API=127.0.0.1:7585
@@ -77,6 +81,14 @@ func TestTheGuideToKeysWorksAsWritten(t *testing.T) {
 	firstNetwork, _, _ := strings.Cut(readPage(t, first), "## Install real machines")
 	shell.follow(first, firstNetwork)
 	shell.follow(keys, readPage(t, keys))
+}
+
+func TestTheGuideToRestrictedCoursesWorksAsWritten(t *testing.T) {
+	const first, restricted = "docs/guide/operators.md", "docs/guide/restricted.md"
+	shell := startShell(t)
+	firstNetwork, _, _ := strings.Cut(readPage(t, first), "## Install real machines")
+	shell.follow(first, firstNetwork)
+	shell.follow(restricted, readPage(t, restricted))
 }
 
 func (s *readersShell) follow(page, text string) {

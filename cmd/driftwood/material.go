@@ -44,10 +44,10 @@ func (m material) cameToNothing(root manifest.Entry) bool {
 	return root.Size == 0
 }
 
-func (m material) send(ctx context.Context, store course.Store, earlier []blob.Key) (publish.Result, error) {
+func (m material) send(ctx context.Context, store course.Store, earlier []blob.Key, secret []byte) (publish.Result, error) {
 	bar := newProgressBar("publish")
 	defer bar.End()
-	options := publish.Options{Earlier: earlier, Progress: bar.Advance}
+	options := publish.Options{Earlier: earlier, Progress: bar.Advance, Secret: secret}
 	if m.plan == nil {
 		bar.Begin(0)
 		return publish.Stream(ctx, store, "", os.Stdin, options)

@@ -26,6 +26,7 @@ import (
 	"driftwood/internal/gateway/lecturer"
 	"driftwood/internal/gateway/lfs"
 	"driftwood/internal/gateway/logins"
+	"driftwood/internal/gateway/restricted"
 	"driftwood/internal/gateway/s3"
 	"driftwood/internal/gateway/search"
 	"driftwood/internal/gateway/ui"
@@ -138,7 +139,7 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 	if err != nil {
 		return err
 	}
-	server, courses, err := c.gateways(ctx, running, config, token, former)
+	server, courses, keys, err := c.gateways(ctx, running, config, token, former)
 	if err != nil {
 		config.Log.Error("starting without the followed courses: put that right, and restart the node", "err", err)
 	}
@@ -155,6 +156,7 @@ func (c nodeCommand) operate(ctx context.Context, running *node.Node, config nod
 		}
 		if isSaved {
 			running.SetLogin(saved.Login())
+			keys.Use(saved)
 		}
 		if isSaved && len(c.Join) == 0 && len(saved.Join) > 0 {
 			running.SetJoin(saved.Join)
@@ -195,7 +197,7 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 
 // gateways puts together all that the node serves over HTTP, and follows courses until ctx ends.
 // An error only means that the courses which were followed before cannot be read.
-func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config node.Config, token string, former *formerFolder) (*api.Server, *files.Courses, error) {
+func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config node.Config, token string, former *formerFolder) (*api.Server, *files.Courses, *restricted.Gateway, error) {
 	data, follower := running.Disk(), follow.New()
 	reader := follows.Before(running, follower)
 	server := api.New(reader, token)
@@ -211,6 +213,8 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 		config.Log.Warn("not all courses could be taken over from the former data folder", "err", err)
 	}
 	courses.Catalogue = catalogue.Start(ctx, courses.Names())
+	keys := restricted.New(running, courses, config.Credential)
+	keys.Register(server)
 	files.Register(server, courses)
 	search.Register(server, courses)
 	lecturer.Register(server, courses)
@@ -224,7 +228,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 	if c.DevControl != nil {
 		dev.Register(server, c.DevControl)
 	}
-	return server, courses, follows.Start(ctx, running, follower, data, files.InProcess(reader, running), courses.Names())
+	return server, courses, keys, follows.Start(ctx, running, follower, data, files.InProcess(reader, running), courses.Names(), keys.Unlock)
 }
 
 // loginDesk leaves each login in the credential's file, where enrol.KeepRenewed finds it.

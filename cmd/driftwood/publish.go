@@ -27,7 +27,12 @@ type publishCommand struct {
 	DryRun bool `help:"Only list the files that would be published. It needs no node."`
 	// AllowEmpty lets a course be emptied; there is no gain to measure. It is off because an empty folder is mostly a disk that is not mounted, and
 	// readers' copies would be emptied too. Turn it on to close a course (the same entry).
-	AllowEmpty bool `help:"Let an edition with nothing in it replace the course."`
+	AllowEmpty bool   `help:"Let an edition with nothing in it replace the course."`
+	Readers    string `type:"path" placeholder:"FILE" help:"Encrypt the course, for these readers only: a login name on each line, or a spreadsheet's CSV. They last until you give others."`
+	// Sealed holds an exam back from its readers too; there is no gain to measure. It is off because a course is there to be read.
+	// Turn it on to spread an exam beforehand (journal/decisions/restricted-courses.md).
+	Sealed bool `help:"Keep it from its readers too, until \"driftwood course open\"."`
+	classFlags
 	aboutFlags
 	courseFlags
 }
@@ -44,6 +49,7 @@ Examples:
 	driftwood publish lecture-01.mp4
 	driftwood publish ~/teaching/algebra --dry-run
 	driftwood publish ~/teaching/algebra --name algebra-2027 --title "Linear Algebra" --lecturer "Emmy Noether"
+	driftwood publish ~/teaching/textbook --name textbook --readers class.csv
 	tar c dataset | driftwood publish -`
 }
 
@@ -54,6 +60,12 @@ func (c publishCommand) Validate() error {
 	if c.Name == "" && c.revision() != (client.Revision{}) {
 		return errors.New("only a course has a title, a lecturer, a description and a place in the catalogue: add --name")
 	}
+	if c.Name == "" && (c.Readers != "" || c.Sealed) {
+		return errors.New("only a course can be restricted or sealed: add --name")
+	}
+	if c.Readers == "-" && c.Path == "-" || c.Readers == "" && c.Column != "" {
+		return errors.New("name the file of the readers with --readers")
+	}
 	return c.checkAbout()
 }
 
@@ -63,7 +75,11 @@ type publication struct {
 	Sent    int64           `json:"sent"`
 	Edition *client.Edition `json:"edition,omitempty"`
 	Link    string          `json:"link,omitempty"` // for people who have no node
+	Readers int             `json:"readers,omitempty"`
+	Code    string          `json:"code,omitempty"` // of a sealed edition
 	remarks
+
+	restriction string // in words
 }
 
 func (c publishCommand) Run(ctx context.Context) error {
@@ -72,51 +88,106 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	readers, err := c.restriction(c.Readers)
+	if err != nil {
+		return err
+	}
 	what.remarks.print()
 	if c.DryRun {
 		return c.list(what.plan, what.remarks)
 	}
-	node := c.client()
-	status, err := node.Status(ctx)
+	status, err := c.client().Status(ctx)
 	if err != nil {
 		return err
 	}
-	history := publish.UserHistory()
-	earlier, claim, err := c.ownEdition(ctx, node, status.ID)
+	earlier, claim, err := c.ownEdition(ctx, c.client(), status.ID)
+	if err != nil {
+		return err
+	}
+	r, err := c.restrictIfNeeded(ctx, readers)
 	if err != nil {
 		return err
 	}
 	ctx = client.WithTag(ctx, claim)
-	result, err := what.send(ctx, c.store(node), append(earlier, history.Earlier(c.Path)...))
+	done, err := c.send(ctx, what, earlier, r)
+	if err == nil && c.Name != "" {
+		done.Edition, err = c.name(ctx, what, done.Key, r.Follows)
+	}
 	if err != nil {
 		return err
 	}
-	if what.cameToNothing(result.Root) && !c.mayBeEmpty(ctx, node) {
-		return fmt.Errorf("%q has nothing to publish: if the course %s is to be emptied, add --allow-empty", c.Path, c.Name)
+	return c.report(done, status.PublicURL)
+}
+
+// restrictIfNeeded finds out whether the course is restricted before a byte is sent, since plaintext could not be taken back.
+func (c publishCommand) restrictIfNeeded(ctx context.Context, to client.Restriction) (restricting, error) {
+	if c.Name == "" {
+		return restricting{}, nil
 	}
-	if err := history.Record(c.Path, result.Root.Key); err != nil {
+	if c.Sealed {
+		to.Sealed = &c.Sealed
+	}
+	isAsked := to.Readers != nil || c.Sealed
+	edition, err := c.client().Course(ctx, c.Name)
+	isOpen := err == nil && !edition.InDoubt && !edition.Restricted
+	if !isAsked && (isOpen || errors.Is(err, client.ErrNotFound)) {
+		return restricting{}, nil
+	}
+	if isOpen {
+		fmt.Fprintf(os.Stderr, "driftwood: warning: the earlier editions of %s are not encrypted, and every member can still read them\n", c.Name)
+	}
+	r, err := c.restrict(ctx, c.Name, to)
+	if err == errOlderNode && !isAsked { // which cannot name an edition of a restricted course either
+		err = nil
+	}
+	return r, err
+}
+
+// send stores the material, in an envelope if the course is restricted.
+func (c publishCommand) send(ctx context.Context, what material, earlier []blob.Key, r restricting) (publication, error) {
+	node, history := c.client(), publish.UserHistory()
+	result, err := what.send(ctx, c.store(node), append(earlier, history.Earlier(c.Path)...), r.Secret)
+	if err != nil {
+		return publication{}, err
+	}
+	if what.cameToNothing(result.Root) && !c.mayBeEmpty(ctx, node) {
+		return publication{}, fmt.Errorf("%q has nothing to publish: if the course %s is to be emptied, add --allow-empty", c.Path, c.Name)
+	}
+	if err := history.Record(c.Path, cmp.Or(result.Index.Key, result.Root.Key)); err != nil {
 		fmt.Fprintln(os.Stderr, "driftwood: the next edition may be sent in full:", err)
 	}
 	done := publication{Key: result.Root.Key.String(), Size: result.Root.Size, Sent: result.Sent, remarks: what.remarks}
-	if c.Name != "" {
-		revision := c.revision()
-		revision.Key = &done.Key
-		edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) {
-			if err := what.checkUnchanged(ctx); err != nil {
-				return client.Edition{}, err
-			}
-			return node.ReviseCourse(ctx, c.Name, revision)
-		})
-		if err != nil {
-			return fmt.Errorf("it is stored as %s, but not named: %w", done.Key, err)
-		}
-		done.Edition = &edition
-		if edition.FullNameOnly {
-			c.Name += "@" + edition.Publisher
-		}
+	if !r.Restricted {
+		return done, nil
 	}
-	if status.PublicURL != "" {
-		done.Link = status.PublicURL + "/#/course/" + cmp.Or(c.Name, done.Key)
+	enclosed, err := r.enclose(ctx, result.Root, result.Index)
+	if done.Key, done.Readers, done.restriction = enclosed.Key, r.Readers, r.summary(enclosed.Code); r.Sealed {
+		done.Code = enclosed.Code
+	}
+	return done, err
+}
+
+func (c publishCommand) name(ctx context.Context, what material, key string, follows *uint32) (*client.Edition, error) {
+	revision := c.revision()
+	revision.Key, revision.Follows = &key, follows
+	edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) {
+		if err := what.checkUnchanged(ctx); err != nil {
+			return client.Edition{}, err
+		}
+		return c.client().ReviseCourse(ctx, c.Name, revision)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("it is stored as %s, but not named: %w", key, explainOvertaken(err))
+	}
+	return &edition, nil
+}
+
+func (c publishCommand) report(done publication, publicURL string) error {
+	if done.Edition != nil && done.Edition.FullNameOnly {
+		c.Name += "@" + done.Edition.Publisher
+	}
+	if publicURL != "" && done.restriction == "" {
+		done.Link = publicURL + "/#/course/" + cmp.Or(c.Name, done.Key)
 	}
 	if c.JSON {
 		return printJSON(done)
@@ -171,6 +242,9 @@ func (p publication) print() error {
 			fmt.Fprintln(os.Stderr, "The name lies in a gap, so readers get this edition marked as unconfirmed.")
 		}
 		remarkOnCatalogue(*e)
+	}
+	if p.restriction != "" {
+		fmt.Fprintln(os.Stderr, p.restriction)
 	}
 	if p.Link != "" {
 		fmt.Fprintln(os.Stderr, "It opens on any device at", p.Link)

@@ -90,6 +90,9 @@ func (p *playground) run(ctx context.Context) error {
 	if err := p.tour(ctx); err != nil {
 		return err
 	}
+	if err := p.showRestricted(ctx); err != nil && ctx.Err() == nil {
+		p.warn("That has failed: %v", err)
+	}
 	p.invite()
 	return p.live(ctx)
 }

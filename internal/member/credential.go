@@ -26,6 +26,8 @@ type Credential struct {
 	Enrolment
 	Receipt []byte // the authority's signed copy of its record of an enrolled member, in case it loses that
 	Doors   Order  // of the kind Door. A credential from before there were door keys has none.
+	// LoginKeys are the reader keys of the person who has signed in, the newest first.
+	LoginKeys []ed25519.PrivateKey
 }
 
 // Secret is the same for all members of a network. It lets a node tell a stranger's datagram from a
@@ -91,7 +93,7 @@ func (c Credential) Marshal() []byte {
 	if c.Doors.Kind == Door {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: doorsType, Bytes: c.Doors.Marshal()})...)
 	}
-	return text
+	return append(text, marshalLoginKeys(c.LoginKeys)...)
 }
 
 // IsOverdue reports whether a credential that renews itself, and now ends at expires, has missed a tenth of its time for that.
@@ -126,7 +128,7 @@ func ParseCredential(text []byte) (c Credential, err error) {
 	if c.Doors, err = c.Network.doorsIn(rest); err != nil || !r.OK() {
 		return Credential{}, errDamaged
 	}
-	c.PrivateKey = ed25519.NewKeyFromSeed(seed)
+	c.PrivateKey, c.LoginKeys = ed25519.NewKeyFromSeed(seed), loginKeysIn(rest)
 	if PublicKeyOf(c.PrivateKey) != c.Key || !c.Network.Admitted(c.Certificate, c.Doors.Doors()) {
 		return Credential{}, errors.New("it is damaged: its keys and its signature do not agree")
 	}

@@ -2,8 +2,6 @@ package member
 
 import (
 	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -90,6 +88,7 @@ type Signer struct {
 	Doors   Order // of the kind Door
 	Number  uint8 // of the door key, or 0 for the root
 	Key     ed25519.PrivateKey
+	Readers Secret // a door's source of reader keys
 }
 
 // Certify signs that key belongs to the member id. The campus must have passed CheckCampus.
@@ -101,12 +100,12 @@ func (s Signer) Certify(id ring.ID, key PublicKey, terms Terms) Certificate {
 
 // Root is the issuer as a Signer. Its order is the bare list of door keys, which hands out none, and so needs no date.
 func (i Issuer) Root() Signer {
-	return Signer{i.Network(), i.Secret(), i.doorOrder(0, 0, time.UnixMilli(0)), 0, ed25519.PrivateKey(i)}
+	return Signer{i.Network(), i.Secret(), i.doorOrder(0, 0, time.UnixMilli(0)), 0, ed25519.PrivateKey(i), Secret{}}
 }
 
 // Door returns a door key, with the order that hands it out and makes those up to ended void.
 func (i Issuer) Door(number, ended uint8, now time.Time) Signer {
-	return Signer{i.Network(), i.Secret(), i.doorOrder(number, ended, now), number, i.doorKey(number)}
+	return Signer{i.Network(), i.Secret(), i.doorOrder(number, ended, now), number, i.doorKey(number), i.readersSecret(ended)}
 }
 
 func (i Issuer) doorOrder(latest, ended uint8, now time.Time) Order {
@@ -120,6 +119,5 @@ func (i Issuer) doorOrder(latest, ended uint8, now time.Time) Order {
 
 // doorKey tells nothing of the root, nor of any other door key.
 func (i Issuer) doorKey(number uint8) ed25519.PrivateKey {
-	seed, _ := hkdf.Key(sha256.New, ed25519.PrivateKey(i).Seed(), nil, fmt.Sprint("driftwood door key 1 number ", number), ed25519.SeedSize) // the length is valid
-	return ed25519.NewKeyFromSeed(seed)
+	return DeriveKey(ed25519.PrivateKey(i).Seed(), nil, fmt.Sprint("driftwood door key 1 number ", number))
 }

@@ -115,6 +115,7 @@
 - [Making reports cheap, and having large fleets wait](reports.md)
 - [One way to ask, and one ceiling for upkeep](request-layer.md)
 - [A restarted node has no vote](restarts.md)
+- [Restricted courses and sealed exams](restricted-courses.md)
 - [Revocations by the thousand](revocations-by-the-thousand.md)
 - [One rogue keeper](rogues.md)
 - [Every member has its campus's whole roster](roster.md)

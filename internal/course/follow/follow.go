@@ -32,6 +32,8 @@ type Config struct {
 	NewShelf func(name string) (Shelf, error)
 	// Prove returns a note's countersignatures. If it is nil, no notes are kept for the campus.
 	Prove func(context.Context, blob.Key) ([]byte, error)
+	// Unlock is needed only to follow a part of a restricted course. The whole is followed as ciphertext.
+	Unlock course.Unlock
 }
 
 // Follower is safe for concurrent use once it has been started.

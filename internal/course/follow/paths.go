@@ -64,7 +64,8 @@ func (c Config) check(ctx context.Context, e edition, path string) error {
 		return nil
 	}
 	library := course.NewLibrary(c.Store)
-	root, err := library.Open(ctx, e.Key)
+	library.Unlock = c.Unlock
+	root, err := library.Enter(ctx, e.Key)
 	if err == nil {
 		_, err = library.Descend(ctx, root, path)
 	}
@@ -79,6 +80,9 @@ func (p *plan) tops(ctx context.Context, e edition) (tops []manifest.Entry, _ er
 	root, err := p.manifests.Root(ctx, e.Key)
 	if err != nil || e.Paths == nil {
 		return []manifest.Entry{root}, err
+	}
+	if root, err = p.manifests.Enter(ctx, e.Key); err != nil { // and so does the opener of a restricted course
+		return nil, err
 	}
 	for _, path := range e.Paths {
 		switch entry, err := p.manifests.Descend(ctx, root, path); {

@@ -48,6 +48,7 @@ type plan struct {
 func (c *followed) newPlan() *plan {
 	p := &plan{shelf: c.shelf, gate: c.gate, network: course.Unhurried(c.Store, patience), sizes: map[blob.Key]int64{}}
 	p.manifests = course.NewLibrary(shelving{p.network, p})
+	p.manifests.Unlock = c.Unlock
 	return p
 }
 

@@ -13,7 +13,7 @@ import (
 
 // The blobs of a restricted course are encrypted, its manifests too. A manifest there gives each blob's key, which is that of
 // the ciphertext, with the secret that decrypts it. The key proves the one and the manifest the other, so together they
-// fix the plaintext, and the cipher needs no check of its own.
+// fix the plaintext, and the cipher needs no check of its own. docs/design/restricted.md has the whole construction.
 
 // RestrictedFolder is the entry by which an edition's root shows that it is restricted. It lists all the ciphertexts.
 const RestrictedFolder = "driftwood-restricted-1"

@@ -19,6 +19,7 @@ type Ref struct {
 	Path    string // with no empty steps
 	Edition string // the ID to which a link pins the Name, if any
 	IsLink  bool
+	Code    Code // that followed Top, if any
 }
 
 // HasName reports whether it goes by a course's name.
@@ -29,14 +30,17 @@ func ParseRef(text string) (r Ref, err error) {
 	address, query, place := inLink(text)
 	isLink := address != text
 	top, path, _ := strings.Cut(address, "/")
-	if isLink { // a browser's address has a pass after the key or name
-		top, _, _ = strings.Cut(top, "~")
+	top, after, hasTilde := strings.Cut(top, "~")
+	after, _, _ = strings.Cut(after, "~")
+	code, isCode := ParseCode(after)
+	if !isCode && hasTilde && !isLink { // a browser's address has a pass there
+		return Ref{}, fmt.Errorf(`%w: what follows the "~" is no code, which has %d letters and digits`, client.ErrInvalid, CodeLength)
 	}
 	steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
 	if slices.Contains(steps, "..") {
 		return Ref{}, fmt.Errorf(`%w: %q: give the path without ".."`, client.ErrInvalid, address)
 	}
-	r = Ref{Top: strings.TrimSpace(top), Path: strings.Join(steps, "/"), IsLink: isLink}
+	r = Ref{Top: strings.TrimSpace(top), Path: strings.Join(steps, "/"), IsLink: isLink, Code: code}
 	if key, err := blob.ParseKey(r.Top); err == nil {
 		r.Key = key
 		return r, nil

@@ -17,12 +17,17 @@ type Revision struct {
 	Title, Lecturer, Description *string
 	Unlisted                     *bool
 	If                           Condition
+	IsEncrypted                  bool // the Key is that of a restricted edition
 }
 
 // Revise is Publish for any of a course's files, description and place in the catalogue.
 func (g *Registry) Revise(ctx context.Context, asked Name, to Revision) (Resolved, error) {
 	return g.apply(ctx, asked, change{setsKey: to.Key != nil, holds: to.If, edit: func(d *draft) (err error) {
 		if to.Key != nil {
+			if d.Restricted && !to.IsEncrypted {
+				return ErrRestricted
+			}
+			d.Restricted = to.IsEncrypted
 			if d.key == NoFiles { // a withdrawal that was cut short has ended no grant
 				d.Grant.Ending = false
 			}

@@ -61,6 +61,8 @@ type Terms struct {
 	About
 	Unlisted bool // the course stays out of the catalogue
 	Grant    Grant
+	// Restricted says that every edition from here on is encrypted. Nothing clears it.
+	Restricted bool
 
 	first     uint32 // all editions below this number are withdrawn
 	withdrawn string // and those whose keys have one of these starts, which lie end to end
@@ -69,7 +71,7 @@ type Terms struct {
 }
 
 // Optional fields follow the others in the order of these marks. A program that does not know one signs no successor.
-const retirementFollows = 4
+const retirementFollows, restrictedMark = 4, 5
 
 // Withdraws reports whether an edition is no longer to be listed or opened by name.
 func (t Terms) Withdraws(e Edition) bool { return e.Number < t.first || t.placeOf(e.Key) >= 0 }
@@ -113,6 +115,9 @@ func (t Terms) write(w *wire.Writer) {
 		w.U8(retirementFollows)
 		w.U32(t.retirement)
 	}
+	if t.Restricted {
+		w.U8(restrictedMark)
+	}
 }
 
 // readTerms also reports whether a field follows that this version does not know.
@@ -128,6 +133,8 @@ func readTerms(r *wire.Reader) (t Terms, saysMore bool) {
 		switch r.U8() {
 		case retirementFollows:
 			t.retirement = r.U32()
+		case restrictedMark:
+			t.Restricted = true
 		default:
 			return t, true
 		}

@@ -31,7 +31,7 @@ func Register(server *api.Server, courses *Courses) {
 
 // Describe returns an entry as the API shows it.
 func Describe(entry manifest.Entry) client.Item {
-	item := client.Item{Name: entry.Name, Type: "folder", Key: entry.Key.String(), Size: entry.Size, Count: entry.Count}
+	item := client.Item{Name: entry.Name, Type: "folder", Key: entry.Key.String(), Size: entry.Size, Count: entry.Count, Encrypted: entry.Secret != ""}
 	if !entry.IsFolder() {
 		item.Type, item.SHA256, item.ContentType = "file", entry.Sum.String(), TypeByName(entry.Name)
 	}

@@ -128,6 +128,7 @@ func (f Found) MarkConfirmed(w http.ResponseWriter) {
 // Find returns what is at path under ref, which is a key, a file's sha256sum, or a course's name.
 // If the name was found and the path was not, the result has the Edition beside the error.
 func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
+	ctx, ref = WithCode(ctx, ref)
 	if key, err := blob.ParseKey(ref); err == nil {
 		return c.findUnder(ctx, key, path)
 	}
@@ -158,6 +159,7 @@ func patiently(ctx context.Context, look lookup, name names.Name) (names.Resolve
 var ErrNoPin = fmt.Errorf("%w: ?edition= works only at /files/: use NAME/@editions/edition-ID/", client.ErrInvalid)
 
 func isKey(ref string) bool {
+	ref, _ = names.CutCode(ref)
 	_, err := blob.ParseKey(ref)
 	return err == nil
 }
@@ -176,6 +178,7 @@ func (c *Courses) findAsked(r *http.Request, find func(ctx context.Context, ref,
 
 // findInEdition returns what is at path in one edition of a course. An earlier one is never confirmed.
 func (c *Courses) findInEdition(ctx context.Context, look lookup, ref, id, path string) (Found, error) {
+	ctx, ref = WithCode(ctx, ref)
 	name, err := names.Parse(ref)
 	if err != nil {
 		return Found{}, err
@@ -198,7 +201,7 @@ func (c *Courses) findInEdition(ctx context.Context, look lookup, ref, id, path 
 
 func (c *Courses) findUnder(ctx context.Context, key blob.Key, path string) (found Found, err error) {
 	found.path = path
-	if found.root, err = c.Library.Open(ctx, key); err == nil {
+	if found.root, err = c.Library.Enter(ctx, key); err == nil {
 		found.Entry, err = c.Library.Descend(ctx, found.root, path)
 	}
 	return found, err

@@ -46,7 +46,7 @@ func DescribeCard(c catalogue.Card) client.Edition {
 
 func describeEdition(r names.Resolved) *client.Edition {
 	e := DescribeCard(catalogue.CardOf(r))
-	e.Confirmed, e.InDoubt, e.FullNameOnly = r.Confirmed, r.InDoubt, r.FullNameOnly
+	e.Confirmed, e.InDoubt, e.FullNameOnly, e.Restricted = r.Confirmed, r.InDoubt, r.FullNameOnly, r.Restricted
 	return &e
 }
 
@@ -115,16 +115,31 @@ func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, e
 		return names.Resolved{}, api.Errorf(client.ErrInvalid, `want {"key": "..."}, or any of "title", "lecturer", "description" and "unlisted": %w`, err)
 	}
 	if asked.Key != nil { // a mistyped one is caught here, and a sha256sum becomes a manifest's key
-		root, err := c.Library.Open(r.Context(), key)
-		if err != nil {
+		if err := c.setFiles(r, &to, key, asked.Follows); err != nil {
 			return names.Resolved{}, err
-		}
-		to.Key = &root.Key
-		if claim, err := tag.ParseClaim(r.Header.Get(client.TagHeader)); err == nil && root.Key == key { // or else the tree is tagged here
-			c.tagger.Tagged(key, claim)
 		}
 	}
 	return c.registry.Revise(r.Context(), name, to)
+}
+
+func (c *Courses) setFiles(r *http.Request, to *names.Revision, key blob.Key, follows *uint32) error {
+	root, err := c.Library.Open(r.Context(), key)
+	if err == nil {
+		to.IsEncrypted, err = c.Library.IsRestricted(r.Context(), root)
+	}
+	if err != nil {
+		return err
+	}
+	to.Key = &root.Key
+	if holds := to.If; follows != nil {
+		to.If = func(e names.Edition) bool {
+			return (e.Number == *follows || e.Key == root.Key) && (holds == nil || holds(e))
+		}
+	}
+	if claim, err := tag.ParseClaim(r.Header.Get(client.TagHeader)); err == nil && root.Key == key { // or else the tree is tagged here
+		c.tagger.Tagged(key, claim)
+	}
+	return nil
 }
 
 // PublishFor runs a publication that is meant to become the next edition of a course. If the name is empty, its blobs are kept for ever.
@@ -134,6 +149,9 @@ func (c *Courses) PublishFor(ctx context.Context, name string, whole bool, run f
 		return run(ctx)
 	}
 	asked, err := names.Parse(name)
+	if err == nil {
+		err = c.registry.CheckOpen(ctx, asked)
+	}
 	if err != nil {
 		return publish.Result{}, err
 	}

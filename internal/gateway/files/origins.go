@@ -33,8 +33,8 @@ const (
 var homeNames = []string{"127.0.0.1", "localhost", "[::1]"}
 
 var (
-	toLabels   = strings.NewReplacer("_", "_u", ".", "_d", "@", "_a")
-	fromLabels = strings.NewReplacer("_u", "_", "_d", ".", "_a", "@")
+	toLabels   = strings.NewReplacer("_", "_u", ".", "_d", "@", "_a", "~", "_t")
+	fromLabels = strings.NewReplacer("_u", "_", "_d", ".", "_a", "@", "_t", "~")
 )
 
 type origins struct {

@@ -51,6 +51,9 @@ func (p passes) passFor(r *http.Request, ref string, withScripts bool) string {
 
 func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ref, shown, _ := strings.Cut(r.PathValue("ref"), "~")
+	if code, rest, _ := strings.Cut(shown, "~"); isCode(code) { // which stays with its ref
+		ref, shown = ref+"~"+code, rest
+	}
 	shown, opened, _ := strings.Cut(shown, "~") // see pages.go
 	r.SetPathValue("ref", ref)
 	// A page's frames go by the pass that they inherit, since browsers send no cookie for them.

@@ -111,6 +111,9 @@ func (c *Courses) hasChanged(ctx context.Context, file Found) (bool, error) {
 	reads.SetLimit(editionsAtOnce)
 	for i, edition := range editions {
 		reads.Go(func() error {
+			if same[i] = c.hasTreeOf(ctx, edition.Key, file); same[i] {
+				return nil
+			}
 			other, err := c.findUnder(ctx, edition.Key, file.path)
 			if errors.Is(err, course.ErrNoSuchPath) {
 				same[i] = true

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"strings"
 
-	"driftwood/internal/blob"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 )
@@ -50,8 +49,8 @@ func (c consents) stamp(ref string) string { return c.server.Stamp(strings.ToLow
 // serveStamp is a call of the API, which no page but the node's own can make.
 func (c consents) serveStamp(w http.ResponseWriter, r *http.Request) error {
 	ref := r.PathValue("ref")
-	if _, err := blob.ParseKey(ref); err != nil {
-		if _, err := names.Parse(ref); err != nil {
+	if bare, _ := names.CutCode(ref); !isKey(bare) {
+		if _, err := names.Parse(bare); err != nil {
 			return err
 		}
 	}

@@ -27,7 +27,7 @@ func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
 		defer begun.Close()
 	}
 	found, err := c.findForPage(r)
-	found.begun = begun
+	found.begun, w = begun, found.unkept(w)
 	if r.URL.Query().Has("zip") {
 		found = found.Newest()
 	}
@@ -58,7 +58,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		reader.Local = file.Local
 		defer reader.Close()
 	}
-	held := &heldStatus{ResponseWriter: w, call: r.Context()}
+	held := &heldStatus{ResponseWriter: file.unkept(w), call: r.Context()}
 	reader.answer.Store(held)
 	contentType, err := c.typeOf(r, file, reader)
 	var isText bool

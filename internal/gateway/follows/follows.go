@@ -31,7 +31,7 @@ type Host interface {
 }
 
 // Start has follower keep its courses in fsys, until ctx ends. After an error it runs all the same, without those that it had.
-func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.FS, store course.Store, registry *names.Registry) error {
+func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.FS, store course.Store, registry *names.Registry, unlock course.Unlock) error {
 	folder, sets, err := pinned.Open(fsys)
 	if err != nil {
 		err = fmt.Errorf("cannot open the followed courses: %w", err)
@@ -42,7 +42,7 @@ func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.F
 		shelves = append(shelves, set)
 	}
 	newShelf := func(name string) (follow.Shelf, error) { return folder.Create(name) }
-	follower.Start(ctx, follow.Config{Store: store, Names: registry, NewShelf: newShelf, Prove: node.Prove}, shelves)
+	follower.Start(ctx, follow.Config{Store: store, Names: registry, NewShelf: newShelf, Prove: node.Prove, Unlock: unlock}, shelves)
 	return err
 }
 

@@ -66,7 +66,7 @@ func (l *laptop) restart(disk vfs.FS) {
 	files.Register(l.server, courses)
 	s3.Register(l.server, courses)
 	follows.Register(l.server, l.follower)
-	if err := follows.Start(ctx, memoryNode{}, l.follower, disk, store, courses.Names()); err != nil {
+	if err := follows.Start(ctx, memoryNode{}, l.follower, disk, store, courses.Names(), nil); err != nil {
 		l.t.Fatal(err)
 	}
 }

@@ -11,6 +11,7 @@
 //	members/ID       the invitation that a member came by
 //	logins/X         in a door: how the people of a campus sign in
 //	people/X         in a door: somebody who has signed in, and their machines
+//	names/X          in a door: who has the reader key of a login name
 //	barred/X         a person who was revoked
 //	last-door        where the last door key was put
 //	orders/          every order that was signed, the founding among them
@@ -49,6 +50,7 @@ type Authority struct {
 	spending sync.Mutex      // from the check of an invitation's seal to its next
 	spent    map[string]int  // the uses that this process has seen of each invitation
 	people   [256]sync.Mutex // each guards the records of some, from reading to saving
+	names    [256]sync.Mutex // likewise
 }
 
 // Init makes a network's key in dir. It never replaces one.

@@ -51,7 +51,7 @@ func (a *Authority) Bar(name string, now time.Time) (Bar, error) {
 	if _, err := createOrRead(a.barPath(p.ID), []byte(p.Name+"\n")); err != nil {
 		return Bar{}, err
 	}
-	if err := readJSON(a.personPath(p.ID), &p); err != nil {
+	if err := errors.Join(a.changeKeysOf(p.ID), readJSON(a.personPath(p.ID), &p)); err != nil {
 		return Bar{}, err
 	}
 	bar := Bar{Person: p.ID, Name: p.Name}

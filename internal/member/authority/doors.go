@@ -62,6 +62,7 @@ func marshalDoor(s member.Signer) []byte {
 	w.Raw(s.Network[:])
 	w.Raw(s.Secret[:])
 	w.Raw(s.Key.Seed())
+	w.Raw(s.Readers[:])
 	w.Raw(s.Doors.Marshal())
 	return pem.EncodeToMemory(&pem.Block{Type: doorType, Bytes: w, Headers: map[string]string{"Network": s.Network.String(), "Door": fmt.Sprint(s.Number)}})
 }
@@ -76,6 +77,7 @@ func parseDoor(text []byte) (s member.Signer, ok bool) {
 	r.Fill(s.Network[:])
 	r.Fill(s.Secret[:])
 	r.Fill(seed[:])
+	r.Fill(s.Readers[:])
 	s.Doors, ok = s.Network.ParseOrder(r.Rest())
 	s.Number, s.Key = s.Doors.Doors().Latest, ed25519.NewKeyFromSeed(seed[:])
 	listed, isListed := s.Doors.Doors().Key(s.Number)

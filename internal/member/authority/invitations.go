@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -60,6 +61,7 @@ type Grant struct {
 	member.Certificate
 	RenewAfter member.Expiry
 	Receipt    []byte
+	ReaderKey  ed25519.PrivateKey // only of a login, and then perhaps
 }
 
 // Invite records an invitation.
@@ -193,7 +195,7 @@ func (a *Authority) grant(id ring.ID, key member.PublicKey, invitation Invitatio
 	}
 	terms := member.Terms{Campus: invitation.Campus, MayPublish: invitation.MayPublish, MayStore: invitation.MayStore, Expires: member.ExpiryAt(end)}
 	receipt, err := a.receipt(id, invitation)
-	return Grant{a.signer.Certify(id, key, terms), member.ExpiryAt(renewAfter), receipt}, err
+	return Grant{Certificate: a.signer.Certify(id, key, terms), RenewAfter: member.ExpiryAt(renewAfter), Receipt: receipt}, err
 }
 
 // InvitationDir is the folder to delete to withdraw an invitation. Those who joined by it stay.

@@ -71,7 +71,7 @@ func PersonID(p signin.Person) string {
 // SignIn makes a member of the machine that has a key, or keeps it one under the id that it has.
 func (a *Authority) SignIn(logins Logins, proof signin.Proof, key member.PublicKey, now time.Time) (Grant, error) {
 	now = now.UTC()
-	return a.change(PersonID(proof.Person), "signed-in", func(p *Person) (Grant, error) {
+	grant, err := a.change(PersonID(proof.Person), "signed-in", func(p *Person) (Grant, error) {
 		p.Person, p.Campus = proof.Person, logins.Campus
 		m, err := a.takeOut(p, key)
 		if err != nil {
@@ -87,6 +87,10 @@ func (a *Authority) SignIn(logins Logins, proof signin.Proof, key member.PublicK
 		m.At, m.Until, m.SignedOut, m.Issued, m.Digest = now, now.Add(logins.Membership).Truncate(time.Second), false, proof.Issued, proof.Digest
 		return a.certify(p, m, key, Invitation{Campus: logins.Campus, Lease: leaseFor(logins.Membership), Login: member.Login{Displaced: displaced}}, now)
 	})
+	if err == nil {
+		grant.ReaderKey, err = a.keyAtLogin(logins, proof.Name, PersonID(proof.Person))
+	}
+	return grant, err
 }
 
 // takeOut removes a key's machine from the record, and returns it. If it has none that is of use, it gets a new id.
@@ -158,7 +162,7 @@ func (a *Authority) certify(p *Person, m Machine, key member.PublicKey, terms In
 	p.Machines = append(p.Machines, m)
 	terms.Login = member.Login{Person: p.ID, Name: p.Name, At: m.At, Until: m.Ends(), SignedOut: m.SignedOut, Displaced: terms.Login.Displaced}
 	receipt, err := a.receipt(m.ID, terms)
-	return Grant{certificate, renewAfter, receipt}, err
+	return Grant{Certificate: certificate, RenewAfter: renewAfter, Receipt: receipt}, err
 }
 
 // change lets decide alter a person's record, and saves that before the grant leaves.

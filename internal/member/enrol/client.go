@@ -3,6 +3,7 @@ package enrol
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func renew(ctx context.Context, old member.Credential, heard member.Doors) (memb
 }
 
 func apply(ctx context.Context, c member.Credential, known member.Doors, path string, request []byte) (member.Credential, error) {
-	server, formerDoor := c.Authority, c.Door
+	server, former := c.Authority, c
 	var door uint8
 	answer, err := post(ctx, c, path, request, func(state tls.ConnectionState) (err error) {
 		door, c.Doors, err = checkServer(&state, c.Network, known)
@@ -58,8 +59,15 @@ func apply(ctx context.Context, c member.Credential, known member.Doors, path st
 	r := wire.NewReader(answer)
 	r.Fill(c.Secret[:])
 	c.Certificate, c.Enrolment = member.ReadCertificate(r), member.ReadEnrolment(r)
+	var readerKey ed25519.PrivateKey
+	if path == loginPath {
+		if given := r.Bytes(); len(given) == ed25519.PrivateKeySize {
+			readerKey = ed25519.NewKeyFromSeed(given[:ed25519.SeedSize])
+		}
+	}
 	c.Authority, c.Receipt = server, r.Rest()
-	isItsOwn := c.Door == door && door >= formerDoor // and not one that it has overheard
+	c.LoginKeys = former.WithLoginKey(c.Login().Person, readerKey)
+	isItsOwn := c.Door == door && door >= former.Door // and not one that it has overheard
 	if !r.OK() || !isItsOwn || c.Key != member.PublicKeyOf(c.PrivateKey) || !c.Network.Admitted(c.Certificate, c.Doors.Doors()) {
 		return member.Credential{}, fmt.Errorf("the authority at %s gave an answer that this version cannot use: upgrade Driftwood", server)
 	}

@@ -97,12 +97,16 @@ func ask(ctx context.Context, c member.Credential, known member.Doors, path stri
 	if err != nil {
 		return err
 	}
-	body, err = post(ctx, c, path, body, func(state tls.ConnectionState) error {
-		_, _, err := checkServer(&state, c.Network, known)
-		return err
-	})
+	body, err = post(ctx, c, path, body, verifier(c.Network, known))
 	if err != nil {
 		return err
 	}
 	return json.Unmarshal(body, answer)
+}
+
+func verifier(network member.Network, known member.Doors) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		_, _, err := checkServer(&state, network, known)
+		return err
+	}
 }

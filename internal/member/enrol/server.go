@@ -35,6 +35,8 @@ const (
 	loginsPerMinute = 20
 )
 
+const errOtherKey = authority.Refusal("that is not the certificate of the key that was shown")
+
 var errTooOften = errors.New("this credential is renewed too often: try again in a minute")
 
 // Server redeems invitations and logins, and renews certificates.
@@ -69,6 +71,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.Handle("POST "+renewPath, s.granting("renewed", s.renew))
 	mux.Handle("POST "+termsPath, s.answering(s.terms))
 	mux.Handle("POST "+loginPath, s.granting("signed in", s.login))
+	mux.Handle("POST "+readersPath, s.answering(s.readers))
 	mux.Handle("POST "+barPath, s.answering(s.bar))
 	server := &http.Server{
 		Handler: mux, ReadTimeout: requestTimeout, WriteTimeout: answerPatience, MaxHeaderBytes: maxBody,
@@ -103,7 +106,7 @@ func (s *Server) renew(c call) (authority.Grant, error) {
 	r := wire.NewReader(c.body)
 	old := member.ReadCertificate(r)
 	if !r.OK() || old.Key != c.key {
-		return authority.Grant{}, authority.Refusal("that is not the certificate of the key that was shown")
+		return authority.Grant{}, errOtherKey
 	}
 	if s.Authority.Admitted(old) && !s.renewed.take(s.Now(), old.ID, renewalsPerMinute) {
 		return authority.Grant{}, errTooOften
@@ -126,6 +129,9 @@ func (s *Server) granting(event string, decide func(call) (authority.Grant, erro
 			enrolment.Sample = s.sample(c.Context())
 		}
 		enrolment.Write(&answer)
+		if c.URL.Path == loginPath {
+			answer.Bytes(grant.ReaderKey)
+		}
 		answer.Raw(grant.Receipt)
 		return answer, nil
 	})

@@ -26,11 +26,12 @@ const (
 	tokenPrefix = "dw1_"
 	doorsScheme = "driftwood-doors"
 
-	joinPath  = "/v1/join"
-	renewPath = "/v1/renew"
-	termsPath = "/v1/login/terms"
-	loginPath = "/v1/login"
-	barPath   = "/v1/bar"
+	joinPath    = "/v1/join"
+	renewPath   = "/v1/renew"
+	termsPath   = "/v1/login/terms"
+	loginPath   = "/v1/login"
+	readersPath = "/v1/readers"
+	barPath     = "/v1/bar"
 	// maxBody is far more than any request or answer.
 	maxBody = 32 << 10
 )

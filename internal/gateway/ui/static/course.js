@@ -5,15 +5,17 @@ import { html, show } from './dom.js';
 import { wholeEditionLink } from './follow.js';
 import { isKey, shorten } from './format.js';
 import { courseHeader } from './header.js';
-import { courseCall, courseLink, fullName } from './links.js';
+import { courseCall, courseLink, fullName, withoutCode } from './links.js';
 import { Listing } from './listing.js';
 import { otherPrograms } from './programs.js';
 import { forgetCourse, rememberCourse } from './recent.js';
+import { isSealed, shutOut } from './restricted.js';
 import { onPublished } from './uploads.js';
 import { viewer } from './viewer.js';
 import { keyProblem, notice, plainly } from './words.js';
 
 const retryMs = 2000;
+const sealedMs = 5000; // at most, on top of that. A whole class may be waiting
 const slowMs = 300; // a quicker answer replaces the old view without a flash of "Opening"
 
 let open; // the course that is shown. Clicks within it keep to its edition, and wait for no other machine.
@@ -27,6 +29,7 @@ export function leaveCourse() {
 export async function showCourse(view, path, signal) {
   if (open?.ref !== path[0]) leaveCourse();
   const slow = setTimeout(() => signal.aborted || open || show(view, notice(`Opening ${shorten(path[0])}`, 'Asking the network.')), slowMs);
+  let isWaiting = false; // for a seal to be opened. The view then stays, with any code that is being typed
   for (let isDue = true; isDue && !signal.aborted; await pause(retryMs)) {
     try {
       const course = open ?? new OpenCourse(path[0]);
@@ -43,8 +46,12 @@ export async function showCourse(view, path, signal) {
         clearTimeout(slow);
         return showCourse(view, path, signal);
       }
-      show(view, refused(path, refusal));
-      isDue = refusal.willPass;
+      clearTimeout(slow);
+      const edition = isSealed(refusal) && !isWaiting && await call(courseCall(path[0]), { signal }).catch(() => null);
+      if (signal.aborted) return;
+      isDue = refusal.willPass || isSealed(refusal);
+      if (!isWaiting || !isDue) show(view, refusal.status === 403 ? shutOut(path, refusal, edition, signal) : refused(path, refusal));
+      if (isWaiting ||= isSealed(refusal)) await pause(Math.random() * sealedMs);
     }
     clearTimeout(slow);
   }
@@ -81,7 +88,7 @@ class OpenCourse {
 
   // A file is read by its edition's key, so that a new edition cannot change a lecture while it plays.
   get #root() {
-    return this.#edition?.key ?? this.ref;
+    return this.#edition ? this.#edition.key + this.ref.slice(withoutCode(this.ref).length) : this.ref;
   }
 
   async #describe(path, signal) {
@@ -123,16 +130,16 @@ class OpenCourse {
 
   #frame(view, onlyEntry) {
     const heading = this.#edition?.title || this.#edition?.name || onlyEntry || shorten(this.ref);
-    rememberCourse(this.ref, this.#edition ? fullName(this.#edition) : this.ref, heading);
+    rememberCourse(withoutCode(this.ref), this.#edition ? fullName(this.#edition) : withoutCode(this.ref), heading);
     show(view, html('div', { class: 'course stack' },
-      courseHeader(heading, this.#root, this.#edition, this.#stay.signal), this.#news, this.#panes, otherPrograms(this.ref, this.#root)));
+      courseHeader(heading, withoutCode(this.#root), this.#edition, this.#stay.signal), this.#news, this.#panes, otherPrograms(this.ref, this.#root)));
     onPublished(() => this.#lookForNews(), this.#stay.signal);
     scrollTo(0, 0);
   }
 
   async #lookForNews() {
     if (!this.#edition) return;
-    const hasChanged = await call(courseCall(this.ref), { signal: this.#stay.signal }).then(newest => newest.key !== this.#root, refusal => refusal.status === 410);
+    const hasChanged = await call(courseCall(this.ref), { signal: this.#stay.signal }).then(newest => newest.key !== this.#edition.key, refusal => refusal.status === 410);
     if (hasChanged) show(this.#news, 'This course has changed since you opened it. ', html('button', { onclick: () => location.reload() }, 'Show it as it is now'));
   }
 }

@@ -13,8 +13,8 @@ export const plural = (count, one, many = `${one}s`) => `${count.toLocaleString(
 
 export const isKey = text => /^[0-9a-f]{64}$/.test(text);
 
-// shorten cuts a key, and takes the publisher's id off a full name.
-export const shorten = text => (isKey(text) ? `${text.slice(0, 10)}…` : text.replace(/@[0-9a-f]{16}$/, ''));
+// shorten cuts a key, and takes the publisher's id and any code off a name.
+export const shorten = text => (isKey(text) ? `${text.slice(0, 10)}…` : text.replace(/(@[0-9a-f]{16})?(~.*)?$/, ''));
 
 const days = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium' });
 const moments = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });

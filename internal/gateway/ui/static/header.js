@@ -10,6 +10,7 @@ export function courseHeader(heading, key, edition, signal) {
   const facts = html('p', { class: 'soft dotted' },
     edition?.lecturer && html('bdi', {}, edition.lecturer),
     edition && html('span', {}, `Edition ${whichEdition(edition)}, ${day(edition.time)}`),
+    edition?.restricted && html('span', {}, 'restricted to its class'),
     edition && !edition.confirmed && html('span', {}, 'a newer one may be out of reach'));
   addLinks(facts, edition, signal);
   return html('header', { class: 'stack' }, html('h1', { dir: 'auto' }, heading), facts,
@@ -19,7 +20,7 @@ export function courseHeader(heading, key, edition, signal) {
 
 async function addLinks(facts, edition, signal) {
   const node = await thisNode();
-  if (node.public_url) facts.append(html('span', {}, publicLink(node.public_url, signal)));
+  if (node.public_url && !edition?.restricted) facts.append(html('span', {}, publicLink(node.public_url, signal)));
   const isOwn = node.id && [edition?.publisher, edition?.shared_with].includes(node.id);
   if (isOwn && await mayPublish()) facts.append(html('span', {}, html('a', { href: manageLink(edition) }, 'Manage')));
 }

@@ -5,4 +5,6 @@ import { join } from './api.js';
 export const fullName = course => `${course.name}@${course.publisher}`;
 export const courseLink = path => `#/course/${join(path)}`;
 export const manageLink = course => `#/teach/${fullName(course)}`;
-export const courseCall = (name, ...rest) => `/v1/courses/${join([name, ...rest])}`;
+// A name or a key may be followed by ~CODE, which only the calls for files take.
+export const withoutCode = ref => ref.split('~')[0];
+export const courseCall = (name, ...rest) => `/v1/courses/${join([withoutCode(name), ...rest])}`;

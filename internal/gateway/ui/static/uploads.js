@@ -90,7 +90,8 @@ class Upload {
     const why = plainly(refusal, {
       0: 'The upload broke off. If a file has changed meanwhile, choose the folder again.',
       400: `This cannot be published: ${refusal.message}`,
-      403: refusal.message.includes('authority quota') ? `There is no room for it: ${refusal.message}` : 'This machine may not publish that. Only a course’s owner can describe it, or bring back files that were withdrawn.',
+      403: refusal.message.includes('authority quota') ? `There is no room for it: ${refusal.message}` : refusal.message.includes('is restricted') ? 'This course is restricted to its class, so publish it with the command “driftwood publish”, which encrypts it.'
+        : 'This machine may not publish that. Only a course’s owner can describe it, or bring back files that were withdrawn.',
       409: 'Another lecturer has that name. Choose another.',
       412: 'The folder’s files are no longer those that you were shown, so none was sent. Choose it again.',
     });

@@ -4,7 +4,7 @@
 import { call, isPublic, join, pause } from './api.js';
 import { html, icon } from './dom.js';
 import { bytes, isKey, shorten } from './format.js';
-import { courseCall } from './links.js';
+import { courseCall, withoutCode } from './links.js';
 import { player } from './player.js';
 import { consentFor, scriptsConsent } from './scripts.js';
 
@@ -65,7 +65,7 @@ function pageOpener(course, [key, ...beneath], consent) {
   if (isKey(course)) return element;
   const aim = async () => {
     const [{ ref }, hasMoved] = await Promise.all([
-      consent.catch(() => ({ ref: course })), call(courseCall(course)).then(newest => newest.key !== key, refusal => refusal.status === 410)]);
+      consent.catch(() => ({ ref: course })), call(courseCall(course)).then(newest => newest.key !== withoutCode(key), refusal => refusal.status === 410)]);
     link.href = address([hasMoved ? key : ref, ...beneath]);
   };
   link.onclick = async event => {

@@ -1,0 +1,319 @@
+//go:build linux
+
+package main
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/localnet"
+	"driftwood/internal/localnet/localtest"
+)
+
+// secretWord is in every name and every stretch of a restricted course.
+const secretWord = "eigenvalue"
+
+// A seminar has three labs, of which the first publishes, and three students' machines.
+type seminar struct {
+	*localtest.Network
+	t                   *testing.T
+	labs                []*localnet.Node
+	ada, emmy, stranger *localnet.Node
+	tree                coursetest.Tree
+}
+
+func openSeminar(t *testing.T) *seminar {
+	s := &seminar{Network: localtest.Start(t, 3), t: t}
+	s.labs = s.Nodes()
+	s.ada, s.emmy, s.stranger = s.student("ada"), s.student("emmy", "--public", "127.0.0.1:0"), s.student("stranger")
+	lecture := coursetest.Random(1, 13<<20)
+	for at := 0; at < len(lecture)-len(secretWord); at += 4096 {
+		copy(lecture[at:], secretWord)
+	}
+	s.tree = coursetest.Tree{"week-1/lecture.mp4": lecture, secretWord + ".md": []byte("# " + secretWord)}
+	return s
+}
+
+func (s *seminar) student(name string, flags ...string) *localnet.Node {
+	node, err := s.Add(localtest.Context(s.t), localnet.Spec{Name: name, Campus: "campus-1", NoStore: true, Flags: flags})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return node
+}
+
+func (s *seminar) at(node *localnet.Node, args ...string) string {
+	s.t.Helper()
+	return strings.TrimSpace(succeed(s.t, s.Program, "", append(args, "--api", node.API)...))
+}
+
+func (s *seminar) list(readers ...*localnet.Node) string {
+	text := "Name;Reader key\r\n"
+	for _, node := range readers {
+		text += node.Name + ";" + strings.ToUpper(s.at(node, "course", "reader-key")) + "\r\n"
+	}
+	return filepath.Join(coursetest.Tree{"class.csv": []byte(text)}.Write(s.t), "class.csv")
+}
+
+func (s *seminar) publish(by *localnet.Node, name string, flags ...string) publication {
+	s.t.Helper()
+	return decode[publication](s.t, s.at(by, append([]string{"publish", s.tree.Write(s.t), "--name", name, "--json"}, flags...)...))
+}
+
+// ask rides out "retry later". headers are names and values in turn.
+func (s *seminar) ask(method, url string, headers ...string) (answer *http.Response, body []byte) {
+	s.t.Helper()
+	localtest.Eventually(s.t, func() (err error) {
+		request, _ := http.NewRequestWithContext(s.t.Context(), method, url, nil)
+		for i := 0; i < len(headers); i += 2 {
+			request.Header.Set(headers[i], headers[i+1])
+		}
+		if answer, err = http.DefaultClient.Do(request); err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if body, err = io.ReadAll(answer.Body); answer.StatusCode == http.StatusServiceUnavailable {
+			return fmt.Errorf("%s: %s", url, body)
+		}
+		return err
+	})
+	return answer, body
+}
+
+func (s *seminar) expect(node *localnet.Node, path string, status int, says string) {
+	s.t.Helper()
+	if answer, body := s.ask("GET", node.Client.URL(path)); answer.StatusCode != status || !bytes.Contains(body, []byte(says)) {
+		s.t.Errorf("%s gets %s for %s: %.300q, want %d and %q", node.Name, answer.Status, path, body, status, says)
+	}
+}
+
+func (s *seminar) readsAll(node *localnet.Node, ref string) {
+	s.t.Helper()
+	copied := s.t.TempDir()
+	s.at(node, "fetch", ref, "-o", copied)
+	s.tree.Check(s.t, copied)
+}
+
+func (s *seminar) noDiskHasPlaintext() {
+	s.t.Helper()
+	var seen int
+	_ = filepath.WalkDir(filepath.Dir(s.AuthorityDir()), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			content, _ := os.ReadFile(path)
+			if seen += len(content); bytes.Contains(content, []byte(secretWord)) {
+				s.t.Errorf("%s has plaintext", path)
+			}
+		}
+		return nil
+	})
+	if seen < 3*len(s.tree["week-1/lecture.mp4"]) {
+		s.t.Errorf("the disks have only %d bytes", seen)
+	}
+}
+
+// everyGateway returns requests, each a method and a path, with what a reader's answer must have.
+func (s *seminar) everyGateway(edition publication) map[string]string {
+	lecture, inEdition := string(s.tree["week-1/lecture.mp4"]), fmt.Sprintf("algebra/@editions/edition-%d-%.12s", edition.Edition.Number, edition.Key)
+	return map[string]string{
+		"GET /files/algebra/week-1/lecture.mp4":                lecture,
+		"GET /files/" + edition.Key + "/" + secretWord + ".md": secretWord,
+		"GET /files/algebra/" + secretWord + ".md?view":        "<h1",
+		"GET /files/" + inEdition + "/":                        secretWord,
+		"GET /files/algebra/?zip":                              lecture,
+		"GET /v1/files/algebra":                                secretWord,
+		"GET /dav/" + inEdition + "/week-1/lecture.mp4":        lecture,
+		"PROPFIND /dav/" + inEdition + "/":                     secretWord,
+		"GET /s3/" + inEdition + "/week-1/lecture.mp4":         lecture,
+		"GET /s3/" + edition.Key + "?list-type=2":              secretWord,
+	}
+}
+
+func (s *seminar) readsByEveryGateway(node *localnet.Node, edition publication) {
+	s.t.Helper()
+	for call, has := range s.everyGateway(edition) {
+		method, path, _ := strings.Cut(call, " ")
+		answer, body := s.ask(method, node.Client.URL(path), "Depth", "1")
+		if archive, err := zip.NewReader(bytes.NewReader(body), int64(len(body))); err == nil {
+			body, _ = fs.ReadFile(archive, "algebra/week-1/lecture.mp4")
+		}
+		if answer.StatusCode/100 != 2 || !bytes.Contains(body, []byte(has)) || method == "GET" && answer.Header.Get("Cache-Control") != "no-store" {
+			s.t.Errorf("%s: %s, %v, %.200q", call, answer.Status, answer.Header, body)
+		}
+	}
+}
+
+func (s *seminar) seeks(node *localnet.Node, path string, from int) {
+	s.t.Helper()
+	answer, body := s.ask("GET", node.Client.URL(path), "Range", fmt.Sprintf("bytes=%d-%d", from, from+99_999))
+	if !bytes.Equal(body, s.tree["week-1/lecture.mp4"][from:from+100_000]) {
+		s.t.Errorf("a seek in %s gives %s: %.200q", path, answer.Status, body)
+	}
+}
+
+func TestARestrictedCourseOpensByEveryGatewayForItsReadersAlone(t *testing.T) {
+	t.Parallel()
+	s := openSeminar(t)
+	edition := s.publish(s.labs[0], "algebra", "--readers", s.list(s.ada, s.emmy))
+	s.seeks(s.emmy, "/files/algebra/week-1/lecture.mp4", 7_654_321)
+	s.readsByEveryGateway(s.emmy, edition)
+	s.readsAll(s.labs[0], "algebra")
+	status, err := s.emmy.Client.Status(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	code := s.at(s.labs[0], "course", "code", "algebra")
+	for call := range s.everyGateway(edition) { // emmy's node has all of it unlocked by now
+		method, path, _ := strings.Cut(call, " ")
+		for _, url := range []string{s.stranger.Client.URL(path), status.PublicURL + path, status.PublicURL + strings.Replace(path, "algebra", "algebra~"+code, 1)} {
+			if answer, body := s.ask(method, url, "Depth", "1"); answer.StatusCode != http.StatusForbidden || !bytes.Contains(body, []byte("restricted")) {
+				t.Errorf("%s %s: %s, %.200q", method, url, answer.Status, body)
+			}
+		}
+	}
+	fail(t, s.Program, exitRefused, "not on its list", "fetch", "algebra", "-o", t.TempDir(), "--api", s.stranger.API)
+	s.at(s.stranger, "check", "algebra")
+	s.at(s.stranger, "follow", "algebra")
+	if os.Geteuid() == 0 {
+		asOther := func(path string) string {
+			return runAs(t, 54321, "curl", "-s", "--noproxy", "*", s.emmy.Client.URL(path))
+		}
+		for _, path := range []string{"/files/algebra/week-1/lecture.mp4", "/v1/unlocked/" + edition.Key, "/v1/courses/algebra/readers"} {
+			if said := asOther(path); !strings.Contains(said, "another user's") {
+				t.Errorf("another login gets %.200q for %s", said, path)
+			}
+		}
+		if said := asOther("/files/algebra~" + code + "/" + secretWord + ".md"); said != "# "+secretWord {
+			t.Errorf("with the code it gets %.200q", said)
+		}
+	}
+
+	s.at(s.ada, "follow", "algebra")
+	s.at(s.emmy, "follow", "algebra/week-1")
+	s.noDiskHasPlaintext()
+	for _, node := range s.Nodes() {
+		s.Kill(node)
+	}
+	if err := os.RemoveAll(filepath.Join(s.emmy.DataDir(), "cache")); err != nil {
+		t.Fatal(err)
+	}
+	s.emmy = s.student("emmy")
+	s.seeks(s.emmy, "/files/"+edition.Key+"/week-1/lecture.mp4", 1_234_567)
+	s.Kill(s.emmy)
+	s.readsByEveryGateway(s.student("ada"), edition)
+}
+
+func TestARestrictedCourseStaysSoAsItsFilesAndReadersChange(t *testing.T) {
+	t.Parallel()
+	s := openSeminar(t)
+	lecturer, assistant, notes := s.labs[0], s.labs[1], "/files/algebra/"+secretWord+".md"
+	fail(t, s.Program, exitUsage, "--door", "publish", s.tree.Write(t), "--name", "algebra", "--api", lecturer.API,
+		"--readers", filepath.Join(coursetest.Tree{"class": []byte("ada")}.Write(t), "class"))
+	first := s.publish(lecturer, "algebra", "--readers", s.list(s.ada))
+	if again := s.publish(lecturer, "algebra"); again.Edition.Number != 1 || again.Key != first.Key {
+		t.Errorf("a repeat gives %+v", again.Edition)
+	}
+	s.expect(s.ada, notes, 200, secretWord)
+
+	s.at(lecturer, "course", "readers", "algebra", s.list(s.emmy))
+	s.expect(s.ada, notes, 403, "not on its list")
+	s.expect(s.ada, "/files/"+first.Key+"/"+secretWord+".md", 200, secretWord)
+	s.seeks(s.emmy, "/files/algebra/week-1/lecture.mp4", 7_654_321) // she cannot open the first edition, but sees that it had the same files
+
+	if _, err := lecturer.Client.SetCourse(t.Context(), "algebra", first.Key); err != nil { // as the page goes back
+		t.Fatal(err)
+	}
+	s.tree["week-1/lecture.mp4"] = append([]byte("a new title"), s.tree["week-1/lecture.mp4"]...)
+	if next := s.publish(lecturer, "algebra"); next.Sent > 5<<20 || !next.Edition.Restricted {
+		t.Errorf("an insertion gives %+v", next)
+	}
+	s.readsAll(s.emmy, "algebra")
+	s.expect(s.ada, notes, 403, "not on its list")
+	s.at(lecturer, "course", "revert", "algebra", "1")
+	s.expect(s.ada, notes, 403, "not on its list")
+	s.expect(s.emmy, notes, 200, secretWord)
+
+	open := strings.TrimSpace(succeed(t, s.Program, "in the clear", "publish", "-", "--api", lecturer.API))
+	if _, err := lecturer.Client.SetCourse(t.Context(), "algebra", open); client.StatusOf(err) != http.StatusForbidden {
+		t.Errorf("to name an open tree gives %v", err)
+	}
+	if _, err := lecturer.Client.Do(t.Context(), "POST", "/v1/files?course=algebra", strings.NewReader(secretWord)); client.StatusOf(err) != http.StatusForbidden {
+		t.Errorf("an upload from the page gives %v", err)
+	}
+
+	s.at(lecturer, "course", "share", "algebra", assistant.ID)
+	fail(t, s.Program, exitRefused, "give its readers again", "publish", s.tree.Write(t), "--name", "algebra", "--api", assistant.API)
+	s.publish(assistant, "algebra", "--readers", s.list(s.emmy))
+	s.readsAll(lecturer, "algebra")
+	s.at(lecturer, "course", "unshare", "algebra")
+	s.at(lecturer, "course", "withdraw", "algebra", "--all")
+	s.publish(lecturer, "algebra")
+	s.expect(assistant, notes, 403, "not on its list")
+	s.expect(s.emmy, notes, 200, secretWord)
+	s.noDiskHasPlaintext()
+}
+
+func TestASealedExamOpensByItsLecturerOrOnACampusThatIsCutOffByItsCode(t *testing.T) {
+	t.Parallel()
+	s := openSeminar(t)
+	lecturer, paper := s.labs[0], "/"+secretWord+".md"
+	first := s.publish(lecturer, "exam", "--readers", s.list(s.ada), "--sealed")
+	s.tree[secretWord+".md"] = []byte(secretWord + ", corrected")
+	exam := s.publish(lecturer, "exam")
+	s.at(lecturer, "course", "readers", "exam", s.list(s.ada, s.emmy))
+	if exam.Code == "" || exam.Code == first.Code || exam.Sent > 1<<20 || exam.Code != s.at(lecturer, "course", "code", "exam") {
+		t.Fatalf("a correction gives %+v after %+v", exam, first)
+	}
+	s.at(s.ada, "follow", "exam")
+	s.at(s.stranger, "follow", "exam")
+	s.Kill(s.stranger) // its campus is cut off from here on
+	s.expect(s.ada, "/files/exam"+paper, 403, "sealed")
+	s.expect(s.ada, "/files/exam~"+first.Code+paper, 403, "not the code")
+	early := client.Restriction{Sealed: new(false), FilesOf: exam.Key, NotBefore: time.Now().Add(24 * time.Hour).Unix()}
+	if _, err := lecturer.Client.PrepareRestriction(t.Context(), "exam", early); client.StatusOf(err) != http.StatusServiceUnavailable {
+		t.Errorf("a command whose clock is a day ahead gets %v", err)
+	}
+	fail(t, s.Program, exitRefused, "owner", "course", "open", "exam@"+lecturer.ID, "--api", s.ada.API)
+
+	at := time.Now().Add(3 * time.Second).Truncate(time.Second)
+	opened := decode[client.Edition](t, s.at(lecturer, "course", "open", "exam", "--json", "--at", at.Format(time.RFC3339)))
+	if opened.Time.Before(at) {
+		t.Errorf("it was opened at %v, before %v", opened.Time, at)
+	}
+	s.readsAll(s.ada, "exam")
+	s.readsAll(s.emmy, "exam")
+	if next := s.publish(lecturer, "exam", "--sealed"); next.Code == exam.Code || next.Sent < 13<<20 {
+		t.Errorf("the same files, sealed again, give %+v", next)
+	}
+	s.noDiskHasPlaintext()
+
+	for _, node := range s.Nodes() {
+		s.Kill(node)
+	}
+	lab := s.student("stranger")
+	s.expect(lab, "/files/exam"+paper, 403, "sealed")
+	s.expect(lab, "/files/exam~"+strings.ToUpper(exam.Code)+paper, 200, "corrected")
+	s.readsAll(lab, "exam~"+exam.Code)
+}
+
+func TestATimeOfDayIsTheNextSuchAndAPastDateIsRefused(t *testing.T) {
+	now := time.Date(2027, 6, 14, 9, 30, 0, 0, time.FixedZone("", 7200))
+	for text, wait := range map[string]time.Duration{
+		"10:00": 30 * time.Minute, "9:00": 23*time.Hour + 30*time.Minute, "2027-06-15 09:30": 24 * time.Hour, "2027-06-14T09:30:00Z": 2 * time.Hour,
+		"2026-06-15 09:00": 0, "9 pm": 0, "15/06/2027 09:00": 0,
+	} {
+		if at, err := parseMoment(text, now); (err != nil) != (wait == 0) || err == nil && at.Sub(now) != wait {
+			t.Errorf("%s: %v, %v", text, at, err)
+		}
+	}
+}
