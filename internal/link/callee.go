@@ -76,6 +76,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	}
 	if h.stamp <= l.stamp(in.now)+clockTolerance {
 		s.stamp = max(s.stamp, h.stamp)
+		l.keepStamp(h.stamp)
 	}
 	l.sessions.heard(in.now, s)
 	if g := l.greeting[s.id]; g != nil {

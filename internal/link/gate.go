@@ -58,7 +58,7 @@ func (l *Link) Tag(text []byte) uint32 {
 // A hello is new if its stamp is near our clock and above a floor, or if it has our cookie. While its
 // session lasts, that session's window catches a replay. Afterwards the floor does, so there is no
 // list of hellos seen. A restart loses the sessions, so the floor starts above any stamp that the
-// last process could have taken.
+// last process could have taken, unless that has left word of the latest that it did take (kept.go).
 type gate struct {
 	suite     Suite
 	cookieKey Key

@@ -31,6 +31,8 @@ type Config struct {
 	// Trusted are the addresses that the operator has given. Whoever has one is believed not to pass calls on,
 	// nor to lie about where it sees us.
 	Trusted []netip.AddrPort
+	// Records, if set, is where the link keeps its sessions, and finds those of the last process.
+	Records Records
 }
 
 // A Port takes what comes out of a link. It must not keep the bytes that it is given.
@@ -47,6 +49,7 @@ type Port interface {
 // Stats counts what a link has done since it was made.
 type Stats struct {
 	Sessions   int    // open now
+	Resumed    int    // taken over from the last process
 	Handshakes uint64 // sessions opened, from either side
 	Challenges uint64 // hellos that had to come again with a cookie: many mean a wrong clock
 	Bounces    uint64 // our datagrams that came back because the peer had lost the session
@@ -70,6 +73,7 @@ type Link struct {
 	Keys member.Keyring
 
 	sessions table
+	kept     kept
 	calls    []*call
 	greeting map[sessionID]*greeting // for new sessions, until the caller shows that it has the key
 	held     []heldHello             // the oldest first
@@ -97,6 +101,9 @@ func New(now peer.Time, config Config) *Link {
 	l.gate = newGate(config.Suite, l.randomKey(), l.stamp(now))
 	l.SetAddresses(config.Addresses)
 	l.Keys.Take(config.Credential.Doors)
+	if config.Records != nil {
+		l.resume(now, config.Records)
+	}
 	return l
 }
 
@@ -228,6 +235,7 @@ func (l *Link) transmit(to netip.AddrPort, port Port) int {
 const maxOwed = 3 * peer.MaxDatagram
 
 func (l *Link) deliver(in arrival, s *session, message []byte) {
+	l.keep(s)
 	if s.owed += int32(Cost(in.from, in.datagram) + in.detour); len(message) == 0 { // a bare hello or welcome
 		s.owed = min(s.owed, maxOwed)
 		return

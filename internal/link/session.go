@@ -48,6 +48,7 @@ type session struct {
 	owed   int32    // the IP bytes of bare hellos and welcomes, which count with the next message
 	credit int32    // until then, the IP bytes that may still be sent there
 
+	slot  slot // its own
 	older slot // the peer's next session
 
 	next       uint32    // the counter of the next datagram out
@@ -113,6 +114,8 @@ func (l *Link) open(in arrival, key Key, with member.Certificate, addr netip.Add
 func (l *Link) close(s *session) {
 	id, stamp := s.peer, max(s.stamp, s.floor)
 	delete(l.greeting, s.id)
+	s.lost = true
+	l.keep(s)
 	l.sessions.remove(s)
 	if heir := l.sessions.latest(id); heir != nil {
 		heir.floor = max(heir.floor, stamp)
@@ -174,6 +177,7 @@ func (l *Link) seal(now peer.Time, s *session, to netip.AddrPort, greeting *welc
 	*w = l.Suite.Seal(*w, s.key, nonce(s.weCalled, s.next), message)
 	s.next++
 	s.lost = s.lost || s.next == lastCounter
+	l.keep(s)
 	return l.transmit(to, port), true
 }
 

@@ -78,7 +78,7 @@ func (t *table) heard(now peer.Time, s *session) {
 	s.heardAt, s.lost = now, s.next == lastCounter
 	if t.at(t.peers[s.peer]) != s {
 		t.unlist(s)
-		s.older, t.peers[s.peer] = t.peers[s.peer], t.ids[s.id]
+		s.older, t.peers[s.peer] = t.peers[s.peer], s.slot
 	}
 }
 
@@ -133,14 +133,14 @@ func (t *table) add(s session) *session {
 	i := t.free[len(t.free)-1]
 	t.free = t.free[:len(t.free)-1]
 	t.ids[s.id] = i
-	s.older, t.peers[s.peer] = t.peers[s.peer], i
+	s.slot, s.older, t.peers[s.peer] = i, t.peers[s.peer], i
 	*t.at(i) = s
 	return t.at(i)
 }
 
 func (t *table) remove(s *session) {
 	t.unlist(s)
-	t.free = append(t.free, t.ids[s.id])
+	t.free = append(t.free, s.slot)
 	delete(t.ids, s.id)
 	*s = session{}
 }

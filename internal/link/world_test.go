@@ -38,6 +38,7 @@ type node struct {
 	world      *world
 	credential member.Credential
 	addr       netip.AddrPort
+	records    link.Records
 	skew       time.Duration
 	inbox      []string
 	lastFrom   peer.Identity
@@ -77,8 +78,8 @@ func (w *world) start(credential member.Credential) *node {
 func (n *node) restart() {
 	n.Link = link.New(n.world.now, link.Config{
 		Credential: n.credential, Suite: n.world.suite, Random: n.world.random,
-		Addresses: []netip.AddrPort{n.addr},
-		Wall:      func(now peer.Time) time.Time { return fake.Wall(now).Add(n.skew) },
+		Addresses: []netip.AddrPort{n.addr}, Records: n.records,
+		Wall: func(now peer.Time) time.Time { return fake.Wall(now).Add(n.skew) },
 	})
 }
 

@@ -90,6 +90,7 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 	p.value(bodies.Received, "direction", "received")
 	p.metric("crossed_bytes_total", "IP bytes received from other campuses.").value(bodies.Crossed + n.core.Mux.Crossed)
 	p.metric("sessions", "Open sessions with other nodes.").value(int64(link.Sessions))
+	p.metric("sessions_resumed", "Sessions that this process took over from the last.").value(int64(link.Resumed))
 	p.metric("handshakes_total", "Sessions opened.").value(int64(link.Handshakes))
 	p.metric("challenges_total", "Greetings that had to come again with a cookie.").value(int64(link.Challenges))
 	p.metric("dropped_datagrams_total", "Datagrams that were not handled.")

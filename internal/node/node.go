@@ -216,7 +216,7 @@ func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config
 	return core.Config{
 		Link: link.Config{
 			Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,
-			Wall: func(peer.Time) time.Time { return time.Now() }, Addresses: n.ownAddresses(addresses),
+			Wall: func(peer.Time) time.Time { return time.Now() }, Addresses: n.ownAddresses(addresses), Records: n.run.records(),
 		},
 		Overlay: overlay.Config{
 			Listen: n.sockets.main.Addr(), Advertise: n.config.Advertise, SendProbe: n.sockets.probe.Send,

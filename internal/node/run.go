@@ -29,7 +29,8 @@ type runFolder struct {
 	anchor    fileid.ID // that of runFile, or "" if there is none
 	stale     error     // why runFile is still that of an earlier run. The node does not vote meanwhile
 
-	snapshots snapshot.Watch // nil if the kernel does not tell this process of them
+	sessions  *runnote.Memory // or nil
+	snapshots snapshot.Watch  // nil if the kernel does not tell this process of them
 }
 
 func openRunFolder(config Config, data vfs.FS, known snapshot.Sign) *runFolder {
@@ -50,6 +51,7 @@ func openRunFolder(config Config, data vfs.FS, known snapshot.Sign) *runFolder {
 			r.left = nil
 		}
 	}
+	r.openSessions(config)
 	return r
 }
 
@@ -115,6 +117,9 @@ func (r *runFolder) failure() error {
 func (r *runFolder) close() error {
 	if r.snapshots != nil {
 		defer r.snapshots.Close()
+	}
+	if r.sessions != nil {
+		defer r.sessions.Close()
 	}
 	if r.file == nil {
 		return nil

@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"math/rand/v2"
@@ -13,8 +15,22 @@ import (
 	"driftwood/internal/lab/record"
 )
 
+// sharedMemory is where Linux has a folder that is never written to a disk.
+const sharedMemory = "/dev/shm"
+
+// runFolders are in memory where the system allows, as a real machine's are.
+func (f *Fleet) runFolders() string {
+	dir, err := filepath.Abs(f.Dir)
+	if _, absent := os.Stat(sharedMemory); err != nil || absent != nil {
+		return filepath.Join(f.Dir, "run")
+	}
+	return filepath.Join(sharedMemory, fmt.Sprintf("driftwood-lab-%.8x", sha256.Sum256([]byte(dir))))
+}
+
+func (f *Fleet) runFolder(n *Node) string { return filepath.Join(f.runFolders(), fmt.Sprint(n.Index)) }
+
 // PowerOff makes a buried node's next start a reboot.
-func (f *Fleet) PowerOff(n *Node) error { return os.RemoveAll(f.path(n, "run")) }
+func (f *Fleet) PowerOff(n *Node) error { return os.RemoveAll(f.runFolder(n)) }
 
 // Wipe empties a buried node's disk.
 func (f *Fleet) Wipe(n *Node) error {

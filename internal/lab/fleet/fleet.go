@@ -232,4 +232,5 @@ func (f *Fleet) Close() {
 	for _, n := range f.nodes {
 		f.Bury(n)
 	}
+	_ = os.RemoveAll(f.runFolders()) // or else the host's next boot does
 }

@@ -91,7 +91,7 @@ func (f *Fleet) command(n *Node, addr netip.AddrPort, join []netip.AddrPort) (cm
 		line = slices.Concat([]string{"nice", "-n", "15"}, line)
 	}
 	cmd = exec.Command(line[0], line[1:]...)
-	cmd.Env = slices.Concat(os.Environ(), []string{"DRIFTWOOD_RUN_DIR=" + f.path(n, "run")}, f.Env)
+	cmd.Env = slices.Concat(os.Environ(), []string{"DRIFTWOOD_RUN_DIR=" + f.runFolder(n)}, f.Env)
 	dieWithLab(cmd)
 	return cmd, api
 }

@@ -31,7 +31,7 @@ func (v *View) terms(now peer.Time, e *Entry) (own, theirs upkeep.Priority) {
 }
 
 func (v *View) mayMeet(now peer.Time, e *Entry) bool {
-	if now < e.awayUntil {
+	if now < e.awayUntil || now < v.MeetFrom && !v.port.Peers.Met(now, e.Contact) {
 		return false
 	}
 	own, theirs := v.terms(now, e)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/host/timetable"
+	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/placement"
@@ -65,7 +66,8 @@ type Machine struct {
 	addr             netip.AddrPort
 	disk             disk
 	spindle          spindle
-	note             []byte // in its run folder
+	note             []byte       // in its run folder
+	sessions         fake.Records // likewise
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe
 	unnoticed        int64 // by how much the node overrates its uplink
@@ -159,7 +161,7 @@ func (m *Machine) CutPower() {
 }
 
 // forgetRun empties the run folder.
-func (m *Machine) forgetRun() { m.note, m.next = nil, mustReboot }
+func (m *Machine) forgetRun() { m.note, m.sessions, m.next = nil, nil, mustReboot }
 
 func (m *Machine) stop(how string, unsyncedKept float64) {
 	if m.Process != nil {

@@ -143,6 +143,9 @@ func (p *Process) build(now peer.Time) {
 	if w.HasIPv6 {
 		linkConfig.Addresses = append(linkConfig.Addresses, asIPv6(m.addr))
 	}
+	if m.AlwaysOn {
+		linkConfig.Records = &m.sessions
+	}
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
 	accuse := func(id ring.ID, what string) {
 		w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))

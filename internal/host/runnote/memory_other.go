@@ -1,0 +1,10 @@
+//go:build !linux
+
+package runnote
+
+import "errors"
+
+// OpenMemory finds no folder here that is known to stay off the disk.
+func OpenMemory(dir, node string, size int, keep bool) (*Memory, error) {
+	return nil, errors.ErrUnsupported
+}

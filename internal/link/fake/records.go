@@ -1,0 +1,17 @@
+package fake
+
+import "driftwood/internal/link"
+
+// Records is link.Records for a simulated machine, whose processes share one address space.
+type Records []*link.Record
+
+// Len implements link.Records.
+func (r *Records) Len() int { return len(*r) }
+
+// At implements link.Records.
+func (r *Records) At(i int) *link.Record {
+	for len(*r) <= i {
+		*r = append(*r, new(link.Record))
+	}
+	return (*r)[i]
+}
