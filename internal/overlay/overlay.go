@@ -80,7 +80,7 @@ func New(now peer.Time, config Config) *Overlay {
 		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
 		Advertise: config.Advertise, Started: now, RanBefore: len(config.Remembered) > 0, MayStore: config.MayStore, Alarm: now,
 		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender, SendTap: config.SendTap, Tag: config.Tag, Peers: config.Peers,
-		Ceiling: config.Ceiling, Answered: now,
+		Ceiling: config.Ceiling, Answered: now, ShakenUntil: now,
 	}
 	o.seeds = newSeeds(&config)
 	o.taps, o.door = newTaps(), newDoor()

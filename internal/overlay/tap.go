@@ -14,6 +14,8 @@ const (
 	// tapRounds is how long a node takes to tap at all its doors, with or without room, since it may be the only one
 	// that knows the right one. The promised 40 rounds allow for three tries and a merge.
 	tapRounds = 10
+	// The nodes of a large ring have lost much the same peers, and so each taps less often, by up to this factor.
+	mostSlowing = 4
 	// fewLabs cannot keep a key by themselves.
 	fewLabs = 2
 	// knocking is the priority of a knock.
@@ -43,7 +45,7 @@ func (o *Overlay) tapDoors(now peer.Time) {
 		if o.Guest() && !(room && labsGone && p.Stable) { // it joins no rings, and only looks for the labs
 			continue
 		}
-		pace := uint64(tapRounds)
+		pace := tapRounds * uint64(min(max(1, o.Population()/sweepers), mostSlowing))
 		if len(o.table.Ring.Members()) <= fewSamples {
 			pace = min(pace, uint64(len(silent)))
 		}

@@ -57,6 +57,9 @@ type Port struct {
 	// Alarm is the earliest time that a layer has asked to be woken at.
 	Alarm peer.Time
 
+	// ShakenUntil is until when silence is likelier to come from a cut or an outage than from loss.
+	ShakenUntil peer.Time
+
 	// Answered is when the latest request left that has been answered.
 	Answered peer.Time
 

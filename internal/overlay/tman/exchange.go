@@ -25,6 +25,8 @@ const (
 	fullTries = 2
 	// silentTries in a row are missed by one live peer in 100,000, at 1% loss.
 	silentTries = 3
+	// So many of the ring's view are seldom silent together through loss or churn. All views then expect more of it, for shockTime.
+	shock, shockTime = 3, 15 * time.Second
 	// Under heavy loss a peer is asked for up to so long, or the views would lose the living, and spend yet more on meeting them again.
 	lossyPatience = 20 * time.Second
 	// If the links are to blame, the two nearest are asked every lossyGap, however long the queues make a round trip.
@@ -46,6 +48,13 @@ func (v *View) Tick(now peer.Time) {
 func (v *View) hurry(now peer.Time) {
 	v.nextAt = min(v.nextAt, max(now, v.restsUntil))
 	v.port.WakeAt(v.nextAt)
+}
+
+// askOutOfTurn brings the next calm exchange forward. One will do for all the losses that show before it can be answered.
+func (v *View) askOutOfTurn(now peer.Time) {
+	if now >= v.outOfTurnAt {
+		v.calmAt, v.outOfTurnAt = now, now+v.port.Round/2
+	}
 }
 
 // step is the paper's active thread. It goes at the calm pace, unless selectPeer has a partner and the node can afford more.
@@ -127,10 +136,7 @@ func (v *View) ask(now peer.Time, e *Entry) {
 		e.retryAt = now + v.port.Round*time.Duration(1+e.tries/3)
 	}
 	v.port.WakeAt(e.retryAt)
-	// A peer that another has missed too needs as long, but fewer tries. And where processors lag, tries are late and not lost.
-	// Each try is one more for a whole view in a cut, so a node that is short of room spares them too.
-	thinned := e.tries >= silentTries && e.tries < v.Tries-1 && e.tries != v.Tries-3 && !lossy && !v.leads(e) &&
-		(e.accused || v.port.Peers.Lagging(now) || !v.port.Ceiling.Fits(now, upkeep.Absence, 0))
+	thinned := !lossy && v.skipsTry(now, e)
 	// A member in doubt is asked only for a sign of life, and the answer to another view's request is one.
 	brief := e.doubted && e.answered
 	if e.sent = !thinned && (lossy || e.tries == 0 && !brief || !v.isAwaited(now, e)); !e.sent {
@@ -147,6 +153,21 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	} else {
 		v.port.Send(now, e.Contact, v.Kind, nil)
 	}
+}
+
+// skipsTry reports whether a try only counts, and is not sent. Every peer has as long to answer, but a cut silences half
+// of each view, and all but the first and the last try add little to what is known by then.
+func (v *View) skipsTry(now peer.Time, e *Entry) bool {
+	isShock := now < v.port.ShakenUntil
+	switch {
+	case e.tries == 0 || e.tries >= v.Tries-1 || v.leads(e):
+		return false
+	case e.accused: // another has missed it several times
+		return true
+	case e.tries < silentTries || e.tries == v.Tries-3:
+		return e.tries == 1 && isShock && v.members.Find(v.port.Self.ID, e.ID) == e
+	}
+	return isShock || v.port.Peers.Lagging(now) || !v.port.Ceiling.Fits(now, upkeep.Absence, 0)
 }
 
 // isAwaited reports whether another view has a request to a member under way. Fingers hear too few of the answers to rely on that.
@@ -205,14 +226,19 @@ func (v *View) retry(now peer.Time) {
 			case !isMember && e.tries >= v.HearsayTries, isMember && e.tries >= v.Tries && v.port.Blames(now, e.askedAt):
 				gone = append(gone, e.Info)
 			case e.tries >= v.Tries: // nobody has answered since, so the node may be cut off
-				v.doubtAll(now)
+				if v.Kind != gossip.Finger || v.port.Standing != gossip.Member { // else the ring's view will show it
+					v.doubtAll(now)
+				}
 				v.ask(now, e)
 				e.retryAt = now + v.port.Round
 			default:
 				e.silent = isMember && e.tries >= silentTries && v.port.Answered > e.askedAt
+				if e.silent && v.Kind == gossip.Ring && v.members.count((*Entry).Silent) >= shock {
+					v.port.ShakenUntil = now + shockTime
+				}
 				v.ask(now, e)
 				if isMember && e.tries == silentTries { // another's answer must show whose fault that is
-					v.calmAt = now
+					v.askOutOfTurn(now)
 					v.Stir(now)
 				}
 				v.hurry(now)

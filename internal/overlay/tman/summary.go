@@ -65,9 +65,9 @@ func (n *Nearest) answer(now peer.Time, m *gossip.Message, known []Table) []goss
 		return e.ID != m.From.ID && on.Contains(e.ID) && !has.probe(&e.Info, m.Stamp, false)
 	}
 	// That the asker lacks members which it ought to have is a reason to ask them, and no more.
-	// After a shock it is mostly the asker that is wrong, and bytes are short.
+	// After a shock bytes are short, and an asker that lacks several is mostly wrong itself.
 	left, unheard := maxDoubts, n.port.Round
-	if !n.port.Affords(now, upkeep.Routine) {
+	if !n.port.Affords(now, upkeep.Routine) && n.members.count(func(e *Entry) bool { return lacks(e, vouched) }) > 1 {
 		left, unheard = 1, unheardWhileShort*n.port.Round
 	}
 	for i := 0; i < len(n.members) && left > 0 && m.Standing == gossip.Member && n.admits(&m.From); i++ {

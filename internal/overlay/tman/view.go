@@ -70,7 +70,7 @@ type Host interface {
 // View is the best peers that a node has met, by some ranking.
 type View struct {
 	Shape
-	// MeetFrom is a time before which it meets only peers of rank zero.
+	// MeetFrom is a time before which it meets no stranger but those of rank zero.
 	MeetFrom peer.Time
 
 	ranking ranking
@@ -84,13 +84,14 @@ type View struct {
 
 	meetings           peer.Allowance
 	calmAt, nextAt     peer.Time // of its next calm exchange, and of its next step
+	outOfTurnAt        peer.Time // before which no calm exchange is brought forward again
 	restsUntil         peer.Time // it begins no exchange before, whatever the news
 	stirredAt, sweepAt peer.Time // when it last had news, and when it next asks its stalest member
 }
 
 func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port, host Host) View {
 	meetings := peer.Allowance{Burst: shape.Burst, Rate: shape.Meets / port.Round.Seconds()}
-	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, nextAt: now, restsUntil: now, stirredAt: now}
+	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, nextAt: now, outOfTurnAt: now, restsUntil: now, stirredAt: now}
 }
 
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
@@ -222,7 +223,7 @@ func (v *View) Drop(now peer.Time, id ring.ID) {
 	if v.members.remove(self, id) {
 		v.graves.Add(id, now)
 		v.changed(now)
-		v.calmAt = now // somebody may know who should have the place
+		v.askOutOfTurn(now) // somebody may know who should have the place
 		v.hurry(now)
 	}
 }
@@ -280,7 +281,7 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	if !placed && slices.ContainsFunc(v.hearsay, func(e Entry) bool { return e.tries == 1 }) {
 		return best, bestRank
 	}
-	hasTurn := placed && now >= v.MeetFrom && v.meetings.Allows(now)
+	hasTurn := placed && v.meetings.Allows(now)
 	for i := range v.hearsay {
 		e := &v.hearsay[i]
 		rank, _ := v.ranking.rank(&e.Info)
