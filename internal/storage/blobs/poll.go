@@ -32,12 +32,16 @@ type poll struct {
 	lost    rpc.Contacts // asked in case a cut has just healed
 	givenUp rpc.Contacts // those of them that have had their time
 	sought  []ring.ID
+	isCut   bool // manySilent have been
 	routed  bool // it has only one lookup's word for the list
 	lookups int  // under way
 }
 
 // maxPolled bounds the calls that rogues and old histories can add to a poll, and maxLost those to machines that are thought gone.
 const maxPolled, maxLost = 256, 12
+
+// manySilent is more of a list than loss or churn explains.
+const manySilent = peer.WindowSize / 4
 
 func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *poll {
 	p := &poll{Service: s, key: key, locate: s.Directory.Locate, heard: func(peer.Time, ballot, rpc.Reply) {}}
@@ -113,13 +117,27 @@ func (p *poll) step(now peer.Time) {
 		p.doubtRoute(now)
 	}
 	if p.lull() && !p.tally.Covered() {
-		// Members that only one voter names may be made up. If a few of them are found, they second it.
-		named := p.tally.History.Pending()
-		for _, m := range append(p.tally.Seconded().History.Pending(), named[:min(len(named), quorum.MinMembers)]...) {
+		p.widenToMembers(now)
+	}
+	p.progress(now)
+}
+
+// widenToMembers looks for the members that are off the list. But where many keepers are silent there is a cut or an outage,
+// and each of those would cost a lookup only to be found silent too. A read then neither looks nor asks the silent a third time.
+func (p *poll) widenToMembers(now peer.Time) {
+	if silent := p.calls.Waiting(); p.calls.Kind != rpc.Write && len(silent) >= manySilent {
+		p.isCut = true
+		for _, k := range silent {
+			p.calls.Doubt(k.Contact)
+		}
+	}
+	// Members that only one voter names may be made up. If a few of them are found, they second it.
+	named := p.tally.History.Pending()
+	for _, m := range append(p.tally.Seconded().History.Pending(), named[:min(len(named), quorum.MinMembers)]...) {
+		if !p.isCut || !p.Directory.NeedsLookup(now, m.ID) {
 			p.searchFor(now, m.ID)
 		}
 	}
-	p.progress(now)
 }
 
 // doubtRoute has others look the list up, if this node's own lookup has not led to the keepers.

@@ -282,6 +282,9 @@ func (g *get) conclude(now peer.Time, verdict error) {
 		}
 		verdict = errNoHolder // somebody has offered it, or has its record
 	}
+	if g.proof != nil && g.proof.poll.isCut { // no view mends that within a get's time
+		g.reads = maxReads
+	}
 	g.searching, g.doubt = undecided, verdict
 	g.fetch.Advance(now)
 }
