@@ -36,7 +36,7 @@ type Prepared struct {
 	Sealed     bool      `json:"sealed,omitempty"`
 	// Strangers are the names under which nobody has signed in yet. They may be mistyped.
 	Strangers []string `json:"strangers,omitempty"`
-	// Unasked says why the login server was not asked, if the names have their keys of the last edition.
+	// Unasked says why the login server gave no keys, if the names have their keys of the last edition.
 	Unasked string `json:"unasked,omitempty"`
 }
 

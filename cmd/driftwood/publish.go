@@ -11,6 +11,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/names"
 	"driftwood/internal/course/publish"
 	"driftwood/internal/ring"
@@ -129,18 +130,31 @@ func (c publishCommand) restrictIfNeeded(ctx context.Context, to client.Restrict
 	}
 	isAsked := to.Readers != nil || c.Sealed
 	edition, err := c.client().Course(ctx, c.Name)
-	isOpen := err == nil && !edition.InDoubt && !edition.Restricted
-	if !isAsked && (isOpen || errors.Is(err, client.ErrNotFound)) {
+	seemsOpen := err == nil && !edition.Restricted
+	if !isAsked && (seemsOpen && edition.Confirmed || errors.Is(err, client.ErrNotFound)) {
 		return restricting{}, nil
 	}
-	if isOpen {
+	if isAsked && seemsOpen {
 		fmt.Fprintf(os.Stderr, "driftwood: warning: the earlier editions of %s are not encrypted, and every member can still read them\n", c.Name)
 	}
 	r, err := c.restrict(ctx, c.Name, to)
-	if err == errOlderNode && !isAsked { // which cannot name an edition of a restricted course either
-		err = nil
+	if err == errOlderNode && !isAsked {
+		err = c.checkOpenAtOlderNode(ctx, edition)
 	}
 	return r, err
+}
+
+// checkOpenAtOlderNode looks at the edition itself. Such a node says of a restricted one only that it is unconfirmed.
+func (c publishCommand) checkOpenAtOlderNode(ctx context.Context, edition client.Edition) error {
+	key, err := blob.ParseKey(edition.Key)
+	if err != nil { // it has found none
+		return nil
+	}
+	library := course.NewLibrary(course.Remote(c.client()))
+	if _, err := library.Enter(ctx, key); errors.Is(err, client.ErrForbidden) {
+		return errOlderNode
+	}
+	return nil // an open course whose files are lost is mended by publishing it
 }
 
 // send stores the material, in an envelope if the course is restricted.

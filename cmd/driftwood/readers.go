@@ -83,19 +83,23 @@ type restricting struct {
 // restrict has the node settle the readers of a course's next edition.
 func (f courseFlags) restrict(ctx context.Context, name string, to client.Restriction) (restricting, error) {
 	prepared, err := client.Retry(ctx, f.Retry, func() (client.Prepared, error) { return f.client().PrepareRestriction(ctx, name, to) })
-	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound && strings.Contains(refusal.Message, "has no call") {
-		err = errOlderNode
-	}
-	if n := len(prepared.Strangers); n > 0 {
-		fmt.Fprintf(os.Stderr, "%d of the %s yet to sign in, so check the spelling of %s.\n", n, english.Plural(prepared.Readers, "reader has", "readers have"), someOf(prepared.Strangers))
+	if len(prepared.Strangers) > 0 {
+		fmt.Fprintf(os.Stderr, "Some readers have yet to sign in, so check the spelling of %s.\n", someOf(prepared.Strangers))
 	}
 	if prepared.Unasked != "" {
 		fmt.Fprintln(os.Stderr, "driftwood: warning: the readers keep the keys that they had, even any who have been revoked since:", prepared.Unasked)
 	}
-	return restricting{prepared, f, name}, err
+	return restricting{prepared, f, name}, unlessOlderNode(err)
 }
 
 var errOlderNode = fmt.Errorf("%w: the node is too old for restricted courses: upgrade it, or restart it if you have", client.ErrForbidden)
+
+func unlessOlderNode(err error) error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound && strings.Contains(refusal.Message, "has no call") {
+		return errOlderNode
+	}
+	return err
+}
 
 // enclose stores the edition, with new files if top is given.
 func (r restricting) enclose(ctx context.Context, top, index manifest.Entry) (client.Enclosed, error) {
@@ -166,7 +170,7 @@ func (f courseFlags) unlockThrough(node *client.Client, code names.Code) course.
 		ref := strings.TrimSuffix(edition.Key.String()+"~"+string(code), "~")
 		top, err := client.Retry(ctx, f.Retry, func() (string, error) { return node.Unlock(ctx, ref) })
 		if err != nil {
-			return manifest.Entry{}, err
+			return manifest.Entry{}, unlessOlderNode(err)
 		}
 		return restrict.ParseEntry(top)
 	}

@@ -5,10 +5,13 @@ package main
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"strings"
@@ -253,6 +256,7 @@ func TestARestrictedCourseStaysSoAsItsFilesAndReadersChange(t *testing.T) {
 
 	s.at(lecturer, "course", "share", "algebra", assistant.ID)
 	fail(t, s.Program, exitRefused, "give its readers again", "publish", s.tree.Write(t), "--name", "algebra", "--api", assistant.API)
+	fail(t, s.Program, exitRefused, "too old", "publish", s.tree.Write(t), "--name", "algebra", "--api", asOlderNode(t, assistant))
 	s.publish(assistant, "algebra", "--readers", s.list(s.emmy))
 	s.readsAll(lecturer, "algebra")
 	s.at(lecturer, "course", "unshare", "algebra")
@@ -261,6 +265,24 @@ func TestARestrictedCourseStaysSoAsItsFilesAndReadersChange(t *testing.T) {
 	s.expect(assistant, notes, 403, "not on its list")
 	s.expect(s.emmy, notes, 200, secretWord)
 	s.noDiskHasPlaintext()
+}
+
+// asOlderNode returns an address at which a node answers as v0.3.1 does: it lacks the calls, and knows of a restricted edition only that it says more.
+func asOlderNode(t *testing.T, node *localnet.Node) string {
+	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.Path = "http", node.API, strings.Replace(r.In.URL.Path, "/restriction", "/unknown", 1)
+	}}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet || r.URL.Path != "/v1/courses/algebra" {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		edition, _ := node.Client.Course(r.Context(), "algebra")
+		edition.Restricted, edition.Confirmed = false, false
+		_ = json.NewEncoder(w).Encode(edition)
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
 }
 
 func TestASealedExamOpensByItsLecturerOrOnACampusThatIsCutOffByItsCode(t *testing.T) {

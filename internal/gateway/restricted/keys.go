@@ -40,7 +40,7 @@ func (g *Gateway) findKeys(ctx context.Context, roster *restrict.Roster, asked c
 	}
 	roster.Door = cmp.Or(asked.Door, roster.Door, g.reader.Load().Authority)
 	readers, err := g.askDoor(ctx, roster.Door, logins)
-	if errors.Is(err, client.ErrRetryLater) && !slices.ContainsFunc(logins, func(name string) bool { return earlier[name] == member.ReaderKey{} }) {
+	if err != nil && !errors.Is(err, client.ErrInvalid) && !slices.ContainsFunc(logins, func(name string) bool { return earlier[name] == member.ReaderKey{} }) {
 		for _, name := range logins {
 			roster.Readers[name] = earlier[name]
 		}

@@ -34,7 +34,7 @@ type standing struct {
 	isLost         bool
 	// latest is the envelope that was made last. After a revert that is not the newest edition's, whose readers may have been removed since.
 	latest restrict.Envelope
-	unread error // why there is none, in a restricted course
+	unread error // why its readers may not be the present ones
 }
 
 func (g *Gateway) standingOf(r *http.Request) (s standing, _ error) {
@@ -52,7 +52,9 @@ func (g *Gateway) standingOf(r *http.Request) (s standing, _ error) {
 	if err != nil {
 		return s, err
 	}
-	if s.latest, s.unread = g.envelope(r.Context(), madeLast(editions)); s.unread == nil && (s.isLost || !isComplete) {
+	if s.latest, s.unread = g.envelope(r.Context(), madeLast(editions)); s.unread != nil && !s.IsWithdrawal() {
+		s.latest, _ = g.envelope(r.Context(), s.Key) // which still shows whether the course is sealed
+	} else if s.unread == nil && (s.isLost || !isComplete) {
 		s.unread = fmt.Errorf("%w: a later edition may be out of reach, and have other readers", client.ErrRetryLater)
 	}
 	return s, nil
