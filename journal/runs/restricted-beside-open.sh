@@ -15,8 +15,9 @@ for i in 0 1 2 3 4; do
 	"$dw" node --credential "c$i" --data "n$i" --run-dir "r$i" --listen "127.0.0.1:$((port + i))" --api "127.0.0.1:$((port + 10 + i))" --join "127.0.0.1:$port" "${lab[@]}" 2>"log$i" &
 done
 lecturer=127.0.0.1:$((port + 10)) student=127.0.0.1:$((port + 14))
-until "$dw" health --api $lecturer >/dev/null 2>&1 && "$dw" course reader-key --api $student >class 2>/dev/null; do sleep 1; done
+until "$dw" health --api $lecturer >/dev/null 2>&1; do sleep 1; done
 sleep 10
+"$dw" course reader-key --api $student >class 2>/dev/null || only=open # an older program
 timed() {
 	local step=$1 began=${EPOCHREALTIME/./}
 	shift
@@ -27,7 +28,7 @@ seeks() { for at in $(seq 20000001 11000000 130000000); do curl -sf -r "$at-$((a
 for run in $(seq "$runs"); do
 	kinds="open restricted"
 	((run % 2)) || kinds="restricted open"
-	for kind in $kinds; do
+	for kind in ${only:-$kinds}; do
 		flags=() name=$kind-$run
 		[ "$kind" = open ] || flags=(--readers class)
 		rm -rf tiny many large copy
