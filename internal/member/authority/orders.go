@@ -82,10 +82,10 @@ func (a *Authority) StandingVouches() (names []int64, _ error) {
 	return names, err
 }
 
-// Final returns the names of its revocations, takedowns, withdrawals, lapses, quotas and orders about keys, sorted. Those mean the same whenever they are given,
+// Final returns the names of its revocations, takedowns, withdrawals, lapses, quotas, waits, retirements and orders about keys, sorted. Those mean the same whenever they are given,
 // so every node must have them. A vouch or a write-off is the operator's word about one moment, and is not among them.
 func (a *Authority) Final() ([]string, error) {
-	return a.namesIn("", "revoke", "revocations", "lapse", "takedown", "takedowns", "withdrawal", "door", "rekey", "quota")
+	return a.namesIn("", "revoke", "revocations", "lapse", "takedown", "takedowns", "withdrawal", "door", "rekey", "quota", "wait", "retire")
 }
 
 // signed returns every order whose name begins with one of some words, or an error: an order that cannot be read still binds.

@@ -217,7 +217,7 @@ func (s *Service) Wait() tag.Wait { return s.wait }
 // SetWait takes the operator's order. It is to be told of every such order, however old.
 func (s *Service) SetWait(wait tag.Wait) {
 	if s.lastOrder = max(s.lastOrder, wait.Number); wait.Outranks(s.wait) {
-		s.wait = wait
+		s.wait, s.search.nextAt = wait, 0
 		s.revision++
 	}
 }
