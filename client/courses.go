@@ -36,6 +36,8 @@ type Edition struct {
 	SharedWith  string `json:"shared_with,omitempty"` // the id of a second member that may publish it
 	SignedBy    string `json:"signed_by,omitempty"`   // the id of such a member, if the edition is its
 	Withdrawn   bool   `json:"withdrawn,omitempty"`   // the edition withdraws the course, and so has no key; in a History, it was withdrawn
+	// LastRetirement is the number of the last record by which the owner gave up space. Only Course and the changes give it.
+	LastRetirement uint32 `json:"last_retirement,omitempty"`
 	// Retired is when its space was given up, in a History. A revert brings it back until that space is freed.
 	Retired time.Time `json:"retired,omitzero"`
 	// CataloguePending says that a change has succeeded, and that the node is still telling the catalogue.
@@ -60,6 +62,8 @@ type Revision struct {
 type Editions struct {
 	Editions []Edition `json:"editions"`
 	Complete bool      `json:"complete"` // or else some may be out of reach
+	// Restricted says, in a History, that the course's next edition must be encrypted.
+	Restricted bool `json:"restricted,omitempty"`
 }
 
 // Courses are the last known edition of each of some courses. None is confirmed: only Course asks a quorum.

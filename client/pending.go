@@ -1,6 +1,13 @@
 package client
 
-import "time"
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"time"
+)
 
 // Released tells how far a release has got. Keepers that lack it get it from the others.
 type Released struct {
@@ -34,4 +41,13 @@ type Retirement struct {
 	Signed     time.Time `json:"signed"`
 	// LeftSeconds is how long keepers must still run before they free anything. It means nothing while WaitSeconds is zero.
 	LeftSeconds int64 `json:"left_seconds"`
+}
+
+// Pending tells what is about to be freed. The node names its own member's courses only to its own user.
+func (c *Client) Pending(ctx context.Context, query PendingQuery) (Pending, error) {
+	if query.Warrant == nil {
+		return call[Pending](ctx, c, http.MethodGet, "/v1/retirements?course="+url.QueryEscape(query.Course), nil)
+	}
+	body, _ := json.Marshal(query) // it always encodes
+	return call[Pending](ctx, c, http.MethodPost, "/v1/retirements", bytes.NewReader(body))
 }

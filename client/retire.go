@@ -22,8 +22,8 @@ type RetirementPlan struct {
 	Staying []Edition `json:"staying"`
 }
 
-// Release says how far a retirement has got.
-type Release struct {
+// RetirementProgress says how far a retirement has got.
+type RetirementProgress struct {
 	// Released says that the wait has begun. Until then the node is tagging the editions that stay: ask again.
 	Released bool `json:"released"`
 }
@@ -41,6 +41,6 @@ func (c *Client) Retire(ctx context.Context, name string, which Retiring) (Editi
 }
 
 // Release finishes a retirement. It fails with [ErrPrecondition] if the node has restarted since: retire again.
-func (c *Client) Release(ctx context.Context, retirement Edition) (Release, error) {
-	return call[Release](ctx, c, http.MethodPost, fmt.Sprint(coursePath(retirement.FullName()), "/retirements/", retirement.Number, "/release"), nil)
+func (c *Client) Release(ctx context.Context, retirement Edition) (RetirementProgress, error) {
+	return call[RetirementProgress](ctx, c, http.MethodPost, fmt.Sprint(coursePath(retirement.FullName()), "/retirements/", retirement.Number, "/release"), nil)
 }

@@ -12,23 +12,25 @@ import (
 )
 
 type authorityCommand struct {
-	Init     authorityInitCommand  `cmd:"" help:"Make a network's keys."`
-	Found    foundCommand          `cmd:"" help:"Prepare the data folder of the network's very first node. It works once."`
-	Issue    authorityIssueCommand `cmd:"" help:"Write the one file that makes one node a member."`
-	Invite   inviteCommand         `cmd:"" help:"Make a token with which people can join."`
-	Logins   loginsCommand         `cmd:"" help:"Let the people of a campus join with their university's login."`
-	People   peopleCommand         `cmd:"" help:"List those who have signed in, and their machines."`
-	Serve    serveCommand          `cmd:"" help:"Redeem tokens and logins, and renew credentials."`
-	Door     doorCommand           `cmd:"" help:"Give the server a key that admits only readers, so that the root can stay offline."`
-	Replace  replaceCommand        `cmd:"" help:"Give a lecturer's id a new key, after a lost laptop or to pass the courses on."`
-	Reopen   reopenCommand         `cmd:"" help:"Let open tokens work again after the authority's machine has rebooted."`
-	Revoke   revokeCommand         `cmd:"" help:"Expel a member, or a person."`
-	Takedown takedownCommand       `cmd:"" help:"Erase a blob or a file from every node."`
-	Quota    quotaCommand          `cmd:"" help:"Limit how much a publisher may store."`
-	Courses  storedCoursesCommand  `cmd:"" help:"List every course that holds space."`
-	Lost     lostCommand           `cmd:"" help:"Name the blobs that have no copy left, and their courses."`
-	WriteOff writeOffCommand       `cmd:"" help:"Declare that some machines will not come back."`
-	Vouch    vouchCommand          `cmd:"" help:"Declare that the machines which have rebooted did so on their own latest disks."`
+	Init      authorityInitCommand   `cmd:"" help:"Make a network's keys."`
+	Found     foundCommand           `cmd:"" help:"Prepare the data folder of the network's very first node. It works once."`
+	Issue     authorityIssueCommand  `cmd:"" help:"Write the one file that makes one node a member."`
+	Invite    inviteCommand          `cmd:"" help:"Make a token with which people can join."`
+	Logins    loginsCommand          `cmd:"" help:"Let the people of a campus join with their university's login."`
+	People    peopleCommand          `cmd:"" help:"List those who have signed in, and their machines."`
+	Serve     serveCommand           `cmd:"" help:"Redeem tokens and logins, and renew credentials."`
+	Door      doorCommand            `cmd:"" help:"Give the server a key that admits only readers, so that the root can stay offline."`
+	Replace   replaceCommand         `cmd:"" help:"Give a lecturer's id a new key, after a lost laptop or to pass the courses on."`
+	Reopen    reopenCommand          `cmd:"" help:"Let open tokens work again after the authority's machine has rebooted."`
+	Revoke    revokeCommand          `cmd:"" help:"Expel a member, or a person."`
+	Takedown  takedownCommand        `cmd:"" help:"Erase a blob or a file from every node."`
+	Quota     quotaCommand           `cmd:"" help:"Limit how much a publisher may store."`
+	Courses   storedCoursesCommand   `cmd:"" help:"List every course that holds space, and what is about to be freed."`
+	Retire    authorityRetireCommand `cmd:"" help:"Close a course, or all of a revoked member's, and have the space freed after a wait."`
+	FreeAfter freeAfterCommand       `cmd:"" help:"Turn the freeing of space on, and say how long a retirement can be undone."`
+	Lost      lostCommand            `cmd:"" help:"Name the blobs that have no copy left, and their courses."`
+	WriteOff  writeOffCommand        `cmd:"" help:"Declare that some machines will not come back."`
+	Vouch     vouchCommand           `cmd:"" help:"Declare that the machines which have rebooted did so on their own latest disks."`
 }
 
 func (authorityCommand) Help() string {

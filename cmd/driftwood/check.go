@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
+	"driftwood/client"
 	"driftwood/internal/course/damage"
 )
 
@@ -17,7 +20,7 @@ type checkCommand struct {
 }
 
 func (checkCommand) Help() string {
-	return `It names each file that lacks three copies of some part, and then exits with 1. It fetches no file: the holders hash their copies.
+	return `It names each file that lacks three copies of some part, and then exits with 1. It fetches no file: the holders hash their copies. Of a course it also says what is about to be freed.
 
 Examples:
 
@@ -31,11 +34,19 @@ func (c checkCommand) Run(ctx context.Context) error {
 		return err
 	}
 	report, err := damage.Check(ctx, c.client(), from.key, from.path)
-	switch {
-	case err != nil:
+	if err != nil {
 		return from.doubt(err)
+	}
+	var pending *client.Pending
+	if from.edition != nil {
+		pending = askPending(ctx, c.client(), client.PendingQuery{Course: from.edition.FullName()})()
+	}
+	switch {
 	case c.JSON:
-		err = printJSON(report)
+		err = printJSON(struct {
+			damage.Report
+			Pending *client.Pending `json:"about_to_go,omitempty"`
+		}{report, pending})
 	case len(report.Damaged) == 0:
 		_, err = fmt.Printf("It is sound: every blob of it (%d in all) has three copies or more, which were read and checked just now.\n", report.Hashed)
 	default:
@@ -43,8 +54,37 @@ func (c checkCommand) Run(ctx context.Context) error {
 			_, err = fmt.Printf("%-18s  %s\n", report.Damaged[path], path)
 		}
 	}
-	if err == nil && len(report.Damaged) > 0 {
+	if !c.JSON && from.edition != nil {
+		remarkOnPending(os.Stdout, pending)
+	}
+	if checkNotDoomed(from.edition, pending) != nil { // a retirement may have come during the check
+		if newest, err := c.client().Course(ctx, from.edition.FullName()); err == nil {
+			from.edition = &newest
+		}
+	}
+	return cmp.Or(err, checkNotDoomed(from.edition, pending), checkSound(report))
+}
+
+func checkSound(report damage.Report) error {
+	isHarm := func(state damage.State) bool { return state != damage.Freed }
+	switch {
+	case len(report.Damaged) == 0:
+		return nil
+	case slices.ContainsFunc(slices.Collect(maps.Values(report.Damaged)), isHarm):
 		return errors.New("not all of it is sound: publishing it again mends what is lost, and `driftwood health` tells why copies are missing")
 	}
-	return err
+	return errors.New("some of it was retired, and has been freed: publishing it again brings it back")
+}
+
+// checkNotDoomed finds a release that no retirement accounts for. Only that can reach the editions that stand.
+func checkNotDoomed(newest *client.Edition, pending *client.Pending) error {
+	if pending == nil || !newest.Confirmed {
+		return nil
+	}
+	for _, r := range pending.Retirements {
+		if r.Below > newest.LastRetirement+1 {
+			return errors.New("its files are about to be deleted, though no edition says so: the owner's credential may be stolen, so have the operator run `driftwood authority replace` now")
+		}
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/course/names"
@@ -19,6 +20,7 @@ type courseCommand struct {
 	Describe  courseDescribeCommand  `cmd:"" help:"Change a course's title, lecturer or description, or its place in the catalogue."`
 	Revert    courseRevertCommand    `cmd:"" help:"Go back to the files of an earlier edition."`
 	Withdraw  courseWithdrawCommand  `cmd:"" help:"Have nothing list or open an edition, or a whole course, by name."`
+	Retire    courseRetireCommand    `cmd:"" help:"Withdraw editions, and have their space freed after a wait."`
 	Readers   courseReadersCommand   `cmd:"" help:"List or replace the readers of a restricted course."`
 	Open      courseOpenCommand      `cmd:"" help:"Open a sealed course to its readers."`
 	Code      courseCodeCommand      `cmd:"" help:"Print the code that opens a restricted course for anybody."`
@@ -37,6 +39,7 @@ Examples:
 	driftwood course describe algebra-2027 --title "Linear Algebra"
 	driftwood course revert algebra-2027 3
 	driftwood course withdraw algebra-2027 --edition 4
+	driftwood course retire algebra-2027 --before 3
 	driftwood course share algebra-2027 5c1d09e2a7b4f630`
 }
 
@@ -97,10 +100,6 @@ func (c namedCourse) change(ctx context.Context, done string, call func(*client.
 	return err
 }
 
-func (c namedCourse) editions(ctx context.Context) (client.Editions, error) {
-	return client.Retry(ctx, c.Retry, func() (client.Editions, error) { return c.client().Editions(ctx, c.Name) })
-}
-
 type courseListCommand struct{ apiFlags }
 
 func (c courseListCommand) Run(ctx context.Context) error {
@@ -137,7 +136,7 @@ type courseEditionsCommand struct {
 	namedCourse
 	// Withdrawn finds what must still be erased; there is no gain to measure. It is off because a withdrawn edition is not to be listed.
 	// Turn it on to ask for a takedown (journal/decisions/withdrawn-and-displaced.md).
-	Withdrawn bool `help:"List the withdrawn editions too, whose files stay readable until they are taken down. It needs a node that may publish."`
+	Withdrawn bool `help:"List the withdrawn and retired editions too, whose files stay readable until they are freed or taken down. It needs a node that may publish."`
 }
 
 func (c courseEditionsCommand) Run(ctx context.Context) error {
@@ -160,13 +159,20 @@ func (c courseEditionsCommand) Run(ctx context.Context) error {
 	}
 	out := bufio.NewWriter(os.Stdout)
 	for _, e := range list.Editions {
-		fmt.Fprintf(out, "%-4d  %s  by %s  %s", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
-		if e.Withdrawn {
-			fmt.Fprint(out, "  withdrawn")
-		}
-		fmt.Fprintln(out)
+		fmt.Fprintln(out, describeEdition(e))
 	}
 	return out.Flush()
+}
+
+func describeEdition(e client.Edition) string {
+	line := fmt.Sprintf("%-4d  %s  by %s  %s", e.Number, e.Time.Local().Format(minuteLayout), cmp.Or(e.SignedBy, e.Publisher), e.Key)
+	switch {
+	case !e.Retired.IsZero():
+		return line + "  retired " + e.Retired.Local().Format(time.DateOnly)
+	case e.Withdrawn:
+		return line + "  withdrawn"
+	}
+	return line
 }
 
 type courseDescribeCommand struct {
@@ -190,9 +196,13 @@ type courseRevertCommand struct {
 	Edition uint32 `arg:"" help:"Its number, from \"driftwood course editions\"."`
 }
 
+func (courseRevertCommand) Help() string {
+	return `It also brings back an edition that was retired, until its space has been freed.`
+}
+
 func (c courseRevertCommand) Run(ctx context.Context) error {
-	list, err := c.editions(ctx)
-	at := slices.IndexFunc(list.Editions, func(e client.Edition) bool { return e.Number == c.Edition })
+	list, err := client.Retry(ctx, c.Retry, func() (client.Editions, error) { return c.client().History(ctx, c.Name) })
+	at := slices.IndexFunc(list.Editions, func(e client.Edition) bool { return e.Number == c.Edition && (!e.Withdrawn || !e.Retired.IsZero()) })
 	switch {
 	case err != nil:
 		return err
@@ -200,15 +210,17 @@ func (c courseRevertCommand) Run(ctx context.Context) error {
 		return notAmong(list, c.Name, c.Edition)
 	}
 	earlier := list.Editions[at]
-	switch newest, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) { return c.client().Course(ctx, c.Name) }); {
-	case err != nil:
-		return err
-	case newest.Restricted: // its old openers are for the readers that it had then
-		return courseFlags{c.apiFlags, c.Retry}.reissue(ctx, c.Name, client.Restriction{FilesOf: earlier.Key})
+	if list.Restricted { // its old openers are for the readers that it had then
+		err = courseFlags{c.apiFlags, c.Retry}.reissue(ctx, earlier.FullName(), client.Restriction{FilesOf: earlier.Key})
+	} else {
+		err = c.change(ctx, fmt.Sprintf("It has the files of edition %d again.", c.Edition), func(node *client.Client) (client.Edition, error) {
+			return node.SetCourse(ctx, earlier.FullName(), earlier.Key)
+		})
 	}
-	return c.change(ctx, fmt.Sprintf("It has the files of edition %d again.", c.Edition), func(node *client.Client) (client.Edition, error) {
-		return node.SetCourse(ctx, earlier.FullName(), earlier.Key)
-	})
+	if errors.Is(err, client.ErrFreed) {
+		return fmt.Errorf("it is too late to bring edition %d back, so publish its files again if you have them: %w", c.Edition, client.ErrFreed)
+	}
+	return err
 }
 
 type courseWithdrawCommand struct {
@@ -222,7 +234,7 @@ type courseWithdrawCommand struct {
 func (courseWithdrawCommand) Help() string {
 	return `If the newest edition is withdrawn, the course goes back to the one before. A withdrawn course's name stays yours, and you can publish under it again.
 
-Whoever has the files, or their keys, can still read them. Only the operator can erase a file, with "driftwood authority takedown --all-editions".`
+Whoever has the files, or their keys, can still read them, and they keep their space until "driftwood course retire". Only the operator can erase a file, with "driftwood authority takedown --all-editions".`
 }
 
 func (c courseWithdrawCommand) Run(ctx context.Context) error {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize/english"
+
 	"driftwood/client"
 )
 
@@ -30,6 +32,7 @@ Examples:
 }
 
 func (c healthCommand) Run(ctx context.Context) error {
+	pending := askPending(ctx, c.client(), client.PendingQuery{})
 	health, err := client.Retry(ctx, c.Retry, func() (client.Health, error) { return c.client().Health(ctx) })
 	switch {
 	case errors.Is(err, client.ErrRetryLater):
@@ -37,9 +40,13 @@ func (c healthCommand) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case c.JSON:
-		err = printJSON(health)
+		err = printJSON(struct {
+			client.Health
+			Pending *client.Pending `json:"about_to_go,omitempty"`
+		}{health, pending()})
 	default:
 		err = printHealth(health)
+		printWaiting(pending())
 	}
 	if err == nil && health.Verdict != client.Well {
 		return errors.New("not all is well")
@@ -69,6 +76,14 @@ func printHealth(h client.Health) error {
 	}
 	fmt.Fprintf(table, "\nAbout %d machines run in all. The figures are up to %.0f s old, and cover %.4g%% of keys.\n", h.Population, h.AgeSeconds, 100*(1-h.Missed))
 	return table.Flush()
+}
+
+// printWaiting makes no finding of retirements, since they are routine.
+func printWaiting(pending *client.Pending) {
+	if pending != nil && pending.Waiting > 0 {
+		fmt.Printf("\n%s waiting to be freed. `driftwood authority courses` lists them.\n", english.Plural(pending.Waiting, "retirement is", "retirements are"))
+	}
+	remarkOnPending(os.Stdout, pending)
 }
 
 func printFindings(out io.Writer, findings []client.Finding) {

@@ -205,7 +205,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 	api.RegisterFleet(server, running)
 	courses := files.NewCourses(names.Config{
 		Store: files.InProcess(server.Node(), running), Node: running, Self: config.Credential, Disk: vfs.SmallFiles{FS: data, Dir: disk.EditionsDir}, Follower: follower,
-		Eagerly: node.Eagerly,
+		Eagerly: node.Eagerly, Closed: running.IsClosed,
 	})
 	courses.Private, courses.Scratch, courses.Library.Kept = c.Private, data, follower.RootOf
 	courses.Library.Watch = running.Watch
@@ -218,6 +218,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 	files.Register(server, courses)
 	search.Register(server, courses)
 	lecturer.Register(server, courses)
+	lecturer.RegisterRetiring(server, courses, running.Release)
 	lecturer.RegisterDisk(ctx, server, courses)
 	follows.Register(server, follower)
 	webdav.Register(server, courses)

@@ -101,6 +101,17 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	err = c.publish(ctx, status, what, readers)
+	if errors.Is(err, errUploadFreed) && what.plan != nil {
+		fmt.Fprintln(os.Stderr, "driftwood: the course's owner has retired this upload meanwhile, so it is sent again")
+		return c.publish(ctx, status, what, readers)
+	}
+	return err
+}
+
+var errUploadFreed = fmt.Errorf("the upload took so long that it must be published again: %w", client.ErrFreed)
+
+func (c publishCommand) publish(ctx context.Context, status client.Status, what material, readers client.Restriction) error {
 	earlier, claim, err := c.ownEdition(ctx, c.client(), status.ID)
 	if err != nil {
 		return err
@@ -114,7 +125,9 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err == nil && c.Name != "" {
 		done.Edition, err = c.name(ctx, what, done.Key, r.Follows)
 	}
-	if err != nil {
+	if errors.Is(err, client.ErrFreed) {
+		return errUploadFreed
+	} else if err != nil {
 		return err
 	}
 	return c.report(done, status.PublicURL)
@@ -223,8 +236,9 @@ func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, sel
 	}
 	edition, err := node.Course(ctx, c.Name)
 	switch {
-	case err != nil: // it may be new, or its record lost: the node will decide
-		return nil, tag.Claim{Course: name.Course(), Stamp: tag.After(0)}.String(), nil
+	case err != nil: // it may be new or withdrawn, or its record lost: the node will decide
+		next, _ := node.NextTag(ctx, c.Name)
+		return nil, cmp.Or(next.Tag, tag.Claim{Course: name.Course(), Stamp: tag.After(0)}.String()), nil
 	case !edition.InDoubt && edition.Publisher != self && edition.SharedWith != self:
 		return nil, "", fmt.Errorf("%w by the node %s: publish through that node, have it share the course with this one, choose another name, or use --name %s@%s",
 			client.ErrConflict, edition.Publisher, edition.Name, self)

@@ -129,12 +129,13 @@ func explainOvertaken(err error) error {
 func (f courseFlags) reissue(ctx context.Context, name string, to client.Restriction) error {
 	ctx, node := explainingWaits(ctx), f.client()
 	newest, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, name) })
-	if err != nil {
-		return err
-	}
 	isOfNewest := to.FilesOf == ""
-	if isOfNewest {
-		to.FilesOf = newest.Key
+	switch {
+	case !isOfNewest && errors.Is(err, client.ErrGone): // it was retired whole
+	case err != nil:
+		return err
+	case isOfNewest:
+		name, to.FilesOf = newest.FullName(), newest.Key
 	}
 	r, err := f.restrict(ctx, name, to)
 	if err == nil && isOfNewest && r.Follows != nil && *r.Follows != newest.Number {
@@ -152,7 +153,7 @@ func (f courseFlags) reissue(ctx context.Context, name string, to client.Restric
 		return err
 	}
 	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { // with no tag, so that the node tags the files too
-		return node.ReviseCourse(ctx, newest.FullName(), client.Revision{Key: &enclosed.Key, Follows: r.Follows})
+		return node.ReviseCourse(ctx, name, client.Revision{Key: &enclosed.Key, Follows: r.Follows})
 	})
 	if err != nil {
 		return explainOvertaken(err)

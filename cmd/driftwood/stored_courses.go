@@ -35,12 +35,16 @@ func (c storedCoursesCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	pending := askPending(ctx, c.client(), client.PendingQuery{Warranted: client.Warranted{Warrant: warrant}})
 	list, err := census.Take(ctx, c.client(), warrant, all, c.Retry)
 	if err != nil {
 		return err
 	}
 	if c.JSON {
-		return printJSON(list)
+		return printJSON(struct {
+			census.List
+			Pending *client.Pending `json:"about_to_go,omitempty"`
+		}{list, pending()})
 	}
 	if remarkOnSample(all); list.Silent > 0 {
 		fmt.Fprintf(os.Stderr, "%d keepers did not answer, so a small course may be missing.\n", list.Silent)
@@ -54,5 +58,7 @@ func (c storedCoursesCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(out, "%s\t%s\n", course.Name, size)
 	}
 	printUncharged(out, all)
-	return out.Flush()
+	err = out.Flush()
+	remarkOnPending(os.Stdout, pending())
+	return err
 }

@@ -28,12 +28,16 @@ Examples:
 }
 
 func (c usageCommand) Run(ctx context.Context) error {
+	pending := askPending(ctx, c.client(), client.PendingQuery{})
 	all, err := client.Retry(ctx, c.Retry, func() (client.SpaceUsage, error) { return c.client().Usage(ctx, c.All) })
 	if err != nil {
 		return err
 	}
 	if c.JSON {
-		return printJSON(all)
+		return printJSON(struct {
+			client.SpaceUsage
+			Pending *client.Pending `json:"about_to_go,omitempty"`
+		}{all, pending()})
 	}
 	remarkOnSample(all)
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
@@ -53,7 +57,9 @@ func (c usageCommand) Run(ctx context.Context) error {
 		printUncharged(out, all)
 		fmt.Fprintf(out, "room in all\t%s\n", bytesOf(all.RoomBytes))
 	}
-	return out.Flush()
+	err = out.Flush()
+	remarkOnPending(os.Stdout, pending())
+	return err
 }
 
 func bytesOf(bytes int64) string { return humanize.Bytes(uint64(bytes)) }

@@ -112,6 +112,8 @@ func (c *Catalogue) search(ctx context.Context, q Query, named func() Results) R
 	r.Total, r.Freshness = exact.Total+len(hits), cmp.Or(r.Freshness, exact.Freshness)
 	r.Cards = exact.Cards[min(q.Skip, exact.Total):]
 	hasAllTakedowns := true
+	soon, cancel := context.WithTimeout(ctx, ordersLimit)
+	defer cancel()
 	for _, h := range hits[min(max(q.Skip-exact.Total, 0), len(hits)):] {
 		if len(r.Cards) == q.Limit {
 			break
@@ -120,7 +122,7 @@ func (c *Catalogue) search(ctx context.Context, q Query, named func() Results) R
 		isFolderDown, _ := c.names.Node.HasTakedownOf(card.Key)
 		isRecordDown, isSure := c.names.Node.HasTakedownOf(card.Record)
 		hasAllTakedowns = hasAllTakedowns && isSure
-		if isFolderDown || isRecordDown || !c.isStillTaught(drawers, card) {
+		if isFolderDown || isRecordDown || !c.isStillTaught(drawers, card) || c.names.IsClosed(soon, card.Name) {
 			r.Total--
 		} else {
 			r.Cards = append(r.Cards, card)

@@ -4,6 +4,8 @@ package census
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
+	"driftwood/internal/course/catalogue"
 )
 
 // atOnce is how many keepers are asked together.
@@ -75,4 +78,25 @@ func namesAt(ctx context.Context, node *client.Client, query client.NameQuery, p
 		}
 	}
 	return names, client.ErrTooLarge
+}
+
+// Listed returns the courses of the catalogue. Beside an error it returns those that it has.
+func Listed(ctx context.Context, node *client.Client) (courses []client.Edition, _ error) {
+	for skip := 0; ; skip += catalogue.MaxResults {
+		page, err := client.Retry(ctx, time.Minute, func() (client.Courses, error) {
+			page, err := node.Catalogue(ctx, skip, catalogue.MaxResults)
+			if err == nil && page.Updating {
+				err = fmt.Errorf("%w: the node is still fetching the catalogue", client.ErrRetryLater)
+			}
+			return page, err
+		})
+		courses = append(courses, page.Courses...)
+		switch {
+		case len(page.Courses) == catalogue.MaxResults:
+		case err == nil && !page.Complete:
+			return courses, errors.New("part of the catalogue is out of reach")
+		default:
+			return courses, err
+		}
+	}
 }

@@ -16,7 +16,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
-	"driftwood/internal/course/catalogue"
+	"driftwood/internal/course/census"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/ring"
@@ -72,7 +72,7 @@ func Attribute(ctx context.Context, node *client.Client, losses []Loss) error {
 			a.notes[key.Label()] = append(a.notes[key.Label()], key)
 		}
 	}
-	courses, err := listed(ctx, node)
+	courses, err := census.Listed(ctx, node)
 	var walks errgroup.Group
 	walks.SetLimit(atOnce / 4) // each reads several manifests at once
 	for _, newest := range courses {
@@ -92,26 +92,6 @@ func (u Use) String() string {
 		return u.Course + ": " + what
 	}
 	return fmt.Sprintf("%s, edition %d: %s", u.Course, u.Edition, what)
-}
-
-func listed(ctx context.Context, node *client.Client) (courses []client.Edition, _ error) {
-	for skip := 0; ; skip += catalogue.MaxResults {
-		page, err := client.Retry(ctx, time.Minute, func() (client.Courses, error) {
-			page, err := node.Catalogue(ctx, skip, catalogue.MaxResults)
-			if err == nil && page.Updating {
-				err = fmt.Errorf("%w: the node is still fetching the catalogue", client.ErrRetryLater)
-			}
-			return page, err
-		})
-		courses = append(courses, page.Courses...)
-		switch {
-		case len(page.Courses) == catalogue.MaxResults:
-		case err == nil && !page.Complete:
-			return courses, errors.New("part of the catalogue is out of reach")
-		default:
-			return courses, err
-		}
-	}
 }
 
 type attribution struct {

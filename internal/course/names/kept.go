@@ -66,6 +66,8 @@ func (g *Registry) Peek(ctx context.Context, asked Name) (Resolved, []byte, erro
 	}
 	if err == nil && found.newest.IsWithdrawal() {
 		err = found.withdrawn()
+	} else if err == nil {
+		err = g.checkReadable(ctx, found.newest.Name)
 	}
 	return found.resolved(found.newest), found.newest.proof(), err
 }

@@ -123,6 +123,9 @@ func (g *Registry) publishSteps(ctx context.Context, asked Name, c change) (Reso
 // publish drafts one edition within ctx, and stores it within finishing. commit.go says why no other machine's can undo it.
 func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change) (Resolved, error) {
 	s, err := g.surveyToSign(ctx, asked)
+	if err == nil {
+		err = g.checkOpen(ctx, s.own.name)
+	}
 	if err != nil {
 		return Resolved{}, err
 	}

@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/course/memo"
 	"driftwood/internal/member"
 	"driftwood/internal/ring"
+	"driftwood/internal/tag"
 )
 
 // checkedRecords is more than the courses that one node's users open.
@@ -46,6 +47,8 @@ type Config struct {
 	// Eagerly, if it is set, marks a listing whose first note is about to be read.
 	Eagerly func(context.Context) context.Context
 	Tag     Tagger // nil only where keys lead to no trees
+	// Closed, if it is set, reports whether the operator has retired a course.
+	Closed func(context.Context, tag.Course) (bool, error)
 }
 
 // Registry resolves names, and signs editions as one member. It is safe for concurrent use.
@@ -77,6 +80,9 @@ func New(config Config) *Registry {
 	}
 	if g.Follower == nil {
 		g.Follower = noFollower{}
+	}
+	if g.Closed == nil {
+		g.Closed = func(context.Context, tag.Course) (bool, error) { return false, nil }
 	}
 	for i := range g.signing {
 		g.signing[i] = semaphore.NewWeighted(1)

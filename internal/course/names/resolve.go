@@ -54,6 +54,9 @@ func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Durati
 	if err != nil {
 		return Resolved{}, err
 	}
+	if err := g.checkReadable(ctx, found.newest.Name); err != nil {
+		return Resolved{}, err
+	}
 	g.Follower.Heard(found.newest.Edition)
 	answer := found.newest
 	if !found.final && found.kept.exists() && !answer.disowns(found.kept) { // a newer record is in reach, perhaps, but its files need not be

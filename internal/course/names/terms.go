@@ -76,6 +76,9 @@ const retirementFollows, restrictedMark = 4, 5
 // Withdraws reports whether an edition is no longer to be listed or opened by name.
 func (t Terms) Withdraws(e Edition) bool { return e.Number < t.first || t.placeOf(e.Key) >= 0 }
 
+// LastRetirement is the number of the last record that gave up space, or zero. No release of the owner's is above the stamp after it.
+func (t Terms) LastRetirement() uint32 { return t.retirement }
+
 func (t Terms) placeOf(key blob.Key) int {
 	for at := 0; at < len(t.withdrawn); at += keyStart {
 		if t.withdrawn[at:at+keyStart] == string(key[:keyStart]) {

@@ -12,14 +12,15 @@ import (
 	"errors"
 	"fmt"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/names"
 	"driftwood/internal/tag"
 )
 
-// A Releaser signs and spreads that a course's stamps below a claim's are dead. It may be repeated.
-type Releaser func(context.Context, tag.Claim) error
+// A Releaser signs and spreads that a course's stamps below some number are dead. It may be repeated.
+type Releaser func(ctx context.Context, course tag.Course, below tag.Stamp) (client.Released, error)
 
 // A Retirer takes the second and third steps.
 type Retirer struct {
@@ -47,7 +48,8 @@ func (r *Retirer) Finish(ctx context.Context, name names.Name, record uint32) (i
 		} else if err != nil {
 			return err
 		}
-		return r.release(ctx, claim)
+		_, err = r.release(ctx, claim.Course, claim.Stamp)
+		return err
 	})
 }
 

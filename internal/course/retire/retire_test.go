@@ -125,11 +125,11 @@ func (w *world) start(self member.Credential) *machine {
 	library := course.NewLibrary(store)
 	tagger := course.NewTagger(library)
 	registry := names.New(names.Config{Store: store, Node: w.Store, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}, Tag: tagger.Tag})
-	return &machine{registry, retire.New(registry, library, func(_ context.Context, claim tag.Claim) error {
+	return &machine{registry, retire.New(registry, library, func(_ context.Context, _ tag.Course, below tag.Stamp) (client.Released, error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.floor = max(w.floor, claim.Stamp)
-		return nil
+		w.floor = max(w.floor, below)
+		return client.Released{}, nil
 	}), tagger, w}
 }
 

@@ -25,6 +25,8 @@ type Fleet interface {
 	// UsageByCourse and CourseNames name other members' courses, if the query has the authority's warrant.
 	UsageByCourse(context.Context, client.Warranted) (client.SpaceUsage, error)
 	CourseNames(context.Context, client.NameQuery) (client.CourseNames, error)
+	// Pending tells what is about to be freed.
+	Pending(context.Context, client.PendingQuery) (client.Pending, error)
 }
 
 // RegisterFleet adds those questions to s.
@@ -56,6 +58,8 @@ func RegisterFleet(s *Server, fleet Fleet) {
 		}
 		return WriteJSON(w, http.StatusOK, usage)
 	})
+	s.Call("GET /v1/retirements", s.servePending(fleet))
+	s.Call("POST /v1/retirements", withJSON(fleet.Pending))
 	s.Call("POST /v1/usage/courses", withJSON(fleet.UsageByCourse))
 	s.Call("POST /v1/usage/names", withJSON(fleet.CourseNames))
 	s.Call("POST /v1/ok-to-stop", withJSON(fleet.OkToStop))
@@ -68,6 +72,20 @@ func RegisterFleet(s *Server, fleet Fleet) {
 		}
 		return err
 	})
+}
+
+func (s *Server) servePending(fleet Fleet) Func {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		query := client.PendingQuery{Course: r.URL.Query().Get("course")}
+		pending, err := fleet.Pending(r.Context(), query)
+		if err != nil {
+			return err
+		}
+		if query.Course == "" && s.AdmitChange(r) != nil { // it names unlisted courses
+			pending.Retirements = []client.Retirement{}
+		}
+		return WriteJSON(w, http.StatusOK, pending)
+	}
 }
 
 // withJSON answers a request in JSON with another.

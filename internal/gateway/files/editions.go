@@ -47,6 +47,7 @@ func DescribeCard(c catalogue.Card) client.Edition {
 func describeEdition(r names.Resolved) *client.Edition {
 	e := DescribeCard(catalogue.CardOf(r))
 	e.Confirmed, e.InDoubt, e.FullNameOnly, e.Restricted = r.Confirmed, r.InDoubt, r.FullNameOnly, r.Restricted
+	e.LastRetirement = r.LastRetirement()
 	return &e
 }
 

@@ -59,11 +59,11 @@ func (g gateway) history(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	editions, _, complete, err := g.Names().Ever(r.Context(), name)
+	editions, newest, complete, err := g.Names().Ever(r.Context(), name)
 	if err != nil {
 		return err
 	}
-	return api.WriteJSON(w, http.StatusOK, client.Editions{Editions: describePast(editions), Complete: complete})
+	return api.WriteJSON(w, http.StatusOK, client.Editions{Editions: describePast(editions), Complete: complete, Restricted: newest.Restricted})
 }
 
 func describePast(editions []names.Past) []client.Edition {

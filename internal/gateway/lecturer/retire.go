@@ -71,5 +71,5 @@ func (g retiring) release(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return api.WriteJSON(w, http.StatusOK, client.Release{Released: isReleased})
+	return api.WriteJSON(w, http.StatusOK, client.RetirementProgress{Released: isReleased})
 }

@@ -236,3 +236,19 @@ func TestAListingInXMLChangesNoName(t *testing.T) {
 		t.Errorf("encoded: %s", got)
 	}
 }
+
+func TestAVisitorIsToldThatAFileWasFreedAndNothingElse(t *testing.T) {
+	_, site := start(t, Config{})
+	site.Store.Before(func(call coursetest.Call) error {
+		if call.Method == "Get" {
+			return errors.Join(client.ErrFreed, errors.New("says /home/ada"))
+		}
+		return nil
+	})
+	for gateway, want := range map[string]string{"files": `"freed":true`, "dav": `"freed":true`, "s3": "<Code>Freed"} {
+		got := site.Do("GET", "/"+gateway+"/"+strings.Repeat("0", 64)+"/a.txt", "")
+		if got.StatusCode != 503 || !strings.Contains(got.Text, want) || strings.Contains(got.Text, "ada") || got.Header.Get("Retry-After") != "" {
+			t.Errorf("at /%s/ a visitor is told %s %v %s", gateway, got.Status, got.Header, got.Text)
+		}
+	}
+}

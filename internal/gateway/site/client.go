@@ -157,7 +157,9 @@ func (c *Client) ask(caller context.Context, what call, key blob.Key, take func(
 		watchdog.Reset(due.Limit)
 		err = take(moving{answer.Body, watchdog}, answer.ContentLength)
 	}
-	if err != nil {
+	if err == client.ErrFreed {
+		return err
+	} else if err != nil {
 		return api.Errorf(client.ErrRetryLater, "this node reaches no other, and cannot read through %s: %v", c.URL, err)
 	}
 	if what != notesCall {
@@ -177,7 +179,7 @@ func (c *Client) note(asked time.Time, err error) {
 	switch {
 	case err == nil:
 		c.answeredAt, c.failure = asked, nil
-	case err != errNotThere:
+	case err != errNotThere && err != client.ErrFreed:
 		c.answeredAt, c.failure, c.failedAt = time.Time{}, err, time.Now().Round(0)
 	}
 }
@@ -210,6 +212,8 @@ func (c *Client) judge(q question, answer *http.Response, text []byte) error {
 	var refusal client.Error
 	switch status := answer.StatusCode; {
 	case status == http.StatusOK || status == http.StatusGone:
+	case q.call == bodyCall && status == http.StatusServiceUnavailable && json.Unmarshal(text, &refusal) == nil && refusal.Freed:
+		return client.ErrFreed // it is unsigned, but only ends the retries, and nothing remembers it
 	case q.call == bodyCall && (status == http.StatusNotFound || status == http.StatusServiceUnavailable):
 		return errNotThere
 	case json.Unmarshal(text, &refusal) == nil:

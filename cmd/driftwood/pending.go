@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"driftwood/client"
+)
+
+// Whoever has a lecturer's credential can give up her courses. So several commands say what is about to go.
+
+const (
+	ifNotMeant   = "If a retirement was not meant, the network's operator can stop it until then."
+	minuteLayout = "2006-01-02 15:04"
+)
+
+// inWords rounds down, so that nobody counts on time that is not there.
+func inWords(seconds int64) string {
+	const minute, hour, day = 60, 60 * 60, 24 * 60 * 60
+	switch {
+	case seconds >= 2*day:
+		return english.Plural(int(seconds/day), "day", "")
+	case seconds >= 2*hour:
+		return english.Plural(int(seconds/hour), "hour", "")
+	case seconds >= 2*minute:
+		return english.Plural(int(seconds/minute), "minute", "")
+	}
+	return english.Plural(int(seconds), "second", "")
+}
+
+// printPending leaves out those whose wait is over, and reports whether any are left.
+func printPending(out io.Writer, pending client.Pending) (isAny bool) {
+	for _, r := range pending.Retirements {
+		what := "its owner retired editions"
+		if r.ByOperator {
+			what = "the operator retired all of it"
+		}
+		when := fmt.Sprintf("in %s (%s at the earliest)", inWords(r.LeftSeconds), time.Now().Add(time.Duration(r.LeftSeconds)*time.Second).Format(minuteLayout))
+		if pending.WaitSeconds == 0 {
+			when = "once the operator has turned freeing on"
+		} else if r.LeftSeconds == 0 {
+			continue
+		}
+		name := r.Name
+		if id, isMember := strings.CutPrefix(name, "@"); isMember {
+			name = "What " + id + " has stored"
+		}
+		fmt.Fprintf(out, "%s: %s on %s. Those files are deleted %s.\n", name, what, r.Signed.Local().Format(minuteLayout), when)
+		isAny = true
+	}
+	return isAny
+}
+
+// askPending asks beside a command's own work. Its result waits for the answer, which is nil if the keepers do not tell soon.
+func askPending(ctx context.Context, node *client.Client, query client.PendingQuery) (result func() *client.Pending) {
+	const patience = 5 * time.Second
+	answer := make(chan *client.Pending, 1)
+	go func() {
+		defer close(answer)
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if pending, err := client.Retry(ctx, patience/2, func() (client.Pending, error) { return node.Pending(ctx, query) }); err == nil {
+			answer <- &pending
+		}
+	}()
+	return sync.OnceValue(func() *client.Pending { return <-answer })
+}
+
+func remarkOnPending(out io.Writer, pending *client.Pending) {
+	if pending == nil {
+		fmt.Fprintln(out, "The keepers do not say what is about to be freed.")
+	} else if printPending(out, *pending) {
+		fmt.Fprintln(out, ifNotMeant)
+	}
+}

@@ -1,0 +1,419 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/localnet"
+	"driftwood/internal/localnet/localtest"
+)
+
+// A department is some labs and a lecturer, in a network that frees space.
+type department struct {
+	*testing.T
+	*localtest.Network
+	lab, lecturer *localnet.Node
+}
+
+func newDepartment(t *testing.T, labs int, wait string) department {
+	t.Parallel()
+	d := department{T: t, Network: localtest.Start(t, labs)}
+	d.lab = d.Nodes()[0]
+	d.Put(d.lab, nil)
+	d.lecturer = d.add(localnet.Spec{Name: "lecturer", Campus: "north", NoStore: true})
+	d.setWait(wait)
+	return d
+}
+
+func (d department) add(spec localnet.Spec) *localnet.Node {
+	d.Helper()
+	node, err := d.Add(localtest.Context(d), spec)
+	if err != nil {
+		d.Fatal(err)
+	}
+	return node
+}
+
+// run returns all that a command prints.
+func (d department) run(at *localnet.Node, code int, want string, args ...string) string {
+	d.Helper()
+	result := d.Program.Run(d, "", append(args, "--api", at.API)...)
+	if result.Code != code || !regexp.MustCompile(want).MatchString(result.Stderr+result.Stdout) {
+		d.Fatalf("%q: %+v, want code %d and %q", args, result, code, want)
+	}
+	return result.Stdout
+}
+
+func (d department) await(at *localnet.Node, want string, args ...string) {
+	d.Helper()
+	localtest.Eventually(d, func() error {
+		if result := d.Program.Run(d, "", append(args, "--api", at.API)...); !regexp.MustCompile(want).MatchString(result.Stderr + result.Stdout) {
+			return fmt.Errorf("%q: %+v, want %q", args, result, want)
+		}
+		return nil
+	})
+}
+
+func (d department) order(want string, verb string, args ...string) {
+	d.Helper()
+	d.run(d.lab, 0, want, append([]string{"authority", verb, d.AuthorityDir()}, args...)...)
+}
+
+func (d department) setWait(wait string) {
+	d.Helper()
+	d.order("", "free-after", wait, "--yes")
+	length, _ := parseWait(wait)
+	localtest.Eventually(d, func() error {
+		pending, err := d.lecturer.Client.Pending(d.Context(), client.PendingQuery{})
+		if time.Duration(pending.WaitSeconds)*time.Second != length {
+			return fmt.Errorf("the lecturer's node has %+v: %v", pending, err)
+		}
+		return nil
+	})
+}
+
+// treeOf has a file for each text, by that name.
+func treeOf(t *testing.T, texts ...string) string {
+	tree := coursetest.Tree{}
+	for _, text := range texts {
+		tree[text] = []byte(text)
+	}
+	return tree.Write(t)
+}
+
+func (d department) publish(at *localnet.Node, name string, texts ...string) (key string) {
+	d.Helper()
+	return strings.TrimSpace(d.run(at, 0, "", "publish", treeOf(d.T, texts...), "--name", name))
+}
+
+func keyOf(text string) string { return client.KeyOf([]byte(text)) }
+
+// awaitFreed waits until no lab has a copy, and the network says why.
+func (d department) awaitFreed(keys ...string) {
+	d.Helper()
+	for _, key := range keys {
+		localtest.Eventually(d, func() error {
+			if _, err := d.lab.Client.Where(d.Context(), key); d.copies(key) > 0 || !errors.Is(err, client.ErrFreed) {
+				return fmt.Errorf("%s has %d copies: %v", key, d.copies(key), err)
+			}
+			return nil
+		})
+	}
+}
+
+// copies looks on the disks, since a cache may have what they lack.
+func (d department) copies(key string) (n int) {
+	for _, node := range d.Nodes() {
+		if response, err := node.Client.Do(d.Context(), http.MethodGet, "/v1/local/blobs/"+key, nil); err == nil {
+			response.Body.Close()
+			n++
+		}
+	}
+	return n
+}
+
+func (d department) expectKept(texts ...string) {
+	d.Helper()
+	for _, text := range texts {
+		if copies := d.copies(keyOf(text)); copies < 3 {
+			d.Errorf("%q has %d copies", text, copies)
+		}
+	}
+}
+
+// outlast returns once a retirement that begins now has been freed. So has any earlier one that is going to be.
+func (d department) outlast() {
+	d.Helper()
+	text := fmt.Sprint("at ", time.Now().UnixNano())
+	key := d.publish(d.lab, "clock", text)
+	d.run(d.lab, 0, "", "course", "retire", "clock", "--all", "--yes")
+	d.awaitFreed(key, keyOf(text))
+}
+
+func (d department) expectAnswer(address string, status int, want string, header ...string) {
+	d.Helper()
+	request, _ := http.NewRequestWithContext(d.Context(), http.MethodGet, address, nil)
+	for i := 0; i < len(header); i += 2 {
+		request.Header.Set(header[i], header[i+1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		d.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	if response.StatusCode != status || !bytes.Contains(body, []byte(want)) || response.Header.Get("Retry-After") != "" {
+		d.Errorf("%s: %s %v %.300s, want %d and %q", address, response.Status, response.Header, body, status, want)
+	}
+}
+
+func TestALecturerRetiresEditionsAndEverybodyIsToldPlainly(t *testing.T) {
+	d := newDepartment(t, 4, "30d")
+	student := d.add(localnet.Spec{Name: "student", Campus: "south", NoStore: true})
+	lecture := coursetest.Random(1, 9e6)
+	firstTree := coursetest.Tree{"one": []byte("one"), "always": []byte("always"), "lecture": lecture}.Write(t)
+	first := strings.TrimSpace(d.run(d.lecturer, 0, "", "publish", firstTree, "--name", "algebra"))
+	studentsCopy := filepath.Join(t.TempDir(), "copy")
+	d.run(student, 0, "", "follow", first)
+	d.run(student, 0, "", "fetch", "algebra", "-o", studentsCopy)
+	d.publish(d.lecturer, "algebra", "two", "always")
+	d.publish(d.lecturer, "algebra", "three", "always")
+
+	d.run(d.lecturer, exitFailed, `(?s)will go:\n2 .*\n1 .*edition 3.*nothing was changed`, "course", "retire", "algebra", "--before", "3")
+	d.run(d.lecturer, exitUsage, "none would stay", "course", "retire", "algebra", "--before", "30", "--yes")
+	d.run(d.lecturer, exitNotFound, "no course", "course", "retire", "algbra", "--all", "--yes")
+	d.run(student, exitRefused, "its owner", "course", "retire", "algebra", "--all", "--yes")
+	if result := d.Program.Run(t, "Y\r\n", "course", "retire", "algebra", "--before", "3", "--api", d.lecturer.API); !strings.Contains(result.Stdout, "deleted in 30 days") {
+		t.Fatalf("after a yes: %+v", result)
+	}
+	d.expectAnswer(d.lab.Client.URL("/files/algebra/one?edition=1-"+first[:12]), http.StatusGone, "retired")
+	const aboutToGo = "algebra@.* retired editions .* in (29|30) days"
+	d.await(d.lecturer, "(?s)"+aboutToGo, "usage")
+	d.await(student, aboutToGo, "check", "algebra")
+	d.await(student, "1 retirement is waiting", "health")
+	d.await(d.lab, aboutToGo, "authority", "courses", d.AuthorityDir())
+
+	d.run(d.lecturer, 0, "files of edition 2", "course", "revert", "algebra", "2")
+	d.setWait("1s")
+	d.awaitFreed(first, keyOf("one"))
+	d.expectKept("two", "three", "always")
+	d.run(d.lecturer, 0, "It is sound", "check", "algebra")
+	d.await(d.lecturer, `algebra@\S+ +\d+ kB\n`, "usage")
+	d.await(d.lab, "(?s)All is well.*none: 0", "health")
+
+	d.expectAnswer(student.Client.URL("/files/"+first+"/one"), http.StatusOK, "one")
+	d.Kill(student) // or it may hand its copy on, and so may the lecturer's cache
+	d.Kill(d.lecturer)
+	newcomer := d.add(localnet.Spec{Name: "newcomer", Campus: "east", NoStore: true, Flags: []string{"--public", "127.0.0.1:0"}})
+	for _, command := range [][]string{{"get", first}, {"ls", first}, {"check", first}, {"where", first}, {"follow", first}, {"fetch", client.KeyOf(lecture), "-o", filepath.Join(t.TempDir(), "x")}} {
+		d.run(newcomer, exitRefused, "retired", append(command, "--retry=1h")...)
+	}
+	d.run(newcomer, exitRefused, "retired", "fetch", first, "-o", studentsCopy, "--retry=1h")
+	for _, path := range []string{"/v1/blobs/" + first, "/files/" + first + "/one", "/files/" + first + "?zip", "/dav/" + first + "/one"} {
+		d.expectAnswer(newcomer.Client.URL(path), http.StatusServiceUnavailable, `"freed":true`)
+	}
+	status, _ := newcomer.Client.Status(t.Context())
+	d.expectAnswer(status.PublicURL+"/files/"+first+"/one", http.StatusServiceUnavailable, `"freed":true`)
+	d.expectAnswer(newcomer.Client.URL("/s3/"+first+"/one"), http.StatusServiceUnavailable, "<Code>Freed")
+	d.expectAnswer(newcomer.Client.URL("/files/"+first+"/one"), http.StatusServiceUnavailable, "This has been retired", "Sec-Fetch-Dest", "document")
+	if kept, _ := os.ReadFile(filepath.Join(studentsCopy, "lecture")); !bytes.Equal(kept, lecture) {
+		t.Error("the student's copy is damaged")
+	}
+
+	d.lecturer = d.add(d.lecturer.Spec)
+	d.run(d.lecturer, exitRefused, "too late", "course", "revert", "algebra", "1", "--retry=1h")
+	d.run(d.lecturer, 0, "of which 9.0 MB was new", "publish", firstTree, "--name", "algebra")
+	d.outlast()
+	d.run(newcomer, 0, "It is sound", "check", "algebra")
+}
+
+func TestWhatOthersWantOutlastsACourse(t *testing.T) {
+	d := newDepartment(t, 4, "1s")
+	d.publish(d.lecturer, "algebra", "its own", "in tides", "put", "pushed")
+	named := d.publish(d.lecturer, "algebra", "named")
+	d.publish(d.lab, "tides", "in tides")
+	d.Put(d.lab, []byte("put"))
+	if _, err := client.Retry(t.Context(), time.Minute, func() (client.Edition, error) { return d.lab.Client.SetCourse(t.Context(), "copy", named) }); err != nil {
+		t.Fatal(err)
+	}
+	batch := fmt.Sprintf(`{"operation":"upload","objects":[{"oid":%q,"size":6}]}`, keyOf("pushed"))
+	response, err := d.lab.Client.Do(t.Context(), http.MethodPost, "/lfs/objects/batch", strings.NewReader(batch))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if answer, _ := io.ReadAll(response.Body); !bytes.Contains(answer, []byte(keyOf("pushed"))) || bytes.Contains(answer, []byte("href")) {
+		t.Fatalf("Git LFS is not told to skip its upload: %s", answer)
+	}
+
+	d.run(d.lecturer, 0, "No edition stays", "course", "retire", "algebra", "--all", "--yes")
+	d.awaitFreed(keyOf("its own"))
+	d.outlast()
+	d.expectKept("in tides", "put", "pushed", "named")
+	d.run(d.lab, exitRefused, "retired by its publisher", "ls", "algebra")
+	d.run(d.lab, 0, "", "course", "retire", "tides", "--all", "--yes")
+	d.awaitFreed(keyOf("in tides"))
+}
+
+// holding is a way to a node's API that stops at the first request to name an edition.
+func (d department) holding(node *localnet.Node) (api string, reached <-chan struct{}, resume func()) {
+	target, _ := url.Parse(node.Client.URL(""))
+	proxy, arrived, resumed := httputil.NewSingleHostReverseProxy(target), make(chan struct{}), make(chan struct{})
+	arrive := sync.OnceFunc(func() { close(arrived) })
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.HasPrefix(r.URL.Path, "/v1/courses/") {
+			arrive()
+			<-resumed
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	resume = sync.OnceFunc(func() { close(resumed) })
+	d.Cleanup(func() { resume(); server.Close() })
+	return server.Listener.Addr().String(), arrived, resume
+}
+
+func TestAPublicationThatIsPausedAcrossARetirementIsSentAgain(t *testing.T) {
+	d := newDepartment(t, 6, "1s")
+	assistant := d.add(localnet.Spec{Name: "assistant", Campus: "south", NoStore: true})
+	d.publish(d.lecturer, "algebra", "old")
+	d.publish(d.lecturer, "algebra", "current")
+	d.run(d.lecturer, 0, "", "course", "share", "algebra", assistant.ID)
+	api, reached, resume := d.holding(assistant)
+	published, tree := make(chan localtest.Result, 1), treeOf(t, "old", "new")
+	token, err := os.ReadFile(filepath.Join(assistant.DataDir(), "api-token"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		published <- d.Program.Run(t, "", "publish", tree, "--name", "algebra", "--api", api, "--token", strings.TrimSpace(string(token)))
+	}()
+	select {
+	case <-reached:
+	case result := <-published:
+		t.Fatalf("%+v", result)
+	}
+	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--before", "3", "--yes")
+	d.awaitFreed(keyOf("old"), keyOf("new"))
+	resume()
+	if result := <-published; result.Code != 0 || !strings.Contains(result.Stderr, "sent again") {
+		t.Fatalf("%+v", result)
+	}
+	d.outlast()
+	d.expectKept("old", "new", "current")
+	where, err := d.lab.Client.Where(t.Context(), keyOf("new"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, holder := range where.Holders[:2] {
+		d.Kill(d.Node(holder.ID))
+	}
+	d.run(d.lecturer, 0, "^new$", "get", keyOf("new"), patient)
+}
+
+func TestARetirementThatIsCutShortFreesNothingUntilItIsRepeated(t *testing.T) {
+	d := newDepartment(t, 4, "1s")
+	d.publish(d.lecturer, "algebra", "old", "always")
+	d.publish(d.lecturer, "algebra", "always")
+	record, err := client.Retry(t.Context(), time.Minute, func() (client.Edition, error) {
+		return d.lecturer.Client.Retire(t.Context(), "algebra", client.Retiring{Before: 2})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.Kill(d.lecturer)
+	d.lecturer = d.add(d.lecturer.Spec)
+	if _, err := d.lecturer.Client.Release(t.Context(), record); !errors.Is(err, client.ErrPrecondition) {
+		t.Errorf("after a restart Release = %v", err)
+	}
+	d.outlast()
+	d.expectKept("old", "always")
+
+	for delay := time.Duration(0); delay < 300*time.Millisecond; delay = 2*delay + 10*time.Millisecond {
+		ctx, cancel := context.WithTimeout(t.Context(), delay)
+		if record, err := d.lecturer.Client.Retire(t.Context(), "algebra", client.Retiring{Before: 2}); err == nil {
+			_, _ = d.lecturer.Client.Release(ctx, record) // it is killed amid that
+		}
+		cancel()
+		d.Kill(d.lecturer)
+		d.lecturer = d.add(d.lecturer.Spec)
+	}
+	d.run(d.lecturer, 0, "an interrupted retirement", "course", "retire", "algebra", "--before", "2", "--yes", patient)
+	d.awaitFreed(keyOf("old"))
+	d.outlast()
+	d.run(d.lab, 0, "It is sound", "check", "algebra")
+}
+
+func TestAPublisherAtItsQuotaRetiresAFailedUploadAndGetsTheRoomBack(t *testing.T) {
+	d := newDepartment(t, 4, "1s")
+	d.order("", "quota", "2MB")
+	for _, node := range d.Nodes() {
+		d.await(node, "of a quota of 2.0 MB", "usage")
+	}
+	large := coursetest.Tree{}
+	for i := range 40 {
+		large[fmt.Sprint(i)] = coursetest.Random(byte(i), 500e3)
+	}
+	d.run(d.lecturer, exitRefused, "quota", "publish", large.Write(t), "--name", "algebra")
+	d.run(d.lecturer, 0, "failed uploads", "course", "retire", "algebra", "--all", "--yes")
+	d.await(d.lecturer, `in all +\d+ kB`, "usage")
+	d.publish(d.lecturer, "algebra", "small")
+	d.outlast()
+	d.run(d.lab, 0, "It is sound", "check", "algebra")
+}
+
+func TestTheOperatorRetiresCoursesAndUndoesThat(t *testing.T) {
+	d := newDepartment(t, 4, "30d")
+	d.publish(d.lecturer, "algebra", "vectors", "shared")
+	d.publish(d.lecturer, "tides", "moon")
+	d.publish(d.lab, "physics", "shared")
+	d.Put(d.lecturer, []byte("put"))
+	algebra, dir := "algebra@"+d.lecturer.ID, d.AuthorityDir()
+	d.run(d.lab, exitUsage, "full name", "authority", "retire", dir, "algebra")
+	d.run(d.lab, exitNotFound, "nothing was retired", "authority", "retire", dir, "algbra@"+d.lecturer.ID)
+	d.run(d.lab, exitUsage, "not revoked", "authority", "retire", dir, d.lecturer.ID)
+
+	d.order("deleted in 30 days", "retire", algebra)
+	d.await(d.lecturer, "retired by the network's operator", "ls", "algebra")
+	d.await(d.lecturer, "algebra@.* the operator retired all of it", "usage")
+	d.run(d.lecturer, exitRefused, "operator", "publish", treeOf(t, "more"), "--name", "algebra")
+	d.await(d.lab, `"total": ?0`, "search", "algebra", "--json")
+	d.order("^Node", "retire", algebra, "--undo")
+	d.await(d.lecturer, "vectors", "ls", "algebra")
+	d.setWait("1s")
+	d.outlast()
+	d.expectKept("vectors", "moon", "put")
+
+	d.order("", "revoke", d.lecturer.ID)
+	d.order("(?s)algebra@.*tides@|tides@.*algebra@", "retire", d.lecturer.ID)
+	d.awaitFreed(keyOf("vectors"), keyOf("moon"), keyOf("put"))
+	d.expectKept("shared")
+	d.run(d.lab, exitRefused, "operator", "ls", "tides")
+	d.order("do not come back", "retire", d.lecturer.ID, "--undo")
+}
+
+func TestANewKeyStopsAThiefsRetirement(t *testing.T) {
+	d := newDepartment(t, 4, "30d")
+	d.publish(d.lecturer, "algebra", "vectors")
+	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--all", "--yes")
+	d.await(d.lab, "1 retirement is waiting", "health")
+	d.order("", "replace", d.lecturer.ID, "--out", filepath.Join(t.TempDir(), "credential"))
+	d.Kill(d.lecturer)
+	d.lecturer = d.lab
+	d.setWait("1s")
+	d.outlast()
+	d.expectKept("vectors")
+}
+
+func TestCheckFindsAReleaseThatNoRetirementAccountsFor(t *testing.T) {
+	newest := &client.Edition{Number: 9, LastRetirement: 7, Confirmed: true}
+	for below, isDoomed := range map[uint32]bool{3: false, 8: false, 9: true, 1 << 30: true} {
+		if err := checkNotDoomed(newest, &client.Pending{Retirements: []client.Retirement{{Below: below}}}); (err != nil) != isDoomed {
+			t.Errorf("for a release below %d: %v", below, err)
+		}
+	}
+}
+
+func TestAWaitHasAUnit(t *testing.T) {
+	for text, want := range map[string]time.Duration{"30d": 30 * oneDay, "36h": 36 * time.Hour, "1s": time.Second, "never": 0,
+		"30": -1, "0": -1, "0d": -1, "-1d": -1, "d": -1, "1ms": -1, "3651d": -1, "99999999999d": -1, "30 days": -1, "": -1} {
+		if wait, err := parseWait(text); (err != nil) != (want < 0) || err == nil && wait != want {
+			t.Errorf("%q is %v: %v", text, wait, err)
+		}
+	}
+}
