@@ -64,7 +64,7 @@ function refused([ref, ...beneath], refusal) {
     404: beneath.length > 0 ? `“${beneath.join('/')}” was not found in ${shorten(ref)}. Check the spelling of both.` : null,
   };
   if (refusal.status === 410 && beneath.length === 0) forgetCourse(ref);
-  return notice(refusal.willPass ? 'Not just now; trying again' : headings[refusal.status] ?? 'This cannot be opened', keyProblem(ref) || plainly(refusal, wrong),
+  return notice(refusal.willPass ? 'Not just now; trying again' : headings[refusal.freed ? 410 : refusal.status] ?? 'This cannot be opened', keyProblem(ref) || plainly(refusal, wrong),
     (refusal.willPass || refusal.status === 410) && !isPublic && wholeEditionLink(ref),
     beneath.length > 0 && html('a', { class: 'button', href: courseLink([ref]) }, 'Back to the course'),
     html('a', { class: 'button', href: isKey(ref) ? '#/' : `#/search/${join([shorten(ref)])}` }, 'Search the courses'));

@@ -8,13 +8,14 @@ import { mayLack } from './words.js';
 const shownAtFirst = 6;
 
 // editionList gives no row to those that changed no file. act takes what to say afterwards, and a call's method, path and body.
-export function editionList({ editions, complete }, isOwner, act) {
+// retire takes which editions.
+export function editionList({ editions, complete }, isOwner, act, retire) {
   const runs = []; // of editions with the same files, each the oldest first
   for (const edition of editions) {
     if (edition.key === runs.at(-1)?.[0].key) runs.at(-1).unshift(edition);
     else runs.push([edition]);
   }
-  const rows = runs.map(run => row(run, editions, isOwner && runs.length > 1, act));
+  const rows = runs.map(run => row(run, editions, isOwner && runs.length > 1, act, retire));
   return [
     !complete && html('p', { class: 'caution' }, mayLack('editions')),
     html('ul', { class: 'editions' }, rows.slice(0, shownAtFirst)),
@@ -34,7 +35,7 @@ function withdrawal(edition, editions) {
   ].filter(Boolean).join(' ');
 }
 
-function row(run, editions, mayWithdraw, act) {
+function row(run, editions, mayWithdraw, act, retire) {
   const [{ number, key, time, signed_by }, ...unchanged] = run;
   const [newest, which] = [editions[0], whichEdition(run[0])];
   const isShown = key === newest.key;
@@ -50,8 +51,9 @@ function row(run, editions, mayWithdraw, act) {
         run.includes(newest) && html('span', { class: 'tag' }, 'What students see')),
       html('p', { class: 'soft' }, moment(time), signed_by && ', by the second publisher',
         unchanged.length > 0 && `. Unchanged in ${unchanged.map(whichEdition).join(', ')}.`)),
-    html('div', { class: 'row' },
+    html('div', { class: 'row wrap' },
       html('a', { class: 'button', href: courseLink([key]), 'aria-label': `Open edition ${which}` }, 'Open'),
       !isShown && html('button', { onclick: goBack, 'aria-label': `Go back to edition ${which}` }, 'Go back'),
-      mayWithdraw && html('button', { class: 'danger', onclick: withdraw, 'aria-label': `Withdraw edition ${which}` }, 'Withdraw')));
+      mayWithdraw && html('button', { class: 'danger', onclick: withdraw, 'aria-label': `Withdraw edition ${which}` }, 'Withdraw'),
+      mayWithdraw && !isShown && html('button', { class: 'danger', onclick: () => retire({ edition: number }), 'aria-label': `Retire edition ${which}` }, 'Retire')));
 }

@@ -3,6 +3,7 @@
 import { call, poll } from './api.js';
 import { html, refresh } from './dom.js';
 import { bytes, plural } from './format.js';
+import { askPending } from './retire.js';
 
 // The node keeps the fleet's figures for longer than this, so an open page adds nothing to the keepers' work.
 const pollMs = 3000;
@@ -20,7 +21,17 @@ const askHealth = () => call('/v1/health', { signal: AbortSignal.timeout(silence
 export const isCutOff = () => cutOff;
 let cutOff = false;
 
-export const watchHealth = (light, panel) => poll(pollMs, null, async () => {
+export function watchHealth(light, panel) {
+  const [fleet, retirements] = [html('div'), html('div')];
+  panel.append(fleet, retirements);
+  panel.addEventListener('toggle', async ({ newState }) => { // the keepers are asked for this each time, so it is not polled
+    const waiting = newState === 'open' && (await askPending(''))?.waiting;
+    refresh(retirements, waiting > 0 && html('p', {}, withCode(`${plural(waiting, 'retirement is', 'retirements are')} waiting to be freed. Lecturers see theirs under Teach, and \`driftwood authority courses\` lists all.`)));
+  });
+  pollHealth(light, fleet);
+}
+
+const pollHealth = (light, panel) => poll(pollMs, null, async () => {
   const health = await askHealth();
   cutOff = health.findings[0]?.code === 'alone';
   light.dataset.verdict = health.verdict;

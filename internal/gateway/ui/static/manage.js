@@ -1,4 +1,4 @@
-// One of a lecturer's courses: its editions, its description, who else may publish it, and its end.
+// One of a lecturer's courses: its editions, its space, its description, who else may publish it, and its end.
 
 import { aboutFields, aboutOf, labelled } from './about.js';
 import { call, change, thisNode } from './api.js';
@@ -6,6 +6,7 @@ import { ask, html, show } from './dom.js';
 import { editionList } from './editions.js';
 import { courseCall, courseLink, fullName } from './links.js';
 import { newEditionForm } from './publish.js';
+import { askPending, retire, space } from './retire.js';
 import { onPublished } from './uploads.js';
 import { notice, plainly } from './words.js';
 
@@ -36,6 +37,8 @@ class Manage {
   #visit;
   #page; // as it was last drawn
   #newFiles; // a form that outlasts the drawings, with the files that were chosen in it
+  #space = html('div', { class: 'stack' }); // which the rest does not wait for
+  #loads = 0;
   #outcome = html('p', { class: 'outcome', role: 'status', tabindex: -1 });
 
   constructor(view, name, signal) {
@@ -46,10 +49,19 @@ class Manage {
     try {
       const [list, node] = await Promise.all([this.#editions(), thisNode()]);
       this.#visit.throwIfAborted();
+      this.#name = fullName(list.editions[0]); // which still leads here once it is withdrawn
       this.#draw(list, node);
+      if (list.editions[0].publisher === node.id) this.#loadSpace(list.editions[0]);
     } catch (refusal) {
       if (!this.#visit.aborted) show(this.#view, notice('This cannot be opened', plainly(refusal), html('button', { onclick: () => this.load() }, 'Try again'), back()));
     }
+  }
+
+  async #loadSpace(course) {
+    const [name, load] = [fullName(course), ++this.#loads];
+    const orNull = path => call(path, { signal: this.#visit }).catch(() => null);
+    const [history, usage, pending] = await Promise.all([orNull(courseCall(name, 'history')), orNull('/v1/usage'), askPending(name, this.#visit)]);
+    if (load === this.#loads) show(this.#space, space({ course, name, past: history?.editions ?? [], usage, pending }, (...call) => this.#act(...call), which => this.#retire(which)));
   }
 
   #editions() {
@@ -69,10 +81,11 @@ class Manage {
     this.#page = html('div', { class: 'teach stack' },
       html('header', { class: 'stack' }, html('h1', { dir: 'auto' }, course.title || course.name),
         html('p', { class: 'soft' }, back(), isOpen && [' · ', html('a', { href: courseLink([fullName(course)]) }, 'See it as students do')]),
-        !isOpen && html('p', {}, 'This course is withdrawn. Nobody can find it, or open it by its name.')),
+        !isOpen && html('p', {}, 'This course is withdrawn or retired. Nobody can find it, or open it by its name.')),
       this.#outcome,
-      isOpen && section('Editions', editionList(list, isOwner, act)),
+      isOpen && section('Editions', editionList(list, isOwner, act, which => this.#retire(which))),
       section('New files', this.#newFiles),
+      isOwner && section('Space', this.#space),
       isOwner && isOpen && [description(course, act), sharing(course, act), ending(course, act)]);
     for (const field of before?.querySelectorAll('[name]') ?? []) {
       keepTyping(field, this.#page.querySelector(`[name=${field.name}]`));
@@ -81,19 +94,30 @@ class Manage {
     focused.focus({ preventScroll: true });
   }
 
-  // act makes a change, and says how it went.
-  async #act(done, method, rest, body) {
+  #act(done, method, rest, body) {
+    return this.#attempt(() => change(method, courseCall(this.#name, ...rest), body).then(() => done));
+  }
+
+  #retire(which) {
+    return this.#attempt(() => retire(this.#name, which));
+  }
+
+  // attempt makes a change, and says how it went.
+  async #attempt(work) {
     const tell = (text, isProblem) => {
       show(this.#outcome, text).classList.toggle('problem', isProblem);
       this.#outcome.focus();
     };
     tell('Working…', false);
     try {
-      await change(method, courseCall(this.#name, ...rest), body);
+      const done = await work();
       await this.load();
       tell(done, false);
     } catch (refusal) {
-      tell(plainly(refusal, {
+      if (refusal.advice) await this.load(); // half of it was done
+      tell(refusal.advice ?? plainly(refusal, {
+        freed: 'It is too late: those files have been deleted. Publish them again if you have them.',
+        409: 'Some of those files are lost. Publish them again if you have them.',
         400: 'That cannot be done. Check what you have typed.',
         503: 'Too few of the other machines answer, so this may not have been done. It is safe to try again.',
       }), true);

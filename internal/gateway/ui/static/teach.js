@@ -6,6 +6,7 @@ import { html, show } from './dom.js';
 import { bytes, shorten } from './format.js';
 import { manageLink } from './links.js';
 import { newCourseForm } from './publish.js';
+import { aboutToGo, askPending } from './retire.js';
 import { onPublished } from './uploads.js';
 import { mayLack, notice, plainly } from './words.js';
 
@@ -14,9 +15,9 @@ const [nearlyAll, namedAtMost] = [0.9, 10];
 export function showTeach(view, signal) {
   document.title = 'Your courses · Driftwood';
   const [list, doubt, id] = [html('ul', { class: 'cards' }), html('p', { class: 'caution', role: 'status' }), html('code')];
-  const use = html('p', { class: 'soft use' });
+  const [use, going] = [html('p', { class: 'soft use' }), html('div')];
   show(view, html('div', { class: 'teach stack' },
-    html('section', { class: 'stack' }, html('h1', {}, 'Your courses'), doubt, list, use),
+    html('section', { class: 'stack' }, html('h1', {}, 'Your courses'), doubt, list, use, going),
     html('section', { class: 'card stack' }, html('h2', {}, 'Publish a new course'), newCourseForm(signal)),
     html('p', { class: 'soft' }, 'To help publish a colleague’s course, give them this machine’s id: ', id)));
   view.focus();
@@ -29,6 +30,7 @@ export function showTeach(view, signal) {
       show(list, own.courses.map(course => courseCard(course, manageLink(course), ...tagsOf(course, node))),
         own.total === 0 && html('li', { class: 'soft' }, 'You have published none yet.'));
       showUse(use, signal);
+      askPending('', signal).then(pending => show(going, aboutToGo(pending)));
     } catch (refusal) {
       if (refusal.status === 403) show(view, notice('You cannot publish here', 'Ask the people who run the network for the right to publish.'));
       else show(doubt, plainly(refusal));
@@ -45,7 +47,7 @@ async function showUse(element, signal) {
   const [{ bytes: used, quota_bytes: quota, courses = [] }] = usage.publishers;
   const hasQuota = quota !== undefined;
   show(element, `You use ${usage.exact ? '' : 'about '}${bytes(used)}${hasQuota ? ` of your ${bytes(quota)}` : ''}. `,
-    hasQuota && used >= nearlyAll * quota && html('strong', {}, 'To publish more, ask the people who run the network to raise your quota. '),
+    hasQuota && used >= nearlyAll * quota && html('strong', {}, 'To publish more, retire old editions, or ask the people who run the network to raise your quota. '),
     courses.length > 0 && `With all their editions: ${courses.slice(0, namedAtMost).map(course => `${shorten(course.name)} ${bytes(course.bytes)}`).join(', ')}${courses.length > namedAtMost ? ' and others' : ''}.`);
 }
 
