@@ -63,7 +63,11 @@ func printHealth(h client.Health) error {
 		return nil
 	}
 	b := h.Blobs
-	fmt.Printf("\nBlobs: %d. With three copies or more: %d, two: %d, one: %d, none: %d.\n\n", b.Total, b.ThreeOrMore, b.TwoCopies, b.OneCopy, b.Lost)
+	fmt.Printf("\nBlobs: %d. With three copies or more: %d, two: %d, one: %d, none: %d.\n", b.Total, b.ThreeOrMore, b.TwoCopies, b.OneCopy, b.Lost)
+	if b.Freed > 0 {
+		fmt.Printf("Retired and freed, which is no loss: %d more.\n", b.Freed)
+	}
+	fmt.Println()
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "CAMPUS\tKEEPERS\tDOWN\tCLOSED\tUSED\tFREE\tVERSIONS")
 	for _, c := range h.Campuses {

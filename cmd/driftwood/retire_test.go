@@ -185,6 +185,7 @@ func TestALecturerRetiresEditionsAndEverybodyIsToldPlainly(t *testing.T) {
 	d.expectAnswer(d.lab.Client.URL("/files/algebra/one?edition=1-"+first[:12]), http.StatusGone, "retired")
 	const aboutToGo = "algebra@.* retired editions .* in (29|30) days"
 	d.await(d.lecturer, "(?s)"+aboutToGo, "usage")
+	d.await(d.lecturer, "9.. MB is retired", "usage")
 	d.await(student, aboutToGo, "check", "algebra")
 	d.await(student, "1 retirement is waiting", "health")
 	d.await(d.lab, aboutToGo, "authority", "courses", d.AuthorityDir())
@@ -195,7 +196,7 @@ func TestALecturerRetiresEditionsAndEverybodyIsToldPlainly(t *testing.T) {
 	d.expectKept("two", "three", "always")
 	d.run(d.lecturer, 0, "It is sound", "check", "algebra")
 	d.await(d.lecturer, `algebra@\S+ +\d+ kB\n`, "usage")
-	d.await(d.lab, "(?s)All is well.*none: 0", "health")
+	d.await(d.lab, "(?s)All is well.*none: 0.*freed, which is no loss", "health")
 
 	d.expectAnswer(student.Client.URL("/files/"+first+"/one"), http.StatusOK, "one")
 	d.Kill(student) // or it may hand its copy on, and so may the lecturer's cache
@@ -385,6 +386,29 @@ func TestTheOperatorRetiresCoursesAndUndoesThat(t *testing.T) {
 	d.expectKept("shared")
 	d.run(d.lab, exitRefused, "operator", "ls", "tides")
 	d.order("do not come back", "retire", d.lecturer.ID, "--undo")
+}
+
+func TestARestrictedCourseIsRetiredAndBroughtBackForItsPresentReaders(t *testing.T) {
+	d := newDepartment(t, 4, "1s")
+	classOf := func(reader *localnet.Node) string {
+		return filepath.Join(coursetest.Tree{"class": []byte(d.run(reader, 0, "", "course", "reader-key"))}.Write(t), "class")
+	}
+	former, present := d.Nodes()[1], d.Nodes()[2]
+	tree := coursetest.Tree{"lecture": coursetest.Random(1, 9e6), "notes": []byte("notes")}
+	first := strings.TrimSpace(d.run(d.lecturer, 0, "", "publish", treeOf(t, "draft"), "--name", "exam", "--readers", classOf(former)))
+	d.run(d.lecturer, 0, "", "publish", tree.Write(t), "--name", "exam")
+	d.run(d.lecturer, 0, "", "course", "retire", "exam", "--before", "2", "--yes")
+	d.awaitFreed(first)
+	d.run(d.lecturer, 0, "", "publish", treeOf(t, "resit"), "--name", "exam", "--readers", classOf(present))
+	d.setWait("30d")
+	d.run(d.lecturer, 0, "", "course", "retire", "exam", "--all", "--yes")
+	d.run(d.lecturer, 0, "", "course", "revert", "exam", "2")
+	d.setWait("1s")
+	d.outlast()
+	copied := t.TempDir()
+	d.run(present, 0, "", "fetch", "exam", "-o", copied)
+	tree.Check(t, copied)
+	d.run(former, exitRefused, "", "ls", "exam")
 }
 
 func TestANewKeyStopsAThiefsRetirement(t *testing.T) {

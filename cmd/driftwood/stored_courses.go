@@ -51,7 +51,7 @@ func (c storedCoursesCommand) Run(ctx context.Context) error {
 	}
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	for _, course := range list.Courses {
-		size := bytesOf(course.Bytes)
+		size := bytesOf(course.Bytes) + ofWhichRetired(course.RetiredBytes)
 		if course.Bytes == 0 {
 			size = "too small for the sample"
 		}

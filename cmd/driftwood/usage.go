@@ -43,7 +43,7 @@ func (c usageCommand) Run(ctx context.Context) error {
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	for _, publisher := range all.Publishers {
 		for _, course := range publisher.Courses {
-			fmt.Fprintf(out, "%s\t%s\n", course.Name, bytesOf(course.Bytes))
+			fmt.Fprintf(out, "%s\t%s%s\n", course.Name, bytesOf(course.Bytes), ofWhichRetired(course.RetiredBytes))
 		}
 		if publisher.OtherBytes > 0 {
 			fmt.Fprintf(out, "in no course\t%s\n", bytesOf(publisher.OtherBytes))
@@ -51,7 +51,7 @@ func (c usageCommand) Run(ctx context.Context) error {
 		if !c.All {
 			publisher.ID = "in all"
 		}
-		fmt.Fprintf(out, "%s\t%s%s\n", publisher.ID, bytesOf(publisher.Bytes), ofQuota(publisher))
+		fmt.Fprintf(out, "%s\t%s%s%s\n", publisher.ID, bytesOf(publisher.Bytes), ofQuota(publisher), ofWhichRetired(publisher.RetiredBytes))
 	}
 	if c.All {
 		printUncharged(out, all)
@@ -63,6 +63,13 @@ func (c usageCommand) Run(ctx context.Context) error {
 }
 
 func bytesOf(bytes int64) string { return humanize.Bytes(uint64(bytes)) }
+
+func ofWhichRetired(bytes int64) string {
+	if bytes == 0 {
+		return ""
+	}
+	return " (" + bytesOf(bytes) + " is retired)"
+}
 
 func ofQuota(publisher client.PublisherUsage) string {
 	if publisher.QuotaBytes == nil {

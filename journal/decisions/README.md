@@ -116,6 +116,7 @@
 - [One way to ask, and one ceiling for upkeep](request-layer.md)
 - [A restarted node has no vote](restarts.md)
 - [Restricted courses and sealed exams](restricted-courses.md)
+- [Retiring](retiring.md)
 - [Revocations by the thousand](revocations-by-the-thousand.md)
 - [One rogue keeper](rogues.md)
 - [Every member has its campus's whole roster](roster.md)

@@ -32,9 +32,11 @@ type List struct {
 // Take completes what UsageByCourse has answered. If that was a sample, it asks every keeper whose records it holds.
 func Take(ctx context.Context, node *client.Client, warrant []byte, usage client.SpaceUsage, patience time.Duration) (List, error) {
 	list, bytes := List{Courses: []client.CourseUsage{}, UnchargedBytes: usage.UnchargedBytes, Exact: usage.Exact}, map[string]int64{}
+	retired := map[string]int64{}
 	for _, publisher := range usage.Publishers {
 		for _, course := range publisher.Courses {
 			bytes[course.Name] += course.Bytes
+			retired[course.Name] += course.RetiredBytes
 		}
 	}
 	var keepers []client.Peer
@@ -61,7 +63,7 @@ func Take(ctx context.Context, node *client.Client, warrant []byte, usage client
 	}
 	err = cmp.Or(err, calls.Wait())
 	for name, size := range bytes {
-		list.Courses = append(list.Courses, client.CourseUsage{Name: name, Bytes: size})
+		list.Courses = append(list.Courses, client.CourseUsage{Name: name, Bytes: size, RetiredBytes: retired[name]})
 	}
 	slices.SortFunc(list.Courses, func(a, b client.CourseUsage) int {
 		return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name))

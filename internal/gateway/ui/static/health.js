@@ -58,6 +58,7 @@ function figures({ blobs, campuses, population, age_seconds: age, missed }) {
   for (const [version, keepers] of campuses.flatMap(campus => Object.entries(campus.versions))) versions.set(version, keepers + (versions.get(version) ?? 0));
   return [
     table(`Copies of ${plural(blobs.total, 'blob')}`, ['Three or more', 'Two', 'One', 'None'], [[blobs.three_or_more, blobs.two_copies, blobs.one_copy, blobs.lost]]),
+    blobs.freed > 0 && html('p', { class: 'soft' }, `${plural(blobs.freed, 'more was', 'more were')} retired and freed, which is no loss.`),
     table(`About ${plural(population, 'machine')}`, ['Campus', 'Keepers', 'Down', 'Closed', 'Free'],
       campuses.map(campus => [campus.name, campus.keepers, campus.down, campus.closed, bytes(Math.max(0, campus.limit_bytes - campus.used_bytes))])),
     table('Programs', ['Version', 'Keepers', 'Campuses'], [...versions].map(([version, keepers]) => [version, keepers, campusesWith(version, campuses)])),

@@ -61,7 +61,7 @@ class Manage {
     const [name, load] = [fullName(course), ++this.#loads];
     const orNull = path => call(path, { signal: this.#visit }).catch(() => null);
     const [history, usage, pending] = await Promise.all([orNull(courseCall(name, 'history')), orNull('/v1/usage'), askPending(name, this.#visit)]);
-    if (load === this.#loads) show(this.#space, space({ course, name, past: history?.editions ?? [], usage, pending }, (...call) => this.#act(...call), which => this.#retire(which)));
+    if (load === this.#loads) show(this.#space, space({ course, name, past: history?.editions ?? [], isRestricted: history?.restricted, usage, pending }, (...call) => this.#act(...call), which => this.#retire(which)));
   }
 
   #editions() {
