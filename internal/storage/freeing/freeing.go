@@ -41,6 +41,15 @@ type Authority interface {
 	Warranted(now peer.Time, member ring.ID, warrant []byte) bool
 }
 
+// noAuthority has released nothing.
+type noAuthority struct{}
+
+func (noAuthority) Released(member.Release) bool              { return false }
+func (noAuthority) Honours(member.Certificate) bool           { return false }
+func (noAuthority) IsRevoked(ring.ID) bool                    { return false }
+func (noAuthority) OrdersAt(peer.Time) peer.Time              { return 0 }
+func (noAuthority) Warranted(peer.Time, ring.ID, []byte) bool { return false }
+
 // Parts is what freeing works with.
 type Parts struct {
 	*env.Env
@@ -84,7 +93,7 @@ const (
 
 // New begins to serve.
 func New(parts Parts) *Service {
-	s := &Service{Parts: parts, book: newBook(parts.Log), steadyFrom: peer.Never}
+	s := &Service{Parts: parts, Authority: noAuthority{}, book: newBook(parts.Log), steadyFrom: peer.Never}
 	s.Log.Attach(&s.book)
 	s.Inventory.Claimed, s.Partners.Expiry = s.claimed, s
 	rpc.Handle(s.Calls, rpc.Release, s.serveReleases)
