@@ -188,7 +188,7 @@ func (s *Service) Spares(key blob.Key, copies []placement.Copy) bool {
 		return false
 	}
 	if s.isRecordedFreed(key) {
-		mayLackRelease := s.wait.Length > 0 && !s.comparison.hasEnded && s.beatAt-s.startedAt < longestCatchUp
+		mayLackRelease := s.wait.Length > 0 && !s.hasCaughtUp() && s.beatAt-s.startedAt < longestCatchUp
 		return s.fateOf(key).isDead || mayLackRelease && !s.Inventory.Tags(key).IsPermanent()
 	}
 	// A keeper that has been off finds the others' copies gone. It must ask before it replaces them, unless its calendar has proved wrong.

@@ -109,11 +109,17 @@ func (s *Service) take(now peer.Time, from peer.Identity, m releases) {
 
 // A comparison pulls the releases that this keeper lacks from one other.
 type comparison struct {
-	with     peer.Contact
-	arcs     []ring.Arc // still to compare, the next one last
-	calling  bool
-	nextAt   peer.Time // when another may begin
-	hasEnded bool      // some comparison of this run has
+	with    peer.Contact
+	arcs    []ring.Arc // still to compare, the next one last
+	calling bool
+	nextAt  peer.Time // when another may begin
+	first   []ring.ID // those with which the first few of this run were
+
+}
+
+// hasCaughtUp takes three keepers' word, since those that were off together may have missed the same.
+func (s *Service) hasCaughtUp() bool {
+	return len(s.comparison.first) >= min(placement.SafeCopies, max(len(s.Overlay.Keepers().List)-1, 1))
 }
 
 // A probe is what the caller has on an arc. If that is little, it lists it.
@@ -195,7 +201,7 @@ func (s *Service) compare(now peer.Time) {
 	}
 	last := len(c.arcs) - 1
 	arc, priority := c.arcs[last], upkeep.Routine
-	if !c.hasEnded && s.Inventory.Len() > 0 { // repair may be about to bring back what was freed
+	if !s.hasCaughtUp() && s.Inventory.Len() > 0 { // repair may be about to bring back what was freed
 		priority = upkeep.Holders
 	}
 	c.calling = rpc.Maintain(s.Calls, now, c.with, rpc.Releases, priority, s.probeOf(arc), replyBytes, func(now peer.Time, m difference, reply rpc.Reply) {
@@ -211,7 +217,9 @@ func (s *Service) compare(now peer.Time) {
 				c.arcs = append(c.arcs, parts[i])
 			}
 		}
-		c.hasEnded = c.hasEnded || len(c.arcs) == 0
+		if len(c.arcs) == 0 && !s.hasCaughtUp() && !slices.Contains(c.first, c.with.ID) {
+			c.first, c.nextAt = append(c.first, c.with.ID), now
+		}
 	})
 	if !c.calling && now >= c.nextAt+budget.Refresh { // that keeper never has room
 		c.arcs = nil
@@ -223,7 +231,10 @@ func (s *Service) beginComparison(now peer.Time) bool {
 	if now < c.nextAt || !s.Role.Current().Keeper && s.Inventory.Len() == 0 {
 		return false
 	}
-	others := s.fellows(now, 1, nil)
+	others := s.fellows(now, 1, c.first)
+	if len(others) == 0 || s.hasCaughtUp() {
+		others = s.fellows(now, 1, nil)
+	}
 	if len(others) == 0 {
 		return false
 	}

@@ -157,7 +157,11 @@ func (s *Service) endPass(now peer.Time) {
 	if !h.hasLeft {
 		h.heardAt = 0
 	}
-	if h.standsIn = h.hasLeft && !h.hasFreed && now-h.heardAt >= 2*budget.Settle; !h.hasFreed {
+	switch h.standsIn = h.hasLeft && !h.hasFreed && now-h.heardAt >= 2*budget.Settle; {
+	case h.hasFreed, h.standsIn:
+	case h.hasLeft:
+		h.nextAt = now + budget.Settle
+	default:
 		h.nextAt = now + s.rest()
 	}
 	h.hasLeft, h.hasFreed = false, false

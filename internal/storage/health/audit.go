@@ -48,6 +48,7 @@ type audit struct {
 
 	blobs      Blobs
 	freed      int64
+	isStale    bool    // some of this node's records have turned out to be of freed blobs
 	naming     *Losses // if set, it names those that it finds, and ends where it would have to estimate
 	halted     bool
 	divided    bool                      // see inLanes
@@ -391,7 +392,7 @@ func (a *audit) believe(b balance) {
 	lacking := max(0, b.records-b.Held()-b.Unsure)
 	b.Unsure = 0
 	switch {
-	case b.discord != 0:
+	case b.discord != 0, a.isStale:
 		b.Unsure = lacking
 	case lacking > 0 && a.mayReturn(slices.Sorted(maps.Keys(a.named))):
 		b.None, b.Awaited = lacking, lacking
@@ -419,11 +420,12 @@ func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
 		}
 	}
 	count := func(now peer.Time) {
+		var bare []keyindex.Record
 		for _, r := range records {
 			if n := copies[tagOf(r.Key)]; n > 0 {
 				a.blobs.count(n)
 			} else {
-				a.noteLoss(Loss{r.Key, away[tagOf(r.Key)] || a.mayReturn(r.Holders())})
+				bare = append(bare, r)
 			}
 			delete(copies, tagOf(r.Key))
 		}
@@ -432,8 +434,13 @@ func (a *audit) compare(now peer.Time, arc ring.Arc, done func(peer.Time)) {
 				a.blobs.count(n)
 			}
 		}
-		a.reach(arc)
-		done(now)
+		a.excuseFreed(now, bare, func(now peer.Time, lost []keyindex.Record) {
+			for _, r := range lost {
+				a.noteLoss(Loss{r.Key, away[tagOf(r.Key)] || a.mayReturn(r.Holders())})
+			}
+			a.reach(arc)
+			done(now)
+		})
 	}
 	env.Scan(a.Env, now, a.records, arc, note, func(now peer.Time) { a.ask(now, a.asked, inquiry{detail: byKey, arc: arc}, heard, count) })
 }
