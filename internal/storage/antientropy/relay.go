@@ -167,6 +167,9 @@ func (r *Relay) publish(now peer.Time) {
 		core := placement.Core(keepers)
 		to := core[r.Rand.IntN((len(core)+1)/2)] // after a loss, the later ones are new to the list
 		batch := r.take(partition.LedFrom(span.First, keepers[0].ID).Arc(), false)
+		if to.ID == r.Self.ID && slices.ContainsFunc(batch, r.hasLearnt) { // it would be no news here, and so go no further
+			to = core[(slices.Index(core, to)+1)%len(core)]
+		}
 		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, func(now peer.Time, theirs keyindex.Records, reply rpc.Reply) {
 			r.calling--
 			r.index.Learn(now, to.ID, budget.Hearsay, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
@@ -180,6 +183,11 @@ func (r *Relay) publish(now peer.Time) {
 			r.publish(now)
 		})
 	})
+}
+
+func (r *Relay) hasLearnt(record keyindex.Record) bool {
+	own, _ := r.index.Get(record.Key)
+	return own.Location == record.Location
 }
 
 // servePublish relays what is news, and returns its own records, which may be newer.

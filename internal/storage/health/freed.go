@@ -1,9 +1,11 @@
 package health
 
 import (
+	"maps"
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
@@ -12,39 +14,52 @@ import (
 	"driftwood/internal/storage/placement"
 )
 
-// secondOpinions is how many fellow keepers are asked before a blob is called lost.
-const secondOpinions = 2
-
-// excuseFreed has other keepers bring this one's records of some blobs up to date, which have no copy. It may have missed that they were freed.
+// excuseFreed is for records whose blobs have no copy. This keeper may have missed that they were freed, so it asks others for theirs.
 // It calls done with those that were not.
 func (a *audit) excuseFreed(now peer.Time, bare []keyindex.Record, done func(peer.Time, []keyindex.Record)) {
-	if len(bare) == 0 || a.IsFreeing == nil || !a.IsFreeing() {
-		done(now, bare)
-		return
+	asks := map[ring.ID]keyindex.Records{}
+	for _, record := range bare {
+		for _, id := range a.whoKnows(record) {
+			asks[id] = append(asks[id], record)
+		}
 	}
-	pages := slices.Collect(slices.Chunk(slices.DeleteFunc(slices.Clone(bare), func(r keyindex.Record) bool { return r.Key.IsNote() }), keyset.MaxKeys))
-	one := rpc.Countdown(now, len(pages)*secondOpinions, func(now peer.Time) {
-		done(now, slices.DeleteFunc(bare, func(r keyindex.Record) bool {
-			latest, _ := a.Index.Get(r.Key)
-			if latest.IsFreed() {
-				a.freed, a.isStale = a.freed+1, true
-			}
-			return latest.IsFreed()
-		}))
+	calls := 0
+	for records := range maps.Values(asks) {
+		calls += (len(records) + keyset.MaxKeys - 1) / keyset.MaxKeys
+	}
+	one := rpc.Countdown(now, calls, func(now peer.Time) {
+		lost := slices.DeleteFunc(slices.Clone(bare), func(r keyindex.Record) bool { latest, _ := a.Index.Get(r.Key); return latest.IsFreed() })
+		a.freed, a.isStale = a.freed+int64(len(bare)-len(lost)), a.isStale || len(lost) < len(bare)
+		done(now, lost)
 	})
-	for _, page := range pages {
-		list, _ := placement.PreferenceList(a.Overlay.Keepers(), partition.Of(page[0].Key))
-		fellows := slices.DeleteFunc(slices.Clone(placement.Core(list)), func(k peer.Info) bool { return k.ID == a.Self.ID || !a.answers(k.ID) })
-		a.Rand.Shuffle(len(fellows), func(i, j int) { fellows[i], fellows[j] = fellows[j], fellows[i] })
-		for i := range secondOpinions {
-			if i >= len(fellows) {
-				one(now)
-				continue
-			}
-			rpc.Call(a.Calls, now, fellows[i].Contact, rpc.Publish, keyindex.Records(page), func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
-				a.Index.Learn(now, fellows[i].ID, budget.Hearsay, slices.DeleteFunc(theirs, func(r keyindex.Record) bool { return !r.IsFreed() })...)
+	for _, to := range a.asked {
+		for page := range slices.Chunk(asks[to.ID], keyset.MaxKeys) {
+			rpc.Call(a.Calls, now, to, rpc.Publish, page, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
+				a.Index.Learn(now, to.ID, budget.Hearsay, slices.DeleteFunc(theirs, func(r keyindex.Record) bool { return !r.IsFreed() })...)
 				one(now)
 			})
 		}
 	}
+}
+
+// whoKnows picks up to three machines that have answered: a blob's last holders, who would have freed it, and then its keepers.
+func (a *audit) whoKnows(record keyindex.Record) (ids []ring.ID) {
+	if a.IsFreeing == nil || !a.IsFreeing() || record.Key.IsNote() {
+		return nil
+	}
+	isOther := func(id ring.ID) bool {
+		return id != a.Self.ID && a.answers(id) && !slices.Contains(ids, id) && slices.ContainsFunc(a.asked, func(c peer.Contact) bool { return c.ID == id })
+	}
+	for _, id := range record.Holders() {
+		if len(ids) < placement.SafeCopies-1 && isOther(id) {
+			ids = append(ids, id)
+		}
+	}
+	list, _ := placement.PreferenceList(a.Overlay.Keepers(), partition.Of(record.Key))
+	for _, k := range placement.Core(list) {
+		if len(ids) < placement.SafeCopies && isOther(k.ID) {
+			ids = append(ids, k.ID)
+		}
+	}
+	return ids
 }
