@@ -82,6 +82,21 @@ var stormPlants = map[string]stormPlant{
 		[]bug{{"storage/repair/shed.go", "m.tags = r.Inventory.TagsOf(m.keys)", "m.tags = slices.Repeat(tag.Sets{tag.Nothing}, len(m.keys))"}}, whole.TagsHold, ""},
 	"leave the tags out of the digests": {
 		[]bug{{"tag/set.go", "return binary.BigEndian.Uint64(sum[:])", "return 0 * binary.BigEndian.Uint64(sum[:])"}}, whole.TagsHold, ""},
+	"retire without tagging the editions that stay": {
+		[]bug{{"sim/storm/retire.go", "if !e.IsRetired() && !b.TakenDown() && ", "if false && "}}, whole.OnlyTheDeadGo, ""},
+	"lose a tag, unseen until its blob is freed": {
+		[]bug{
+			{"storage/blobs/verify_serve.go", "if m.Untagged {", "if true {"},
+			{"sim/whole/tags.go", "b.keptFor(tags, began) < promised && ", "b.keptFor(tags, began) < -promised && "},
+		}, whole.OnlyTheDeadGo, ""},
+	"release one stamp too many": {
+		[]bug{{"storage/freeing/book.go", "judgeTag(t tag.Tag) (f fate) {\n", "judgeTag(t tag.Tag) (f fate) {\nt.Stamp--\n"}}, whole.OnlyTheDeadGo, ""},
+	"free before the wait is over": {
+		[]bug{{"storage/freeing/book.go", "b.odometer += ran;", "b.odometer += 4 * ran;"}}, whole.OnlyTheDeadGo, ""},
+	"honour a replaced key's release": {
+		[]bug{{"core/authority.go", "a.Link.Keys.IsCurrent(c) && ", ""}}, whole.OnlyTheDeadGo, ""},
+	"give a dead stamp no wait of its own": {
+		[]bug{{"storage/freeing/freeing.go", "\ts.setLate(key, s.odometer)\n", ""}}, whole.OnlyTheDeadGo, ""},
 	"never merge rings": {
 		[]bug{{"overlay/round.go", "o.knock(now)", ""}}, storm.OneRing, "cut"},
 	"take a history without its records": {
@@ -102,7 +117,11 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			}
 			const seeds, maxEvents = 1000, 300_000 // about two core-seconds. Larger storms are passed over
 			caught := regexp.MustCompile(fmt.Sprintf(`(?m)^sim\.exe: error: "%s" broken at .*`, p.breaks))
-			for seed := uint64(1); seed <= seeds; seed++ {
+			first := uint64(1)
+			if p.breaks == whole.OnlyTheDeadGo {
+				first = storm.RetiringSeeds
+			}
+			for seed := first; seed < first+seeds; seed++ {
 				if p.needs != "" && !storm.Has(seed, p.needs) {
 					continue
 				}

@@ -14,8 +14,8 @@ import (
 	"driftwood/internal/tag"
 )
 
-// As with laterSeeds, only the storms from retiringSeeds on have courses that are retired.
-const retiringSeeds = 1_000_000_000
+// RetiringSeeds is the first of those whose storms have courses that are retired. Earlier ones keep their stories.
+const RetiringSeeds = 1_000_000_000
 
 // SpaceReturns is the promise that dead copies go.
 const SpaceReturns whole.Promise = "dead copies go"
@@ -51,7 +51,7 @@ func (s *storm) openCourses(count int, wait time.Duration) {
 
 // teach sets the lecturers, a thief and the operator to work, until stop is called.
 func (s *storm) teach() (stop func()) {
-	if s.seed < retiringSeeds {
+	if s.seed < RetiringSeeds {
 		return func() {}
 	}
 	s.openCourses(3, oneOf(s, time.Second, 10*time.Second, 30*time.Second))

@@ -122,7 +122,7 @@ func (s *storm) plan() {
 	if s.seed >= laterSeeds && s.Chance(0.25) {
 		s.mix = append(s.mix, oneOf(s, laterFaults...))
 	}
-	if s.seed >= networkSeeds && (s.seed < retiringSeeds || s.Chance(0.1)) {
+	if s.seed >= networkSeeds && (s.seed < RetiringSeeds || s.Chance(0.1)) {
 		s.mix, s.HasIPv6 = append(s.mix, oneOf(s, networkFaults...)), true
 	}
 	s.operator = oneOf(s, absent, absent, absent, attentive, attentive, trusting)

@@ -16,7 +16,7 @@ import (
 const usualMisses = 1.0 / 150
 
 // storms is off because each costs five core-seconds. `make test` sets it. See journal/decisions/tests-on-many-seeds.md.
-var storms = flag.Int("storms", 0, "how many of the usual storms to play, beside two in fifteen with later kinds of network")
+var storms = flag.Int("storms", 0, "how many of the usual storms to play, beside two in fifteen with later kinds of network and three with retirements")
 
 // missesIn fails the test for each storm that was unsafe, and returns all that broke a promise.
 func missesIn(t *testing.T, sweep Summary) (misses []string) {
@@ -93,7 +93,7 @@ func TestStormsAreSafeOnEverySeedAndSeldomLate(t *testing.T) {
 		t.Skip("give -storms")
 	}
 	play := func(first uint64, count int) Summary { return Sweep(first, count, runtime.GOMAXPROCS(0), t.Output()) }
-	misses := judgeStorms(t, play(1, *storms), play(networkSeeds, *storms*2/15))
+	misses := judgeStorms(t, play(1, *storms), play(networkSeeds, *storms*2/15), play(RetiringSeeds, *storms/5))
 	for _, onceLate := range []uint64{90000155, 92000025, 92000349} { // they were chosen for missing, so they say nothing of the rate
 		misses = append(misses, missesIn(t, play(onceLate, 1))...)
 	}

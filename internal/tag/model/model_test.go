@@ -29,6 +29,9 @@ const (
 	repairGoesOnDuringTheWait        rule = "a blob is repaired until the wait ends"
 	threeKeepersAgree                rule = "three keepers agree that the wait is over, however few holders are in reach"
 	ordersAreFetchedAfterTheWait     rule = "each of them has fetched the orders since, for an undo or a revocation"
+	aKeeperInDoubtAgreesToNothing    rule = "a keeper that is cut off from its fellows agrees to nothing, whatever orders it has fetched"
+	aCalendarStopsNoRepair           rule = "a keeper whose calendar is ahead repairs again once the others have said so"
+	aFreedRecordStopsNoLiveCopy      rule = "a copy with a live tag is repaired although its record says freed"
 	aNewKeyVoidsReleases             rule = "a new key voids the old one's releases"
 )
 
@@ -39,6 +42,7 @@ var worlds = map[string]model{
 	"assistants": {keepers: 4, retirements: 1, faults: 2, world: assistants},
 	"closing":    {keepers: 4, faults: 2, world: closing},
 	"theft":      {keepers: 4, faults: 2, world: theft},
+	"a cut":      {keepers: 4, faults: 1, world: closing | cuts},
 	"wiping":     {keepers: 4, retirements: 1, world: wiping},
 }
 
@@ -50,6 +54,7 @@ var neededIn = map[rule]string{
 	quotasRefuseNoTag: "moves", quotasRefuseNoRepair: "moves",
 	aYesHandsOverItsTags: "wiping", aDrainAnswersForNoTag: "wiping",
 	repairGoesOnDuringTheWait: "closing", threeKeepersAgree: "closing", ordersAreFetchedAfterTheWait: "closing", aNewKeyVoidsReleases: "theft",
+	aKeeperInDoubtAgreesToNothing: "a cut", aCalendarStopsNoRepair: "closing", aFreedRecordStopsNoLiveCopy: "raw puts",
 }
 
 func checkSafe(t *testing.T, models map[string]model) {
@@ -97,6 +102,7 @@ func TestTheModelsWorldsAreSafeTogether(t *testing.T) {
 		"an assistant, moving":  {keepers: 4, retirements: 1, faults: 2, world: moves | assistants},
 		"an assistant, twice":   {keepers: 4, retirements: 2, faults: 2, world: assistants},
 		"closing, moving":       {keepers: 4, faults: 2, world: moves | rawPuts | closing},
+		"a thief and a cut":     {keepers: 4, retirements: 1, faults: 2, world: theft | cuts},
 		"a thief and an owner":  {keepers: 4, retirements: 1, faults: 2, world: theft},
 		"wiping amid all moves": {keepers: 5, retirements: 1, world: moves | wiping},
 	})

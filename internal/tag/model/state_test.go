@@ -26,6 +26,7 @@ const (
 	vouched                           // it has told the one that is leaving that it keeps its own
 	agreed                            // it has said that the wait is over, and that no order has ended the threat
 	hasty                             // its clock is far ahead
+	cutOff                            // it fetches orders only from others that have missed the last
 	named                             // the operator asks whether it may be wiped
 	draining                          // so it answers for no tag, and vouches for nothing
 	read                              // it has said yes to that
@@ -89,6 +90,7 @@ type state struct {
 	rawPut      bool  // one was acknowledged
 	threat      threat
 	faults      uint8 // since repair last had nothing to do
+	recordFreed bool  // it is noted only where that could matter
 	wiped       bool  // after a yes
 }
 

@@ -25,6 +25,7 @@ const (
 	closing                      // the operator retires the course, and may undo that
 	theft                        // a thief signs a release, and the owner may be revoked or get a new key
 	wiping                       // the operator wipes three machines after a yes
+	cuts                         // keepers miss an undo, and go on comparing orders with each other
 )
 
 func (m model) has(w world) bool { return m.world&w != 0 }
@@ -203,6 +204,7 @@ func (m model) free(s state, next step) {
 		if t.keepers[i] |= doomed; k.has() && isDead && !k.is(leaving) {
 			next("a keeper marks its copy as dead", t)
 		}
+		t.recordFreed = m.without == aFreedRecordStopsNoLiveCopy
 		if t.keepers[i] = k.emptied(); k.is(doomed) {
 			next("a keeper frees its copy", t)
 		}
@@ -227,10 +229,22 @@ func (m model) threaten(s state, next step) {
 	case pending:
 		become("that is undone, or the owner is revoked or gets a new key: ACKNOWLEDGED", ended)
 		become("the wait ends", final)
+		for i := range m.keepers {
+			t := s
+			if t.keepers[i] |= cutOff; m.has(cuts) {
+				next("a keeper is cut off", t)
+			}
+		}
 	}
-	overlooks := m.without == ordersAreFetchedAfterTheWait || m.without == aNewKeyVoidsReleases
+	m.agree(s, next)
+}
+
+func (m model) agree(s state, next step) {
 	for i, k := range s.keepers[:m.keepers] {
-		t := s
+		if k.is(cutOff) && m.without != aKeeperInDoubtAgreesToNothing {
+			continue
+		}
+		t, overlooks := s, k.is(cutOff) || m.without == ordersAreFetchedAfterTheWait || m.without == aNewKeyVoidsReleases
 		if t.keepers[i] |= agreed; s.threat == final || s.threat == pending && k.is(hasty) || s.threat == ended && overlooks {
 			next("a keeper finds the wait over, and knows of no order against it", t)
 		}
@@ -278,7 +292,8 @@ func (m model) repair(s state, next step) {
 // settle lets disks fail again, once each holder that wants its copy counts three, and no call is half done.
 func (m model) settle(s state, next step) {
 	isShort := func(k keeper) bool {
-		isWanted := k.level() >= s.floor && !(m.isThreatened(k) && (s.threat == final || s.threat == pending && m.without == repairGoesOnDuringTheWait))
+		stopsEarly := m.without == repairGoesOnDuringTheWait || m.without == aCalendarStopsNoRepair && k.is(hasty)
+		isWanted := k.level() >= s.floor && !s.recordFreed && !(m.isThreatened(k) && (s.threat == final || s.threat == pending && stopsEarly))
 		alike, others := s.count(func(o keeper) bool { return o.level() == k.level() }), s.count(keeper.has)
 		switch m.without {
 		case digestsCoverTags:
