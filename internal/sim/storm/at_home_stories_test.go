@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/sim/whole"
 )
 
@@ -70,4 +71,27 @@ func TestAManifestComesInItsOfferAtHome(t *testing.T) {
 		}
 	})
 	h.awaitAnswers(&waiting)
+}
+
+// A laptop's own view has 52 keepers.
+func TestAStudentAtHomeWhoPlaysALectureLearnsWhereAllItsPartsAre(t *testing.T) {
+	h := &lectureHall{storm: storyOf(t, 1, 0, shape{Size: 160, Campuses: hallCampus, AlwaysOn: 1}), t: t}
+	var parts []*whole.Blob
+	for range 30 {
+		parts = append(parts, h.NewBlob(lecture))
+		if err := h.answerOf(h.Machines[0].Put, parts[len(parts)-1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	h.labs, h.students = h.enrol(1, whole.Spec{AlwaysOn: true}), h.enrol(1, whole.Spec{Guest: true, Reader: true})
+	h.goHome(h.students...)
+	h.students[0].Process.Storage.Campus.Fetcher.Forwards = func(blob.Key) bool { return true }
+	var relayed []int64
+	for _, h.blob = range parts {
+		h.read(h.students...)
+		relayed = append(relayed, h.labs[0].BodyBytesNear/lecture)
+	}
+	if relayed[5] == 0 || relayed[29] > relayed[5]+2 {
+		t.Errorf("the campus had relayed so many parts after each: %v", relayed)
+	}
 }

@@ -17,7 +17,11 @@ func (v *Visit) isNearerToHolders(now peer.Time) bool {
 	if !v.AwayFromCampus() || v.wired() || v.errand != 0 {
 		return false
 	}
-	likely := placement.Rank(v.key, v.Directory.Guess(now, partition.Of(v.key)), nil, placement.Copies)
+	keepers := v.Directory.Guess(now, partition.Of(v.key))
+	if keepers == nil && v.Fetcher.IsForwards(v.key) { // a lecture has hundreds of parts, which is worth learning all the keepers
+		v.Directory.Explore(now)
+	}
+	likely := placement.Rank(v.key, keepers, nil, placement.Copies)
 	return slices.ContainsFunc(likely, func(k peer.Info) bool { return k.Stable && v.Peers.LeastRoundTrip(k.Campus) <= own*3/2 })
 }
 

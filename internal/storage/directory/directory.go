@@ -20,6 +20,7 @@ type Directory struct {
 
 	atlas       atlas
 	surveyAt    peer.Time   // before which it begins no survey
+	exploreAt   peer.Time   // and no walk round the ring
 	view        []peer.Info // as of the last Follow
 	copied      bool        // that view
 	whereabouts map[ring.ID]*whereabouts

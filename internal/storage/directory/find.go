@@ -47,6 +47,9 @@ func (d *Directory) askHome(now peer.Time, home peer.Info, p partition.ID, done 
 		}
 	}
 	rpc.Call(d.Calls, now, home.Contact, rpc.Locate, locate{p, fromMemory}, take)
-	patience := min(2*d.Peers.Timeout(home.Campus), mostPatience)
+	patience := 2 * d.Peers.Timeout(home.Campus)
+	if !d.AwayFromCampus() { // or else each hop of a lookup takes as long
+		patience = min(patience, mostPatience)
+	}
 	d.Alarms.SetUnless(now+patience, func() bool { return over }, func(now peer.Time) { take(now, nil, rpc.Reply{}) })
 }
