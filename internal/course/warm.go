@@ -54,6 +54,17 @@ func (l *Library) Warm(ctx context.Context, folder manifest.Entry, wanted func(n
 	}()
 }
 
+// WarmPath gets the manifests from a tree's root down to a file's own. It leaves any failure for whoever asks for that file.
+func (l *Library) WarmPath(ctx context.Context, root blob.Key, path string) {
+	entry, err := l.Root(ctx, root)
+	if err == nil {
+		entry, err = l.Descend(ctx, entry, path)
+	}
+	if err == nil && entry.IsCut() {
+		_, _ = l.partsOf(ctx, entry)
+	}
+}
+
 // A warming leaves each failure for whoever asks for that file.
 type warming struct {
 	*Library

@@ -32,7 +32,7 @@ func (n *Node) Notes(ctx context.Context, from blob.Key) (keys []blob.Key, compl
 
 // List implements api.Lister.
 func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
-	readAhead := n.readAhead(ctx)
+	rumoured, _ := ctx.Value(eagerKey{}).(func(blob.Key))
 	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx), core.ErrTooSlow)
 	defer cancel()
 	if n.needsSite(ctx) {
@@ -43,7 +43,7 @@ func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
 	}
 	deadline, _ := ctx.Deadline()
 	page, err := await(ctx, n, func(now peer.Time, answer func(api.Page, error)) {
-		n.core.Storage.Blobs.ListEagerly(now, from, time.Until(deadline)-listSlack, readAhead, func(now peer.Time, page blobs.Page, err error) {
+		n.core.Storage.Blobs.ListEagerly(now, from, time.Until(deadline)-listSlack, rumoured, func(now peer.Time, page blobs.Page, err error) {
 			var authors []ring.ID
 			for _, key := range page.Keys {
 				authors = append(authors, key.Author())
@@ -57,17 +57,10 @@ func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
 
 type eagerKey struct{}
 
-// Eagerly marks a listing whose caller will read its first note. The node begins to get that once one keeper has named it,
-// and not only when the slowest has answered.
-func Eagerly(ctx context.Context) context.Context { return context.WithValue(ctx, eagerKey{}, true) }
-
-func (n *Node) readAhead(ctx context.Context) func(blob.Key) {
-	if ctx.Value(eagerKey{}) == nil {
-		return nil
-	}
-	return func(note blob.Key) {
-		go func() { _, _ = n.ReadNote(due.Without(ctx), note) }() // the caller's own read meets any failure
-	}
+// Eagerly has a listing pass on its first note's key once one keeper has named it, and not only when the slowest has answered.
+// rumoured must not block.
+func Eagerly(ctx context.Context, rumoured func(blob.Key)) context.Context {
+	return context.WithValue(ctx, eagerKey{}, rumoured)
 }
 
 // Prove implements follows.Host.

@@ -45,7 +45,7 @@ func TestAnEagerListingBringsItsFirstNote(t *testing.T) {
 	config.Credential = f.issuer.Issue(member.Terms{Campus: "campus-0"})
 	reader := f.start(config)
 	f.eventually(func() error {
-		page, err := reader.List(Eagerly(t.Context()), label.FirstKey(0))
+		page, err := reader.List(Eagerly(t.Context(), func(note blob.Key) { go reader.ReadNote(t.Context(), note) }), label.FirstKey(0))
 		if err != nil || len(page.Keys) == 0 {
 			return cmp.Or(err, fmt.Errorf("the page is %+v", page))
 		}

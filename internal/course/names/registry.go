@@ -44,8 +44,8 @@ type Config struct {
 	Disk  Disk
 
 	Follower Follower // or nil
-	// Eagerly, if it is set, marks a listing whose first note is about to be read.
-	Eagerly func(context.Context) context.Context
+	// Eagerly, if it is set, has a listing tell of its first note as soon as any keeper has named that.
+	Eagerly func(_ context.Context, rumoured func(note blob.Key)) context.Context
 	Tag     Tagger // nil only where keys lead to no trees
 	// Closed, if it is set, reports whether the operator has retired a course.
 	Closed func(context.Context, tag.Course) (bool, error)

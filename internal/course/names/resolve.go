@@ -127,7 +127,7 @@ func (s sighting) withdrawn() error {
 func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, error) {
 	// The editions are listed while the owner is looked for. They are usually all the owner's.
 	listed := make(chan course.Listing, 1)
-	go func() { listed <- g.list(g.eagerIfNew(online, asked), editionsLabel(asked.Title), asked.Publisher) }()
+	go func() { listed <- g.list(g.guess(online, asked), editionsLabel(asked.Title), asked.Publisher) }()
 	listSeconds := g.listAhead(ctx, online, asked)
 	name, claims := asked, course.Listing{Complete: true}
 	if !asked.Qualified {
@@ -187,19 +187,6 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 		return sighting{}, forgotten
 	}
 	return found, nil
-}
-
-// eagerIfNew is for a course that this node has never served, and whose newest record it therefore has to read.
-func (g *Registry) eagerIfNew(ctx context.Context, asked Name) context.Context {
-	if g.Eagerly == nil {
-		return ctx
-	}
-	disk, cancel := context.WithTimeout(ctx, ordersLimit)
-	defer cancel()
-	if proof, err := g.memory.get(disk, servedSlot(g.lastMeant(disk, asked))); err != nil || proof != nil {
-		return ctx
-	}
-	return g.Eagerly(ctx)
 }
 
 // listAhead begins to list the editions of the second publisher that this node remembers for a name, so that a

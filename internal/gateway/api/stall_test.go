@@ -229,7 +229,12 @@ func TestAPausedZipHoldsNoPartAndIsWholeHoursLater(t *testing.T) {
 }
 
 func TestASeekInAGapIsAnsweredInTimeAndGetsItsBytesAfterIt(t *testing.T) {
-	for _, isCutOff := range []bool{true, false} {
+	const ffmpeg, vlc = "Icy-MetaData: 1", "If-Match: *"
+	for _, c := range []struct {
+		header   string
+		isCutOff bool
+		waits    bool
+	}{{ffmpeg, true, true}, {vlc, true, true}, {ffmpeg, false, false}, {"Accept: */*", true, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			store, server, began := coursetest.NewStore(), api.New(nil, ""), time.Now()
 			files.Register(server, files.NewCourses(names.Config{Store: store, Node: store}))
@@ -237,7 +242,7 @@ func TestASeekInAGapIsAnsweredInTimeAndGetsItsBytesAfterIt(t *testing.T) {
 			file := store.AddFile(content, content[:1<<20], content[1<<20:])
 			file.Name = "lecture.mp4"
 			folder := store.AddFolder("", file)
-			store.CutOff(isCutOff)
+			store.CutOff(c.isCutOff)
 			store.Before(func(call coursetest.Call) error {
 				if call.Method == "Get" && call.Key == blob.KeyOf(content[1<<20:]) && time.Since(began) < 10*time.Minute {
 					return client.ErrRetryLater
@@ -245,14 +250,14 @@ func TestASeekInAGapIsAnsweredInTimeAndGetsItsBytesAfterIt(t *testing.T) {
 				return nil
 			})
 			player := connect(t, server)
-			fmt.Fprint(player, "GET /files/", folder.Key, "/lecture.mp4 HTTP/1.1\r\nHost: localhost\r\nIcy-MetaData: 1\r\nRange: bytes=1500000-\r\n\r\n")
+			fmt.Fprint(player, "GET /files/", folder.Key, "/lecture.mp4 HTTP/1.1\r\nHost: localhost\r\n", c.header, "\r\nRange: bytes=1500000-\r\n\r\n")
 			answer, err := http.ReadResponse(bufio.NewReader(player), nil)
 			if err != nil || time.Since(began) > 10*time.Second {
 				t.Fatal(err, time.Since(began))
 			}
 			got, _ := io.ReadAll(answer.Body)
-			if isCutOff && !bytes.Equal(got, content[1_500_000:]) || !isCutOff && answer.StatusCode != http.StatusServiceUnavailable {
-				t.Errorf("cut off: %v; it got %d, and %d bytes", isCutOff, answer.StatusCode, len(got))
+			if c.waits && !bytes.Equal(got, content[1_500_000:]) || !c.waits && answer.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("%+v: it got %d, and %d bytes", c, answer.StatusCode, len(got))
 			}
 		})
 	}

@@ -17,7 +17,7 @@ const (
 	holdFor = 24 * time.Hour
 )
 
-// isRadio knows the players that could also tune in to a radio: ffmpeg, mpv, VLC and GStreamer.
+// isRadio knows the players that could also tune in to a radio: ffmpeg, mpv and GStreamer.
 func isRadio(r *http.Request) bool { return r.Header.Get("Icy-MetaData") != "" }
 
 // isPlayer also knows a browser's <video> and <audio>.
@@ -26,10 +26,10 @@ func isPlayer(r *http.Request) bool {
 	return dest == "video" || dest == "audio" || isRadio(r)
 }
 
-// isSeek reports whether a player asks for a later part of a file.
+// isSeek reports whether a player asks for a later part of a file. VLC shows itself only by asking for all the rest, if the file is the same.
 func isSeek(r *http.Request) bool {
-	from, _, _ := rangeOf(r)
-	return from > 0 && isPlayer(r)
+	from, until, _ := rangeOf(r)
+	return from > 0 && (isPlayer(r) || until == 0 && r.Header.Get("If-Match") != "")
 }
 
 // holdToEdition redirects a client that will seek to an address that cannot change. It reports whether it has answered.

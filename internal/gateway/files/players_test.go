@@ -1,10 +1,14 @@
 package files_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/cookiejar"
 	"testing"
+	"time"
 
+	"driftwood/internal/course/coursetest"
 	"driftwood/internal/gateway/files/filestest"
 )
 
@@ -73,5 +77,25 @@ func TestAPlayerThatOpensALectureAgainGetsTheNewest(t *testing.T) {
 		if got := g.Do("GET", "/files/c/a.mp4", "", "Icy-MetaData", "1").Text; got != take {
 			t.Errorf("it plays %q, and not %q", got, take)
 		}
+	}
+}
+
+func TestALecturesManifestsAreFetchedWhileItsCoursesNameIsLookedUp(t *testing.T) {
+	g := filestest.Start(t)
+	lecture := g.Store.AddFile([]byte("take one"), []byte("take "), []byte("one"))
+	lecture.Name = "a.mp4"
+	g.Publish("c", g.Store.AddFolder("week", lecture))
+	fetched, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	g.Store.Before(func(call coursetest.Call) error {
+		if call.Method == "Get" && call.Key == lecture.Key {
+			cancel()
+		} else if call.Method == "Notes" {
+			<-fetched.Done()
+		}
+		return nil
+	})
+	if got := g.Do("GET", "/files/c/week/a.mp4", "", "Icy-MetaData", "1", "Range", "bytes=0-"); got.Text != "take one" || !errors.Is(fetched.Err(), context.Canceled) {
+		t.Errorf("%q; the lookup waited for the manifest until: %v", got.Text, fetched.Err())
 	}
 }

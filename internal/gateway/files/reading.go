@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -8,8 +9,11 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/names"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 )
 
@@ -68,6 +72,24 @@ func (c *Courses) headStart(r *http.Request) *reading {
 	g := c.newReading(r, file)
 	g.Begin(from)
 	return g
+}
+
+// guessTime outlasts the lookup and the redirect on a slow link.
+const guessTime = 3 * time.Second
+
+// guessing has the manifests that lead to a lecture fetched while a player's first request has the course's name looked up.
+func (c *Courses) guessing(r *http.Request) *http.Request {
+	if !isPlayer(r) || r.URL.Query().Has("edition") {
+		return r
+	}
+	call, path := due.Without(context.WithoutCancel(r.Context())), r.PathValue("path")
+	return r.WithContext(names.WithGuess(r.Context(), func(edition blob.Key) {
+		go func() {
+			ctx, cancel := context.WithTimeout(call, guessTime)
+			defer cancel()
+			c.Library.WarmPath(ctx, edition, path)
+		}()
+	}))
 }
 
 var oneRange = regexp.MustCompile(`^bytes=([0-9]{1,18})-([0-9]{0,18})$`)

@@ -26,7 +26,7 @@ func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
 	if begun != nil {
 		defer begun.Close()
 	}
-	found, err := c.findForPage(r)
+	found, err := c.findForPage(c.guessing(r))
 	found.begun, w = begun, found.unkept(w)
 	if r.URL.Query().Has("zip") {
 		found = found.Newest()
