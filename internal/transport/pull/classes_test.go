@@ -147,6 +147,9 @@ func demandShares(t *testing.T, links ...string) {
 }
 
 func TestABlobAtRiskHasItsShareOfALinkHoweverManyClientsFillIt(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 20, Symptom: `slow \w+ with 40 clients: a third copy has 0\.(2[7-9]|[3-5]\d), and a last one 0\.[5-8]`}) {
+		return
+	}
 	t.Parallel()
 	demandShares(t, "upload limit", "download limit", "slow uplink", "slow downlink")
 }
@@ -197,7 +200,7 @@ func TestABlobAtRiskFindsAPlaceAtASourceThatACrowdHasFilled(t *testing.T) {
 	source := n.add(lab, 10*ms)
 	for range maxUploads {
 		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, twoMB, n.add(lab, 10*ms).contact()))
-		source.receive(sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1}}})))
+		source.receive(sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1, false}}})))
 	}
 	n.runFor(uploadIdle / 4)
 	if n.add(lab, 10*ms).get(ChunkSize, source).wait().whole() {

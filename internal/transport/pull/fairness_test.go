@@ -68,6 +68,9 @@ func (n *network) shareBesideCubic(rtt, buffer time.Duration, sources, size, atO
 }
 
 func TestACubicDownloadKeepsAFairShare(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 20, Symptom: `TCP had 0\.(3[5-9]|40)`, Never: `TCP had 0\.([0-2]|3[0-4]|8[1-9]|9)`}) {
+		return
+	}
 	t.Parallel()
 	const whole, part = blob.MaxSize, 2 << 20
 	for _, c := range []struct {

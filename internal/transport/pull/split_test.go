@@ -66,6 +66,9 @@ func (n *network) divide(rate float64, depth time.Duration, sources []*node) {
 }
 
 func TestGetsAreInTimeWhileLastCopiesFillTheirTrunk(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 20, Symptom: `\{200000000 true 0.25\}: 99 gets in 100 took up to [2-9]\.\d+s`}) {
+		return
+	}
 	t.Parallel()
 	for _, c := range []split{{depth: 50 * ms, load: 0.4}, {depth: 200 * ms, bySender: true, load: 0.25}} {
 		c.check(t, 10*time.Second, 0.4)
