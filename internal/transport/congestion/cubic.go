@@ -66,7 +66,7 @@ func (w *Window) compete(now peer.Time, p *Path) {
 // heedBrim ends a sample. Behind a shallow buffer no queue warns of others, so a long download keeps to CUBIC. A get is over before that would matter.
 func (w *Window) heedBrim(now peer.Time) {
 	was := w.shallow
-	if w.shallow = w.brim.shallow && w.long; w.shallow && !was {
+	if w.shallow = w.brim.shallow && w.long && w.demand.Oldest == 0; w.shallow && !was {
 		w.fair.cut(now, max(max(w.carried, w.last)*w.rtt.Seconds(), float64(w.demand.Flying)), cubicBeta)
 	}
 }

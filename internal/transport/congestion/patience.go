@@ -20,7 +20,7 @@ const (
 	patienceCycle = 40 * time.Second
 	// Last copies compete as lastFlows TCP flows, which is their weight beside clients, and gain at least lastGrowth of their rate in a second.
 	lastFlows, lastGrowth = 4, 0.75
-	// It is a busy hour for busyMemory after a queue has stood for busyAfter, or has held up a get of slowGet.
+	// It is a busy hour for busyMemory after a queue that is not the window's own has stood for busyAfter, or has held up a get of slowGet.
 	busyAfter, slowGet, busyMemory = 150 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second
 	// Copies that can wait then have strandedShare of what they carried alone, and leastSpared of the peak if they never were alone.
 	leastSpared = 0.02
@@ -71,7 +71,7 @@ func (w *Window) Spared(now peer.Time) float64 {
 }
 
 func (w *Window) noteBusyHour() {
-	if w.queue > standingQueue && (w.stood > busyAfter || w.demand.Oldest > slowGet) {
+	if w.queue > standingQueue && (w.stood > busyAfter && w.carried < w.capacity.peak/2 || w.demand.Oldest > slowGet) {
 		w.busyUntil = w.heardAt + busyMemory
 	}
 }
