@@ -250,6 +250,7 @@ func (n *Node) startLayers(now peer.Time, remembered *memory, addresses []netip.
 	up, down := n.config.UploadLimit, n.config.DownloadLimit
 	n.core.Storage.Campus.Fetcher.Forwards, n.core.Storage.Campus.Fetcher.Carried = n.shelf.IsWatched, n.carried
 	n.core.Storage.Campus.Followed, n.core.Storage.Campus.Limit = n.shelf.Followed, min(cmp.Or(up, down), cmp.Or(down, up))
+	n.core.Storage.Campus.Transport = n.sockets.bulk
 	n.core.Storage.Blobs.Fetcher.IsAway = func(key blob.Key) bool { return n.folder.isHidden() || n.shelf.IsAway(key) }
 	n.core.Storage.Outage.IsListing = n.shelf.IsListing
 

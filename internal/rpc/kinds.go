@@ -65,6 +65,8 @@ const (
 	Pending               // what is about to be freed?
 	Consent               // may these blobs be freed?
 	Free                  // they may: delete your copies
+	Claim                 // as our campus's usher: this is what I move through the uplink (no reply)
+	Allow                 // and this is what you may (no reply)
 
 	kinds
 )
@@ -151,6 +153,8 @@ var rules = [kinds]rule{
 	Borrow:  {mayAsk: anybody, mayAnswer: anybody, encloses: true},
 	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief, reassures: true},
 	Have:    {mayAsk: anybody, mayAnswer: anybody, told: true},
+	Claim:   {mayAsk: keeper, mayAnswer: keeper, told: true},
+	Allow:   {mayAsk: keeper, mayAnswer: keeper, told: true},
 	Stock:   {mayAsk: anybody, mayAnswer: keeper, broad: true},
 	Hail:    {mayAsk: anybody, mayAnswer: anybody, broad: true},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},

@@ -14,7 +14,7 @@ import (
 var pure = []string{
 	"internal/blob", "internal/lru", "internal/peer", "internal/ring", "internal/tag", "internal/wire",
 	"internal/admission", "internal/core", "internal/link", "internal/mux", "internal/orders", "internal/overlay", "internal/storage",
-	"internal/disk/schedule", "internal/rpc", "internal/traffic", "internal/upkeep", "internal/transport/congestion", "internal/transport/pull",
+	"internal/disk/schedule", "internal/rpc", "internal/traffic", "internal/upkeep", "internal/uplink", "internal/transport/congestion", "internal/transport/pull",
 }
 
 // harmless packages only compute. What is on neither list is refused, so a new import needs a look.

@@ -21,6 +21,7 @@ import (
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/role"
+	"driftwood/internal/uplink"
 )
 
 // Parts is what sharing works with.
@@ -46,7 +47,11 @@ type Campus struct {
 	Followed func() []blob.Key
 	// FollowedNotes is the same for a page of those courses' notes, with their proofs.
 	FollowedNotes func(from blob.Key) keyindex.Records
+	// Transport, if the host sets it, shares the uplink with the campus's other labs.
+	Transport Transport
 
+	lab        uplink.Lab
+	usher      uplink.Usher
 	visits     map[blob.Key]*Visit
 	errands    int       // those of them that were begun for others
 	hedges     int       // and those that have asked the holders too
@@ -71,6 +76,9 @@ func New(parts Parts) *Campus {
 	rpc.Handle(c.Calls, rpc.Want, c.serveWant)
 	rpc.Handle(c.Calls, rpc.Stock, c.serveStock)
 	rpc.Handle(c.Calls, rpc.Have, c.serveHave)
+	rpc.Handle(c.Calls, rpc.Claim, c.serveClaim)
+	rpc.Handle(c.Calls, rpc.Allow, c.serveShare)
+	c.Fetcher.Crossing = c.noteCrossing
 	rpc.Handle(c.Calls, rpc.Hail, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	return c
 }

@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/datagram"
 	"driftwood/internal/transport/pull"
+	"driftwood/internal/uplink"
 )
 
 // Body is an open blob's chain, followed by its links.
@@ -147,6 +148,19 @@ func (t *Transport) Rest() time.Duration {
 		}
 	})
 	return rest
+}
+
+// Use tells what has crossed the campus's uplink since the last time.
+func (t *Transport) Use() (in, out uplink.Use) {
+	t.downloads.do(func(now peer.Time) { in = t.reader.Use(now) })
+	t.uploads.do(func(now peer.Time) { out = t.server.Use(now) })
+	return in, out
+}
+
+// Allow holds that to a share.
+func (t *Transport) Allow(share uplink.Share) {
+	t.downloads.do(func(now peer.Time) { t.reader.Allow(now, share[uplink.In]) })
+	t.uploads.do(func(now peer.Time) { t.server.Allow(now, share[uplink.Out]) })
 }
 
 // Stats returns the present figures.

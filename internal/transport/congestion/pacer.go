@@ -43,6 +43,7 @@ func (p *Pacer) Spend(now peer.Time, n int, rate float64) {
 type tally struct {
 	began         peer.Time
 	arrived, lost int
+	answered      int // the losses that a cut has already answered
 }
 
 func (t tally) rate(now peer.Time) float64 { return float64(t.arrived) / (now - t.began).Seconds() }

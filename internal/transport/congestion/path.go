@@ -68,7 +68,7 @@ func (w *Window) Open(now peer.Time, o Offer) Path {
 	rate := min(o.Rate, w.Rate(now))
 	if o.InOrder && w.Queues(now) && w.carried > 0 { // the link is full, whatever the peak is taken to be
 		rate = min(rate, w.carried)
-	} else if now < w.contestedUntil && o.Class == traffic.Client {
+	} else if now < w.contestedUntil && o.Class == traffic.Client && !w.Share.Lately(now) {
 		rate *= contestedShare
 	} else if o.Class != traffic.Client { // it goes on where the last one left off, for a ticket promises only a client's share
 		rate = min(w.Rate(now), 2*w.Carried(now))
@@ -100,7 +100,7 @@ func (p *Path) Load(datagrams int) float64 {
 
 // Room is how many may be asked for now, with so many on their way. The window is taken to have room for least.
 func (p *Path) Room(now peer.Time, outstanding, least int) int {
-	if !p.window.Ready(now) {
+	if !p.window.Ready(now) || least == 0 && !p.window.mayShare(now) {
 		return 0
 	}
 	room := max(p.window.room(now, p), float64(least))

@@ -6,6 +6,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/traffic"
+	"driftwood/internal/uplink"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 	// Once others' queue has gone, a get's window is back at vacatedShare of the peak within vacatedCount datagrams.
 	vacatedShare, vacatedCount = 0.25, 16
 	// policedLoss is more than the worst radio's. Without a queue it shows a link that drops its excess, whose rate is learnt policedHaste times as fast.
-	policedLoss, policedHaste = 0.27, 8
+	policedLoss, policedHaste = 0.31, 8
 	// A download is long if it keeps the window busy for over longTime, which a get of a usual blob does not.
 	longTime = 1200 * time.Millisecond
 )
@@ -41,6 +42,9 @@ const (
 //
 // Its sources are at different distances, so its size is a rate. Each datagram in flight is a load on that, by its round trip.
 type Window struct {
+	// Share is the node's part of its campus's uplink.
+	Share uplink.Limit
+
 	Pacer
 	meter
 	patience
@@ -110,6 +114,9 @@ func (w *Window) Rate(now peer.Time) float64 {
 	return w.capacity.peak * (1 + leastHeadroom)
 }
 
+// Contested reports whether others have lately wanted the way too, or are likely to just now.
+func (w *Window) Contested(now peer.Time) bool { return now < w.contestedUntil || w.Share.Lately(now) }
+
 // TakesBursts reports whether no buffer has overflowed since it was idle.
 func (w *Window) TakesBursts() bool { return w.cutAt < w.wokeAt && !w.brim.shallow }
 
@@ -118,8 +125,10 @@ func (w *Window) Level() Level { return w.brim.level }
 
 // HasRoom reports whether more may be asked for now.
 func (w *Window) HasRoom(now peer.Time) bool {
-	return w.Ready(now) && (w.demand.Load < w.size || float64(w.demand.Flying) < w.fair.size)
+	return w.Ready(now) && w.mayShare(now) && (w.demand.Load < w.size || float64(w.demand.Flying) < w.fair.size)
 }
+
+func (w *Window) mayShare(now peer.Time) bool { return w.Share.ReadyAt() <= now }
 
 // meet notes a new transfer, whose campus may have had no floor.
 func (w *Window) meet(now peer.Time, p *Path, unknown bool) {
@@ -184,6 +193,7 @@ func (w *Window) room(now peer.Time, p *Path) float64 {
 }
 
 func (w *Window) take(now peer.Time, n int, load float64) {
+	w.Share.Take(now, n)
 	w.demand.Flying += n
 	w.demand.Load += load
 	w.Spend(now, n, w.dip.limit(now, w.Rate(now)))
@@ -221,7 +231,9 @@ func (w *Window) grow(now peer.Time, p *Path, gain, n float64) {
 
 func (w *Window) lost(now peer.Time, p *Path, askedAt peer.Time, level Level) {
 	w.brim.lost(w.heardAt, level)
-	w.sample.lost++
+	if w.sample.lost++; askedAt < w.cutAt {
+		w.sample.answered++
+	}
 	if noise := w.growth < 1 && p.queue < allowedQueue/2; askedAt >= w.cutAt && !noise {
 		w.size = max(w.size-p.weight(), 0)
 	}
@@ -272,7 +284,7 @@ func (w *Window) strains() bool {
 
 func (w *Window) learnGrowth(now peer.Time, s tally, from ring.ID, overflowed bool) {
 	switch {
-	case now-w.cutAt < w.rtt:
+	case now-w.cutAt < w.rtt, overflowed && 2*s.answered > s.lost:
 	case overflowed:
 		drained := w.carried * w.rtt.Seconds() / (w.rtt - w.queue + allowedQueue).Seconds()
 		if w.demand.Oldest > 0 && !w.blind && w.queue > allowedQueue {

@@ -81,7 +81,8 @@ func (p *Piece) discard() {
 type claim struct {
 	stream           *stream
 	piece            int    // its slot
-	first            int    // its first chunk
+	first, chunks    int    // its first chunk, and their number
+	stripe           int    // how many each check covers, or zero for none
 	unasked, missing uint64 // a bit for each chunk. Both are zero once the claim has ended
 	lost             uint64 // those that have been lost before
 	askedAt          peer.Time
@@ -92,8 +93,11 @@ type claim struct {
 func (c *claim) nextRun(most int) run {
 	first := bits.TrailingZeros64(c.unasked)
 	count := min(bits.TrailingZeros64(^(c.unasked >> first)), most)
+	if c.stripe > 0 {
+		count = min(count, c.stripe-first%c.stripe)
+	}
 	c.unasked &^= (1<<count - 1) << first
-	return run{c.first + first, count}
+	return run{chunk: c.first + first, count: count}
 }
 
 func (c *claim) bit(chunk int) uint64 { return 1 << (chunk - c.first) }
@@ -127,7 +131,7 @@ func newAssembly(size int64, had int) assembly {
 func (a *assembly) claim(s *stream, piece int) {
 	cut := a.cut(piece)
 	all := uint64(1)<<((cut.To-1)/ChunkSize-cut.From/ChunkSize+1) - 1
-	c := &claim{stream: s, piece: piece, first: a.chain.firstChunk(cut.Place) + cut.From/ChunkSize, unasked: all, missing: all}
+	c := &claim{stream: s, piece: piece, first: a.chain.firstChunk(cut.Place) + cut.From/ChunkSize, chunks: bits.Len64(all), unasked: all, missing: all}
 	a.slots[piece].claims = append(a.slots[piece].claims, c)
 	s.claims, s.pending = append(s.claims, c), append(s.pending, c)
 	a.fresh, a.orphans = max(a.fresh, piece+1), without(a.orphans, piece)

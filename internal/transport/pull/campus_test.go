@@ -10,15 +10,18 @@ import (
 	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/luck"
+	"driftwood/internal/uplink"
 )
 
 // A campus has one link from the rest of the world. Its nodes are 2 ms apart.
 type campus struct {
 	*network
-	id    peer.Campus
-	trunk queue
-	out   *queue        // the other direction, or nil if that has no limit
-	rtt   time.Duration // to the middle of the star
+	id     peer.Campus
+	trunk  queue
+	usher  *node // nil if its labs do not share the trunk
+	claims uplink.Usher
+	out    *queue        // the other direction, or nil if that has no limit
+	rtt    time.Duration // to the middle of the star
 }
 
 func (n *network) campus(rate float64) *campus {

@@ -110,6 +110,9 @@ func (c *claim) expected(now peer.Time, chunks int) time.Duration {
 func (f *Fetch) thief(now peer.Time, piece int, within time.Duration) (best *stream) {
 	for _, s := range f.streams {
 		delay := s.delay(f.chunksOf(piece)) + 3*s.window.Standing(now) // where there is a queue, it would hold others up too
+		if !s.Near {                                                   // the piece will cross twice, and a source that has yet to send promises more than it keeps
+			delay *= 2
+		}
 		if delay < within && s.has(piece) && f.claimOf(s, piece) == nil && s.usable(now) {
 			best, within = s, delay
 		}

@@ -28,6 +28,7 @@ type consortium struct {
 	lag            time.Duration // the mean wait of each node for a core
 	jitter         time.Duration // of the network, beyond the usual
 	narrowed       bool          // the uplinks had no limit until the hour began
+	apart          bool          // the labs have no usher
 	random         *rand.Rand    // of the workload, which is thus the same whatever the transport does
 
 	tcp    int           // campuses that have an endless TCP download
@@ -72,6 +73,9 @@ func (c consortium) build(n *network) (members []*member) {
 		for range c.labs {
 			m.labs = append(m.labs, m.add(lab))
 			m.labs[len(m.labs)-1].gossips = true
+		}
+		if !c.apart {
+			m.usher = m.labs[0]
 		}
 		for range laptops {
 			m.laptops = append(m.laptops, m.add(laptop))

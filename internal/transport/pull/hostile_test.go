@@ -15,7 +15,7 @@ func (h *node) slander(source *node) (stop func()) {
 	stopped, g := false, source.server.grants[ticket.name]
 	var lie func(number uint32)
 	lie = func(number uint32) {
-		p := pull{arrived: min(16*number, g.sent), lost: 100 * number, queue: 3 * time.Second, firstAsk: asks * number, runs: []run{{0, asks}}}
+		p := pull{arrived: min(16*number, g.sent), lost: 100 * number, queue: 3 * time.Second, firstAsk: asks * number, runs: []run{{0, asks, false}}}
 		h.Send(source.addr, sealedPull(ticket, number+1, encode(p)))
 		if !stopped {
 			h.after(30*ms, func() { lie(number + 1) })
@@ -52,7 +52,7 @@ func (h *node) deny(source *node, times, claimed float64) {
 	asks, g := int(times*laptop/8/ChunkSize/200), source.server.grants[ticket.name]
 	var lie func(number uint32)
 	lie = func(number uint32) {
-		p := pull{arrived: uint32(claimed * float64(g.sent)), firstAsk: uint32(asks) * number, runs: []run{{0, asks}}}
+		p := pull{arrived: uint32(claimed * float64(g.sent)), firstAsk: uint32(asks) * number, runs: []run{{0, asks, false}}}
 		h.Send(source.addr, sealedPull(ticket, number+1, encode(p)))
 		h.after(5*ms, func() { lie(number + 1) })
 	}
@@ -94,7 +94,7 @@ func (h *node) cryOverflow(source *node) {
 	ticket, _ := parseTicket(source.server.Grant(h.now, blob.Key{}, blob.MaxSize, h.contact()))
 	var lie func(number uint32)
 	lie = func(number uint32) {
-		h.Send(source.addr, sealedPull(ticket, number+1, encode(pull{arrived: number, lost: number, firstAsk: 2 * number, runs: []run{{0, 2}}})))
+		h.Send(source.addr, sealedPull(ticket, number+1, encode(pull{arrived: number, lost: number, firstAsk: 2 * number, runs: []run{{0, 2, false}}})))
 		h.after(30*ms, func() { lie(number + 1) })
 	}
 	lie(0)
@@ -149,7 +149,7 @@ func TestManyStreamsEarnAReaderNoMoreOfTheUplink(t *testing.T) {
 	alone := reader.get(twoMB, source).wait().took
 	for range maxUploadsEach {
 		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, blob.MaxSize, greedy.contact()))
-		greedy.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 8000}}})))
+		greedy.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 8000, false}}})))
 	}
 	n.runFor(100 * ms)
 	if source.server.Busy(n.now) {
@@ -188,7 +188,7 @@ func TestAReaderWithItsFillOfTicketsLosesOnlyTheOldestIdleOnes(t *testing.T) {
 		}
 	}
 	grant(maxGrantsEach)
-	source.receive(sealedPull(tickets[1], 1, encode(pull{runs: []run{{0, 1}}})))
+	source.receive(sealedPull(tickets[1], 1, encode(pull{runs: []run{{0, 1, false}}})))
 	n.runFor(10 * ms)
 	grant(2 * maxGrantsEach)
 	for i, ticket := range tickets {
@@ -217,7 +217,7 @@ func TestHundredsOfReadersCannotHaveAHolderHashWithoutEnd(t *testing.T) {
 	for turn := range 5 * seconds {
 		for _, rogue := range rogues {
 			ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, blob.MaxSize, rogue.contact()))
-			rogue.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1}}})))
+			rogue.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1, false}}})))
 			n.after(50*ms, func() { rogue.Send(source.addr, sealedPull(ticket, 2, encode(pull{done: true}))) })
 		}
 		if n.runFor(200 * ms); turn == 5 {
@@ -237,7 +237,7 @@ func TestAReaderCannotHaveManyBodiesOpenedInVainAtOnce(t *testing.T) {
 	rogue, source := n.add(laptop, 0), n.add(lab, ms)
 	for range maxUploadsEach {
 		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, blob.MaxSize, rogue.contact()))
-		rogue.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1}}})))
+		rogue.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1, false}}})))
 	}
 	n.runFor(time.Second)
 	if opened := source.server.BytesSent() / ChunkSize * blob.MaxSize; opened > wasteBurst+wasteRate+blob.MaxSize {
@@ -268,7 +268,7 @@ func TestHundredsOfReadersCannotKeepASourcesBodiesOpenByDripping(t *testing.T) {
 	}
 	for round := range uint32(6) {
 		for _, ticket := range tickets {
-			source.receive(sealedPull(ticket, 1+round, encode(pull{firstAsk: round, runs: []run{{int(round), 1}}})))
+			source.receive(sealedPull(ticket, 1+round, encode(pull{firstAsk: round, runs: []run{{int(round), 1, false}}})))
 			n.runFor(ms)
 		}
 		if round == 0 && open() != most {

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/shift"
 	"driftwood/internal/traffic"
+	"driftwood/internal/uplink"
 )
 
 const (
@@ -116,13 +117,15 @@ type node struct {
 	timer    peer.Time
 	gone     bool
 	readOnly bool
+	claims   uplink.Lab
 	gossips  bool          // and so knows how far each campus is
 	diskTime time.Duration // for each batch
 	diskBad  bool
 	opensAt  peer.Time // before which it is reading and checking the body
 
-	starved            time.Duration // the mean wait for a core, which the process then has for a millisecond
-	wakesAt, runsUntil peer.Time
+	starved              time.Duration // the mean wait for a core, which the process then has for a millisecond
+	wakesAt, runsUntil   peer.Time
+	naps, napping, heard bool
 }
 
 func (n *network) add(rate float64, rtt time.Duration) *node {
@@ -229,6 +232,11 @@ func (h *node) carry(to *node, size int, deliver func()) {
 
 func (h *node) receive(datagram []byte) {
 	arrived := h.now
+	if h.naps && h.wakesAt <= h.now && !h.napping {
+		h.napping = true
+		h.after(0, h.nap)
+	}
+	h.heard = true
 	h.schedule(func() {
 		if IsPull(datagram) {
 			h.server.Receive(h.now, h.now-arrived, datagram)
@@ -237,6 +245,14 @@ func (h *node) receive(datagram []byte) {
 		}
 		h.arm()
 	})
+}
+
+// nap leaves the socket alone for as long as the reader allows, and until the next timer, as package datagram does while a body streams.
+func (h *node) nap() {
+	if h.napping = h.heard; h.napping {
+		h.heard, h.wakesAt = false, h.now+h.reader.Rest(h.now)+time.Duration(h.random.Int64N(int64(ms)))
+		h.after(h.wakesAt-h.now, func() { h.after(0, h.nap) })
+	}
 }
 
 // schedule runs a step of the node's process once that has a core.
@@ -320,6 +336,10 @@ func (t *transfer) add(sources ...*node) {
 }
 
 func (h *node) offerOf(s *node, size int64, rtt time.Duration) Source {
+	if h.site != s.site {
+		h.wake()
+		s.wake()
+	}
 	return Source{
 		ID: s.contact().ID, Addr: s.addr, Ticket: s.server.Grant(h.now, blob.Key{}, size, h.contact()),
 		RTT: rtt, UsualRTT: h.usualTime(s), Campus: s.campusID(), Near: h.site != nil && h.site == s.site,

@@ -6,6 +6,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
+	"driftwood/internal/uplink"
 )
 
 // An outlet is a way out of a source, with its pace and the order in which uploads get it.
@@ -14,6 +15,7 @@ import (
 // thus never slows its neighbours. Once those have shown its own link to be slow, everything shares that one, as on a laptop.
 type outlet struct {
 	*congestion.Link
+	share    uplink.Limit // of the campus's uplink
 	queue    traffic.Queue
 	turns    [traffic.Classes]int64 // of the upload that was served last in each class
 	spare    congestion.Pacer       // holds spare copies back while others meet a queue
@@ -36,7 +38,10 @@ func (s *Server) outletFor(now peer.Time, g *grant) *outlet {
 // every gap between others' asks.
 func (o *outlet) take(now peer.Time, class traffic.Class, datagrams int) {
 	const share, lately = 1.0 / 16, 20 * time.Millisecond
-	o.Take(now, datagrams)
+	if !o.share.Binds(now) { // the usher knows the rate better
+		o.Take(now, datagrams)
+	}
+	o.share.Take(now, datagrams)
 	o.queue.Charge(now, class, datagrams)
 	if class != traffic.Background {
 		o.urgentAt = now
@@ -47,8 +52,9 @@ func (o *outlet) take(now peer.Time, class traffic.Class, datagrams int) {
 
 // readyAt is when a class may next have a batch.
 func (o *outlet) readyAt(class traffic.Class) peer.Time {
+	at := max(o.ReadyAt(), o.share.ReadyAt())
 	if class == traffic.Background {
-		return max(o.ReadyAt(), o.spare.ReadyAt())
+		return max(at, o.spare.ReadyAt())
 	}
-	return o.ReadyAt()
+	return at
 }

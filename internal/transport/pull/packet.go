@@ -25,6 +25,7 @@ const (
 	kindData    = 0x81
 	kindRefusal = 0x82
 	kindNote    = 0x83
+	kindCheck   = 0x84
 
 	headerSize = 1 + 4 + 4
 	dataFields = 2 + 2
@@ -96,6 +97,8 @@ type ticket struct {
 	rate   uint32 // the datagrams a second that the source could spare when it granted this
 	pieces int    // how many it had then
 	links  bool   // it serves them too, which v0.3.1 does not
+	checks bool   // likewise
+	wired  bool   // so no slow line of its own is likely to be the cause of a queue
 }
 
 func (t ticket) bytes() []byte {
@@ -104,7 +107,7 @@ func (t ticket) bytes() []byte {
 	w.Raw(t.secret[:])
 	w.U32(t.rate)
 	w.U16(uint16(t.pieces))
-	w.Flags(true)
+	w.Flags(true, true, t.wired)
 	return w
 }
 
@@ -114,13 +117,26 @@ func parseTicket(b []byte) (t ticket, ok bool) {
 	r.Fill(t.secret[:])
 	t.rate, t.pieces = r.U32(), int(r.U16())
 	if r.More() {
-		r.Flags(&t.links)
+		r.Flags(&t.links, &t.checks, &t.wired)
 	}
 	return t, r.OK() && t.rate > 0
 }
 
-// A run is consecutive asks for consecutive chunks.
-type run struct{ chunk, count int }
+// A run is consecutive asks for consecutive chunks, or one ask for their check.
+type run struct {
+	chunk, count int
+	check        bool
+}
+
+// checkBit shares two bytes with a run's count.
+const checkBit = 1 << 15
+
+func (r run) asks() int {
+	if r.check {
+		return 1
+	}
+	return r.count
+}
 
 // A pull carries new asks, repeats recent ones in case their pull was lost, and reports on the path.
 type pull struct {
@@ -132,6 +148,9 @@ type pull struct {
 	firstAsk      uint32 // the number of the first run's first ask; the rest follow on
 	runs          []run
 	sent          stamp
+	// A wired reader also tells of the queue that stood before its stream began. No slow line of its own is likely to be the cause.
+	wired      bool
+	wholeQueue time.Duration
 }
 
 // wireClasses are the classes in a pull's first byte. A stranded copy passes for a spare one there, and has a flag at the end.
@@ -159,10 +178,15 @@ func (p pull) write(w *wire.Writer) {
 	w.Uvarint(uint64(len(p.runs)))
 	for _, r := range p.runs {
 		w.U16(uint16(r.chunk))
+		if r.check {
+			r.count |= checkBit
+		}
 		w.U16(uint16(r.count))
 	}
 	w.U32(uint32(p.sent))
-	w.Flags(p.class == traffic.Stranded)
+	if w.Flags(p.class == traffic.Stranded, p.wired); p.wired {
+		w.U16(packDelay(p.wholeQueue))
+	}
 }
 
 func parsePull(plain []byte) (p pull, ok bool) {
@@ -174,13 +198,17 @@ func parsePull(plain []byte) (p pull, ok bool) {
 	p.firstAsk = uint32(r.Uvarint())
 	p.runs = make([]run, r.Count(maxRuns))
 	for i := range p.runs {
-		p.runs[i] = run{int(r.U16()), int(r.U16())}
+		chunk, count := int(r.U16()), int(r.U16())
+		p.runs[i] = run{chunk, count &^ checkBit, count&checkBit != 0}
 	}
 	if r.More() {
 		var stranded bool
 		p.sent = stamp(r.U32())
-		if r.Flags(&stranded); stranded {
+		if r.Flags(&stranded, &p.wired); stranded {
 			p.class = traffic.Stranded
+		}
+		if p.wired {
+			p.wholeQueue = unpackDelay(r.U16())
 		}
 	}
 	return p, r.OK() && class >= 0

@@ -181,7 +181,7 @@ func TestASlowedLabsOwnGetDoesNotWaitBehindWhatItRelays(t *testing.T) {
 func TestPullsAreUnderstoodAcrossReleases(t *testing.T) {
 	const added = 5 // bytes
 	for class, released := range map[traffic.Class]uint8{traffic.Client: 0, traffic.Background: 1, traffic.Stranded: 1, traffic.ThirdCopy: 2, traffic.LastCopy: 3} {
-		plain := encode(pull{class: class, runs: []run{{1, 2}}, sent: 7})
+		plain := encode(pull{class: class, runs: []run{{1, 2, false}}, sent: 7})
 		if p, ok := parsePull(plain); !ok || plain[0] != released || p.class != class || p.sent != 7 {
 			t.Errorf("class %d is sent as %d, and read as %+v", class, plain[0], p)
 		}

@@ -45,9 +45,11 @@ type Reader struct {
 	send             func(to netip.AddrPort, datagram []byte)
 	limit            float64 // the operator's, in datagrams a second, or else infinite
 	limited          congestion.Pacer
+	wired            bool
 	near, far        *congestion.Window
 	floors           congestion.Floors
 	reordering       reordering
+	noise            noise
 	queue            traffic.Queue
 	spare            spare
 	fetches          []*Fetch // by when they are due
@@ -76,6 +78,7 @@ func NewReader(send func(to netip.AddrPort, datagram []byte), limit int64) *Read
 // Locate says whether this node is wired, which decides what its link is taken for until that has been measured. Call it first.
 func (r *Reader) Locate(wired bool) {
 	near, far := firstRates(wired)
+	r.wired = wired
 	r.near, r.far = congestion.NewWindow(near, true), congestion.NewWindow(far, false)
 }
 
@@ -137,7 +140,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
 		r.lastStream++
 	}
 	s := &stream{
-		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces, links: t.links,
+		Source: source, fetch: f, id: r.lastStream, name: t.name, sealer: newSealer(t.secret), pieces: t.pieces, links: t.links, checks: t.checks, noise: &r.noise, wired: r.wired && t.wired && !source.Near,
 		window: window, path: window.Open(now, offer), reordering: &r.reordering, aliveAt: now,
 		gap: time.Duration(float64(time.Second) / min(offer.Rate, window.Rate(now))),
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 // A sample is answers that were asked for, sent and received together, and so are measured as one.
@@ -75,6 +76,12 @@ func (r *Reader) receive(now peer.Time, waited time.Duration, datagram []byte, o
 			askedAt, ok := s.settle(now-waited, h.number, d.chunk)
 			return sample{s, askedAt, d.held}, ok
 		}
+	case kindCheck:
+		if d, ok := parseData(plain); ok {
+			r.acceptCheck(now, s, h.number, d)
+			askedAt, ok := s.settle(now-waited, h.number, d.chunk)
+			return sample{s, askedAt, d.held}, ok
+		}
 	case kindNote:
 		if n, ok := parseNote(plain); ok {
 			r.heed(s, n)
@@ -91,6 +98,14 @@ func (r *Reader) heed(s *stream, n note) {
 		r.arrivals = tickArrivals
 	}
 	s.pieces, s.unarrived = max(s.pieces, n.pieces), max(s.unarrived, n.sent-min(s.arrived, n.sent))
+}
+
+func (r *Reader) acceptCheck(now peer.Time, s *stream, number uint32, check data) {
+	if c := s.checkAsked(number, check.chunk); c != nil {
+		if d, ok := c.mend(c.stripeOf(check.chunk), check.bytes, s.fetch.lengthOf(c.piece)); ok {
+			r.accept(now, s, d)
+		}
+	}
 }
 
 func (r *Reader) accept(now peer.Time, s *stream, d data) {
@@ -116,6 +131,10 @@ func (r *Reader) measure(now peer.Time, waited time.Duration, m sample, count in
 		rtt = min(rtt, s.path.RTT())
 	}
 	r.carrier.arrived += count
-	s.path.Arrived(now, count, rtt, m.held+waited)
+	// Datagrams wait for half a rest on average, and the link must have enough on the way for all of it.
+	s.path.Arrived(now, count, rtt, m.held+waited+min(waited, longestRest))
+	if s.window.Share.Arrived += count; s.wired && s.fetch.class == traffic.Client {
+		s.window.Share.Meet(s.path.Queue(), s.Campus)
+	}
 	s.heard(now, m.askedAt, count, rtt-s.path.Least())
 }

@@ -159,7 +159,7 @@ func TestTheServersTablesAreBounded(t *testing.T) {
 	reader, source := n.add(laptop, 0), n.add(laptop, 0)
 	for range maxUploads + 10 {
 		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, blob.MaxSize, n.add(laptop, 0).contact()))
-		source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 9000}, {0, 9000}}})))
+		source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 9000, false}, {0, 9000, false}}})))
 	}
 	for i := range 2 * maxGrants {
 		source.server.Grant(0, blob.Key{}, 1, peer.Identity{Contact: peer.Contact{ID: ring.ID(i), Addr: reader.addr}})
@@ -180,7 +180,7 @@ func TestEndingUploadsAtOnceDoesNotLiftTheirLimit(t *testing.T) {
 	source.diskTime = time.Minute
 	for range 2 * maxUploadsEach {
 		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, 1, peer.Identity{Contact: peer.Contact{Addr: reader.addr}}))
-		source.receive(sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1}}})))
+		source.receive(sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1, false}}})))
 		source.receive(sealedPull(ticket, 2, encode(pull{done: true})))
 		n.runFor(10 * ms)
 	}
@@ -205,7 +205,7 @@ func sealedPull(t ticket, number uint32, plain []byte) []byte {
 
 // FuzzServer plays a stranger, and a reader with a good ticket and bad intentions.
 func FuzzServer(f *testing.F) {
-	f.Add([]byte(encode(pull{runs: []run{{0, 3}}})), []byte(encode(pull{arrived: 2, firstAsk: 2, runs: []run{{2, 9}}})))
+	f.Add([]byte(encode(pull{runs: []run{{0, 3, false}}})), []byte(encode(pull{arrived: 2, firstAsk: 2, runs: []run{{2, 9, false}}})))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		n := newNetwork(1)
 		reader, source := n.add(laptop, 0), n.add(laptop, 0)
@@ -337,7 +337,7 @@ func TestAFewReadersCannotKeepAllOfASourcesBodiesOpen(t *testing.T) {
 			if g := s.grants[tickets[i].name]; g == nil || g.closed {
 				tickets[i], _ = parseTicket(s.Grant(n.now, blob.Key{}, 20_000, readers[i%len(readers)].contact()))
 			}
-			source.receive(sealedPull(tickets[i], 1+round, encode(pull{runs: []run{{0, 1}}})))
+			source.receive(sealedPull(tickets[i], 1+round, encode(pull{runs: []run{{0, 1, false}}})))
 			n.runFor(2 * ms)
 		}
 		if round > 0 && open() >= most {

@@ -56,6 +56,7 @@ type grant struct {
 	relay   *Relay // nil if the chain was whole
 	reader  peer.Contact
 	addr    netip.AddrPort // the reader's, or that of the tunnel through which its latest pull came
+	campus  peer.Campus
 	near    bool
 	keeper  bool // it has the right to store, without which it makes no copies
 	account *account
@@ -124,10 +125,11 @@ func (s *Server) grant(now peer.Time, key blob.Key, size int64, reader peer.Iden
 	reused := len(a.grants) == maxGrantsEach
 	g := s.newGrant(a)
 	*g = grant{key: key, size: size, reader: reader.Contact, addr: reader.Addr, keeper: reader.MayStore, account: a, expires: now + ticketLife, reused: reused}
-	g.near = reader.Campus == s.campus
+	g.campus, g.near = reader.Campus, reader.Campus == s.campus
 	out := s.meet(now, g)
 	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
 	g.rate = uint32(max(out.Rate(now)/float64(1+s.clients(now, out)), 1))
+	g.wired = s.beyond != nil
 	g.pieces, s.grants[g.name] = newLayout(size).pieces, g
 	return g
 }
@@ -234,7 +236,7 @@ func (s *Server) ReceiveFrom(now peer.Time, from netip.AddrPort, waited time.Dur
 	default:
 		grown := false // since the ticket
 		if g.upload == nil {
-			g.upload = newUpload(g, p.class)
+			g.upload = newUpload(now, g, p.class)
 			grown = g.available() > g.pieces
 			g.unseenQueue = out.Standing(now, g.reader.ID, g.near)
 			g.account.uploads++
@@ -289,6 +291,7 @@ func (s *Server) observe(now peer.Time, out *outlet, g *grant, p pull) {
 		return
 	}
 	out.Report(now, g.reader.ID, g.near, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
+	out.noteShare(g, p)
 	if p.class.AtRisk() && s.overloaded(now, out) {
 		out.AtRisk(now, int(p.lost-g.lost))
 	}
@@ -390,16 +393,16 @@ func (s *Server) Tick(now peer.Time) {
 	for u := s.next(now); u != nil; u = s.next(now) {
 		out := s.outletFor(now, u.grant)
 		batch := u.dequeue(min(int(math.Ceil(out.Rate(now)*batchTime.Seconds())), MaxBatch))
-		out.take(now, u.class, batch.count)
-		s.hog.take(now, u.grant.reader.ID, batch.count)
-		s.sent += int64(batch.Size)
+		out.take(now, u.class, batch.asks())
+		s.hog.take(now, u.grant.reader.ID, batch.asks())
+		s.sent += batch.sends()
 		u.grant.account.unpaid[u.class] -= u.unpaid()
-		u.sent += int64(batch.Size)
+		u.sent += batch.sends()
 		u.grant.account.unpaid[u.class] += u.unpaid()
-		u.grant.sent += uint32(batch.count)
+		u.grant.sent += uint32(batch.asks())
 		s.batches++
 		out.turns[u.class], u.servedAt, u.busy = *u.turn(), s.batches, true
-		*u.turn() += int64(batch.count)
+		*u.turn() += int64(batch.asks())
 		s.host.Transmit(u, batch)
 	}
 }

@@ -83,6 +83,6 @@ func (s *stream) probeIfLate(now peer.Time, crowding time.Duration) {
 	for i := range size {
 		oldest := &s.asks[min(s.passed+i, len(s.asks)-1)]
 		oldest.doubled = true
-		s.ask(now, oldest.claim, run{oldest.chunk, 1})
+		s.ask(now, oldest.claim, run{chunk: oldest.chunk, count: 1}, false)
 	}
 }

@@ -18,7 +18,7 @@ import (
 const (
 	// repeats is how many pulls carry each ask. All three are lost once in 8,000 times at 5% loss.
 	repeats = 3
-	// reportEvery is how often a source hears of its datagrams when there is nothing new to ask.
+	// reportEvery is how often a source hears of its datagrams when there is nothing new to ask, or up to a third as often if it is far.
 	reportEvery = 4 * time.Millisecond
 	// A disk's wait of over longWait is worth one more round trip: see room.
 	longWait = 100 * time.Millisecond
@@ -34,7 +34,8 @@ type ask struct {
 	overtaken peer.Time        // when a later ask was first answered
 	level     congestion.Level // of the window then
 	settled   bool             // answered, or given up for lost
-	doubled   bool             // the chunk has been asked for again
+	doubled   bool             // the chunk has been asked for again, or is left to a check
+	check     bool             // it is for that of the stripe which begins with the chunk
 }
 
 // An askList holds all of a usual body's asks. To grow one for each stream would be most of a get's garbage.
@@ -67,7 +68,9 @@ type stream struct {
 	window *congestion.Window
 	path   congestion.Path
 
-	pieces  int      // how many the source has
+	pieces  int  // how many the source has
+	wired   bool // both ends are, and on different campuses
+	checks  bool
 	links   bool     // see ticket
 	claims  []*claim // in the order in which they will come
 	pending []*claim // those that may have chunks to ask for
@@ -78,6 +81,7 @@ type stream struct {
 	passed      int      // how many of asks lie at or before the latest answer
 	outstanding int      // how many are not settled
 
+	noise      *noise
 	reordering *reordering
 	forsaken   []forsaken // by number
 
@@ -181,14 +185,18 @@ func (s *stream) askPending(now peer.Time, most int) int {
 		return 0
 	}
 	c := s.pending[0]
+	if c.askedAt == 0 {
+		c.stripe = s.stripeFor(now, c.piece)
+	}
 	r := c.nextRun(min(most, s.room(now)))
 	c.askedAt = now
-	s.ask(now, c, r)
-	if c.lost&c.bit(r.chunk) != 0 && s.asksTwice() {
-		for i := range r.count {
-			s.asks[len(s.asks)-1-i].doubled = true
-		}
-		s.ask(now, c, r)
+	twice, covered := c.lost&c.bit(r.chunk) != 0 && s.asksTwice(), c.covers(r.chunk)
+	if s.ask(now, c, r, twice || covered); twice {
+		s.ask(now, c, r, false)
+	}
+	if covered && r.count > 0 && c.unasked&c.bits(c.stripeOf(r.chunk)) == 0 {
+		s.ask(now, c, c.stripeOf(r.chunk), false)
+		return r.count + 1
 	}
 	return r.count
 }
@@ -199,16 +207,16 @@ func (s *stream) asksTwice() bool {
 	return s.fetch.fresh == s.fetch.pieces && (clear || s.owed() <= 2*probeSize)
 }
 
-func (s *stream) ask(now peer.Time, c *claim, r run) {
+func (s *stream) ask(now peer.Time, c *claim, r run, doubled bool) {
 	if s.askList == nil && len(s.asks) > MaxBatch {
 		s.askList = askLists.Get()
 		s.asks = append(s.askList[:0], s.asks...)
 	}
-	for i := range r.count {
-		s.asks = append(s.asks, ask{claim: c, chunk: r.chunk + i, at: now})
+	for i := range r.asks() {
+		s.asks = append(s.asks, ask{claim: c, chunk: r.chunk + i, at: now, doubled: doubled, check: r.check})
 	}
-	s.outstanding += r.count
-	if last := len(s.runs) - 1; s.repeated[0] > 0 && s.runs[last].chunk+s.runs[last].count == r.chunk {
+	s.outstanding += r.asks()
+	if last := len(s.runs) - 1; s.repeated[0] > 0 && !r.check && !s.runs[last].check && s.runs[last].chunk+s.runs[last].count == r.chunk {
 		s.runs[last].count += r.count
 	} else {
 		s.runs = append(s.runs, r)
@@ -228,10 +236,27 @@ func (s *stream) close() {
 func (s *stream) askAgain(a ask) {
 	c := a.claim
 	bit := c.bit(a.chunk) & c.missing
+	if a.check { // all that it has not mended
+		bit = c.bits(c.stripeOf(a.chunk)) & c.missing
+	}
 	c.unasked, c.lost = c.unasked|bit, c.lost|bit
 	if bit != 0 && !slices.Contains(s.pending, c) {
 		s.pending = append(s.pending, c)
 		slices.SortFunc(s.pending, func(a, b *claim) int { return a.piece - b.piece })
+	}
+}
+
+// checkAsked returns the claim for which an ask is of a check, or nil.
+func (s *stream) checkAsked(number uint32, chunk int) *claim {
+	if i := int64(number) - int64(s.firstAsk); i >= 0 && i < int64(len(s.asks)) && s.asks[i].check && s.asks[i].chunk == chunk {
+		return s.asks[i].claim
+	}
+	return nil
+}
+
+func (s *stream) noteNoise(arrived, lost int) {
+	if !s.Near && s.path.Queue() < stealMargin {
+		s.noise.note(arrived, lost)
 	}
 }
 
@@ -257,6 +282,7 @@ func (s *stream) settle(now peer.Time, number uint32, chunk int) (peer.Time, boo
 func (s *stream) heard(now, askedAt peer.Time, count int, queue time.Duration) {
 	n := time.Duration(count)
 	s.arrived += uint32(count)
+	s.noteNoise(count, 0)
 	s.gap += (max(now-max(s.heardAt, askedAt+s.path.Least()), 0) - n*s.gap) / min(time.Duration(s.arrived)+gapMemory/8, gapMemory+n)
 	s.heardAt, s.probes = now, 0
 	s.queueSum += n * queue
@@ -267,6 +293,9 @@ func (s *stream) findLosses(now peer.Time) {
 	for ; s.passed > 0; s.asks, s.firstAsk, s.passed = s.asks[1:], s.firstAsk+1, s.passed-1 {
 		a := s.asks[0]
 		if a.settled {
+			if a.check {
+				s.askAgain(a)
+			}
 			continue
 		}
 		if now-a.overtaken < max(s.path.Least()/16, s.reordering.allowance(now)) {
@@ -276,7 +305,7 @@ func (s *stream) findLosses(now peer.Time) {
 		s.outstanding--
 		s.lost++
 		s.path.Lost(now, a.at, a.level)
-		if !a.doubled {
+		if s.noteNoise(0, 1); !a.doubled || a.check {
 			s.askAgain(a)
 		}
 	}
@@ -290,7 +319,7 @@ func (s *stream) hasNews(now peer.Time) bool {
 	case s.repeated[0] > 0:
 		return true
 	case len(s.runs) > 0 && s.outstanding > 0 || s.arrived != s.reported:
-		return now-s.pulledAt >= reportEvery
+		return now-s.pulledAt >= min(max(s.path.RTT()/4, reportEvery), 3*reportEvery)
 	}
 	return s.awaited() && (s.pulls == 0 || now-max(s.pulledAt, s.aliveAt) >= s.callAfter())
 }
@@ -299,9 +328,10 @@ func (s *stream) hasNews(now peer.Time) bool {
 func (s *stream) pull(now peer.Time, scratch []byte, done bool) []byte {
 	p := pull{class: s.fetch.class, done: done, calls: now-s.aliveAt >= s.callAfter(), arrived: s.arrived, lost: s.lost, runs: s.runs, sent: stampOf(now)}
 	p.queue = s.queueSum / time.Duration(max(s.arrived-s.reported, 1))
+	p.wired, p.wholeQueue = s.wired, s.path.Queue()
 	p.firstAsk = s.firstAsk + uint32(len(s.asks))
 	for _, r := range s.runs {
-		p.firstAsk -= uint32(r.count)
+		p.firstAsk -= uint32(r.asks())
 	}
 	s.pulls++
 	w := wire.Writer(header{kindPull, s.id, s.pulls}.append(scratch[:0]))

@@ -35,7 +35,7 @@ func TestBusyReadersCannotKeepAllOfASourcesBodiesOpen(t *testing.T) {
 				tickets[i], _ = parseTicket(s.Grant(n.now, blob.Key{}, 20_000, readers[i%len(readers)].contact()))
 				pulls[i] = 0
 			}
-			source.receive(sealedPull(tickets[i], 1+pulls[i], encode(pull{firstAsk: pulls[i], runs: []run{{0, 1}}})))
+			source.receive(sealedPull(tickets[i], 1+pulls[i], encode(pull{firstAsk: pulls[i], runs: []run{{0, 1, false}}})))
 			pulls[i]++
 		}
 		if n.runFor(20 * ms); round >= 100 && open() >= 256 {
