@@ -83,7 +83,7 @@ func checkNotDoomed(newest *client.Edition, pending *client.Pending) error {
 	}
 	for _, r := range pending.Retirements {
 		if r.Below > newest.LastRetirement+1 {
-			return errors.New("its files are about to be deleted, though no edition says so: the owner's credential may be stolen, so have the operator run `driftwood authority replace` now")
+			return errors.New("its space was given up, though no edition says so: unless that edition's record was lost or taken down, the owner's credential is stolen, so have the operator run `driftwood authority replace` now")
 		}
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/course/census"
 	"driftwood/internal/course/retire"
 	"driftwood/internal/member"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/tag"
 )
 
@@ -29,7 +30,7 @@ const (
 type freeAfterCommand struct {
 	authorityDir
 	Wait     string   `arg:"" placeholder:"WAIT" help:"Such as 30d, or \"never\" to free nothing."`
-	PassOver []string `placeholder:"NAME@ID,..." help:"Go on although these courses cannot be tagged. \"catalogue\" stands for those that cannot be found."`
+	PassOver []string `placeholder:"NAME@ID,..." help:"Go on although these courses cannot be tagged. \"catalogue\" and \"keepers\" stand for those that cannot be found."`
 	consentFlag
 	apiFlags
 	Retry time.Duration `default:"1m" placeholder:"TIME" help:"How long to keep trying any one step (default ${default})."`
@@ -105,6 +106,9 @@ func (c freeAfterCommand) tagEverything(ctx context.Context, o operator) error {
 	failures := retire.KeepCourses(ctx, c.client(), all, c.Retry)
 	if unlisted != nil {
 		failures["catalogue"] = unlisted
+	}
+	if stored.Silent >= placement.SafeCopies { // so many could have all the records of a course
+		failures["keepers"] = fmt.Errorf("%d did not name their courses", stored.Silent)
 	}
 	maps.DeleteFunc(failures, func(name string, _ error) bool { return slices.Contains(c.PassOver, name) })
 	failed := slices.Sorted(maps.Keys(failures))

@@ -103,7 +103,7 @@ func (c publishCommand) Run(ctx context.Context) error {
 	}
 	err = c.publish(ctx, status, what, readers)
 	if errors.Is(err, errUploadFreed) && what.plan != nil {
-		fmt.Fprintln(os.Stderr, "driftwood: the course's owner has retired this upload meanwhile, so it is sent again")
+		fmt.Fprintln(os.Stderr, "driftwood: this upload was retired and freed meanwhile, so it is sent again")
 		return c.publish(ctx, status, what, readers)
 	}
 	return err

@@ -269,32 +269,68 @@ func (d department) holding(node *localnet.Node) (api string, reached <-chan str
 	return server.Listener.Addr().String(), arrived, resume
 }
 
+// pausePublishing returns once a publication has sent all its files. Its result lets that go on, and expects it to send them again.
+func (d department) pausePublishing(node *localnet.Node, name string, texts ...string) (finish func()) {
+	api, reached, resume := d.holding(node)
+	published, tree := make(chan localtest.Result, 1), treeOf(d.T, texts...)
+	token, err := os.ReadFile(filepath.Join(node.DataDir(), "api-token"))
+	if err != nil {
+		d.Fatal(err)
+	}
+	go func() {
+		published <- d.Program.Run(d, "", "publish", tree, "--name", name, "--api", api, "--token", strings.TrimSpace(string(token)))
+	}()
+	select {
+	case <-reached:
+	case result := <-published:
+		d.Fatalf("%+v", result)
+	}
+	return func() {
+		resume()
+		if result := <-published; result.Code != 0 || !strings.Contains(result.Stderr, "sent again") {
+			d.Fatalf("%+v", result)
+		}
+	}
+}
+
+// No record has come meanwhile, so the upload's stamp is still the right one.
+func TestAPublicationThatIsPausedAcrossTheOperatorsRetirementAndALateUndoIsSentAgain(t *testing.T) {
+	d := newDepartment(t, 4, "1s")
+	d.publish(d.lecturer, "algebra", "old")
+	finish := d.pausePublishing(d.lecturer, "algebra", "new")
+	root := coursetest.NewStore()
+	d.run(d.lecturer, 0, "new", "ls", root.AddFolder("", root.AddSmallFile("new", "new")).Key.String()) // so its node has that in its cache
+	d.order("", "retire", "algebra@"+d.lecturer.ID)
+	d.awaitFreed(keyOf("old"), keyOf("new"))
+	d.order("do not come back", "retire", "algebra@"+d.lecturer.ID, "--undo")
+	d.await(d.lecturer, "^1 ", "course", "editions", "algebra")
+	finish()
+	d.outlast()
+	d.expectKept("new")
+}
+
+func TestATakedownInAllEditionsPassesOverThoseThatWereFreed(t *testing.T) {
+	d := newDepartment(t, 4, "1s")
+	publish := func(marks string) string {
+		return strings.TrimSpace(d.run(d.lecturer, 0, "", "publish", coursetest.Tree{"marks": []byte(marks)}.Write(t), "--name", "algebra"))
+	}
+	first, _, _ := publish("one"), publish("two"), publish("three")
+	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--edition", "1", "--yes")
+	d.awaitFreed(first)
+	d.order("Edition 1 was retired and freed", "takedown", "algebra/marks", "--all-editions")
+	d.run(d.lab, exitRefused, "taken down", "get", keyOf("two"))
+}
+
 func TestAPublicationThatIsPausedAcrossARetirementIsSentAgain(t *testing.T) {
 	d := newDepartment(t, 6, "1s")
 	assistant := d.add(localnet.Spec{Name: "assistant", Campus: "south", NoStore: true})
 	d.publish(d.lecturer, "algebra", "old")
 	d.publish(d.lecturer, "algebra", "current")
 	d.run(d.lecturer, 0, "", "course", "share", "algebra", assistant.ID)
-	api, reached, resume := d.holding(assistant)
-	published, tree := make(chan localtest.Result, 1), treeOf(t, "old", "new")
-	token, err := os.ReadFile(filepath.Join(assistant.DataDir(), "api-token"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	go func() {
-		published <- d.Program.Run(t, "", "publish", tree, "--name", "algebra", "--api", api, "--token", strings.TrimSpace(string(token)))
-	}()
-	select {
-	case <-reached:
-	case result := <-published:
-		t.Fatalf("%+v", result)
-	}
+	finish := d.pausePublishing(assistant, "algebra", "old", "new")
 	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--before", "3", "--yes")
 	d.awaitFreed(keyOf("old"), keyOf("new"))
-	resume()
-	if result := <-published; result.Code != 0 || !strings.Contains(result.Stderr, "sent again") {
-		t.Fatalf("%+v", result)
-	}
+	finish()
 	d.outlast()
 	d.expectKept("old", "new", "current")
 	where, err := d.lab.Client.Where(t.Context(), keyOf("new"))

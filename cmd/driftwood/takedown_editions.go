@@ -23,7 +23,14 @@ func (c takedownCommand) versions(ctx context.Context, ref names.Ref) (_ []taked
 	if err != nil {
 		return nil, false, err
 	}
-	return takedown.Versions(ctx, courseFlags{c.apiFlags, c.Retry}.store(node), history.Editions, ref.Path), history.Complete, nil
+	versions := takedown.Versions(ctx, courseFlags{c.apiFlags, c.Retry}.store(node), history.Editions, ref.Path)
+	return slices.DeleteFunc(versions, func(v takedown.Version) bool {
+		isFreed := errors.Is(v.Unread, client.ErrFreed)
+		if isFreed {
+			fmt.Fprintf(os.Stderr, "Edition %d was retired and freed. If anything else has its file, take that down by its sha256sum.\n", v.Edition.Number)
+		}
+		return isFreed
+	}), history.Complete, nil
 }
 
 func describeVersions(versions []takedown.Version, at string) string {

@@ -62,24 +62,31 @@ type Tagger struct {
 }
 
 type taggedTree struct {
-	root  blob.Key
-	claim tag.Claim
-	Demand
+	root blob.Key
+	Need
+}
+
+// A Need is what the next edition of a course asks of its tree.
+type Need struct {
+	Claim  tag.Claim
+	Demand Demand
+	// Reopened is the number of the operator's last order about the course, or zero. Tags from before it may have been freed, whatever their stamp.
+	Reopened uint32
 }
 
 // NewTagger returns one that reads and tags through a library's store.
 func NewTagger(library *Library) *Tagger { return &Tagger{library, NewJobs[taggedTree]()} }
 
-// Tagged takes a publisher's word that it has just put or verified all of a tree with a claim.
+// Tagged takes a publisher's word that it has just put or verified all of a tree with a claim. That cannot say when, so it counts for no course that was reopened.
 func (t *Tagger) Tagged(root blob.Key, claim tag.Claim) {
-	t.jobs.succeeded(taggedTree{root, claim, AsItIs})
-	t.jobs.succeeded(taggedTree{root, claim, Whole})
+	t.jobs.succeeded(taggedTree{root, Need{Claim: claim, Demand: AsItIs}})
+	t.jobs.succeeded(taggedTree{root, Need{Claim: claim, Demand: Whole}})
 }
 
 // Tag is Tagging.Tag for one tree, within half the time of a call. The rest is for the edition's record.
-func (t *Tagger) Tag(ctx context.Context, root blob.Key, claim tag.Claim, demand Demand) error {
-	isDone, err := t.jobs.Await(ctx, taggedTree{root, claim, demand}, func(ctx context.Context) error {
-		return t.library.Tagging(claim, demand).Tag(ctx, root)
+func (t *Tagger) Tag(ctx context.Context, root blob.Key, need Need) error {
+	isDone, err := t.jobs.Await(ctx, taggedTree{root, need}, func(ctx context.Context) error {
+		return t.library.Tagging(need.Claim, need.Demand).Tag(ctx, root)
 	})
 	if err == nil && !isDone {
 		return errStillTagging

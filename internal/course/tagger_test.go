@@ -57,7 +57,7 @@ func TestATreeIsTaggedWholeAcrossCallsOrNotAtAll(t *testing.T) {
 		calls := 0
 		_, err := client.Retry(t.Context(), 90*time.Second, func() (any, error) {
 			calls++
-			return nil, tagger.Tag(t.Context(), published.Root.Key, claim, course.AsItIs)
+			return nil, tagger.Tag(t.Context(), published.Root.Key, course.Need{Claim: claim})
 		})
 		if err != nil || calls == 1 {
 			t.Fatalf("after %d calls: %v", calls, err)
@@ -76,11 +76,11 @@ func TestATreeIsTaggedWholeAcrossCallsOrNotAtAll(t *testing.T) {
 			}
 			return nil
 		})
-		if err := tagger.Tag(t.Context(), published.Root.Key, claim, course.AsItIs); !errors.Is(err, client.ErrRetryLater) {
+		if err := tagger.Tag(t.Context(), published.Root.Key, course.Need{Claim: claim}); !errors.Is(err, client.ErrRetryLater) {
 			t.Errorf("with a blob out of reach: %v", err)
 		}
 		network.Before(nil)
-		if err := tagger.Tag(t.Context(), published.Root.Key, claim, course.AsItIs); err != nil {
+		if err := tagger.Tag(t.Context(), published.Root.Key, course.Need{Claim: claim}); err != nil {
 			t.Errorf("once that is back: %v", err)
 		}
 	})

@@ -35,11 +35,12 @@ func (n *Node) Release(ctx context.Context, course tag.Course, below tag.Stamp) 
 	})
 }
 
-// IsClosed reports whether the operator has retired a course. It waits only on a node that is catching up with the orders.
-func (n *Node) IsClosed(ctx context.Context, course tag.Course) (bool, error) {
-	return await(ctx, n, func(now peer.Time, answer func(bool, error)) {
-		n.core.CatchUpOnMembers(now, []ring.ID{course.Owner}, func(_ peer.Time, err error) { answer(n.core.Storage.Freeing.IsClosed(course), err) })
+// IsClosed is names.Config.Closed. It waits only on a node that is catching up with the orders.
+func (n *Node) IsClosed(ctx context.Context, course tag.Course) (isClosed bool, lastOrder uint32, _ error) {
+	last, err := await(ctx, n, func(now peer.Time, answer func(tag.Closure, error)) {
+		n.core.CatchUpOnMembers(now, []ring.ID{course.Owner}, func(_ peer.Time, err error) { answer(n.core.Storage.Freeing.LastClosure(course), err) })
 	})
+	return last.Number > 0 && !last.Undone, last.Number, err
 }
 
 // Pending tells what is about to be freed, and when.

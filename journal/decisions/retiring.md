@@ -31,12 +31,14 @@ All the editions share one set of the keys that are tagged, so a lecture that 30
 A lost record stops it only if it could be an edition that stays, or the grant that one rests on. Otherwise one lost record would keep a course's space for ever.
 A course in a gap that a write-off has left cannot be retired by its owner. The operator can retire it.
 
-## Two ways to lose a live blob that the plan had
+## Three ways to lose a live blob that the plan had
 
-Both came from reading the code against the plan, and each has a test that fails without its fix.
+All came from reading the code against the plan, and each has a test that fails without its fix.
 
 1. **To publish the newest files again tagged nothing,** since they "had been tagged". But that is how a lost blob is mended, and the upload's stamp is a guess, which is 1 if a lookup fails. The new copies would have been dead as they arrived. Any change that sets a key now tags it.
 2. **A revert passed over a lost manifest.** The files beneath it kept their dead stamps, and the disk could come back. So once a course has a retirement, going back needs the whole tree.
+3. **A publisher's word that it has tagged a tree held for as long as no record came.** But the operator's retirement makes no record. A publication that was paused across one, its wait and a late undo was acknowledged without its files.
+   The tree is now walked in any course that has had such an order, and a walk is remembered only until the next.
 
 The guess was also 1 for every withdrawn course, so all of a new beginning would have been uploaded dead, and walked again. The node now answers for such a course too.
 

@@ -16,7 +16,7 @@ import (
 // reserve then fails if another record has come since the survey, and the next try tags again.
 
 // A Tagger returns nil once three holders of each of a tree's blobs have synced a claim.
-type Tagger func(ctx context.Context, root blob.Key, claim tag.Claim, demand course.Demand) error
+type Tagger func(ctx context.Context, root blob.Key, need course.Need) error
 
 // Course is how tags name the course. The name must be qualified.
 func (n Name) Course() tag.Course { return tag.Course{Owner: n.Publisher, Title: n.Title} }
@@ -54,5 +54,5 @@ func (g *Registry) tagFor(ctx context.Context, next draft, s survey, isPublished
 	case inDoubt:
 		claim.Stamp = tag.ForEver
 	}
-	return g.Tag(ctx, next.key, claim, course.Demand(next.retirement != 0 && !isNewest))
+	return g.Tag(ctx, next.key, course.Need{Claim: claim, Demand: course.Demand(next.retirement != 0 && !isNewest), Reopened: s.reopened})
 }

@@ -16,7 +16,8 @@ import (
 // watchTags returns a check of what a registry has had tagged since the last one, each as "key/stamp".
 func (w world) watchTags(g *Registry, own tag.Course, meanwhile *func() error) (expect func(when string, want ...string)) {
 	var tagged []string
-	g.Tag = func(_ context.Context, root blob.Key, claim tag.Claim, _ course.Demand) error {
+	g.Tag = func(_ context.Context, root blob.Key, need course.Need) error {
+		claim := need.Claim
 		if tagged = append(tagged, fmt.Sprint(root[0], "/", claim.Stamp)); claim.Course != own {
 			w.Errorf("it tags for %v", claim.Course)
 		}

@@ -15,7 +15,7 @@ var errClosed = &goneError{"was retired by the network's operator", ErrWithdrawn
 func (g *Registry) IsClosed(ctx context.Context, name Name) bool {
 	ctx, cancel := context.WithTimeout(ctx, g.unlessCutOff(ordersLimit))
 	defer cancel()
-	isClosed, _ := g.Closed(ctx, name.Course())
+	isClosed, _, _ := g.Closed(ctx, name.Course())
 	return isClosed
 }
 
@@ -26,11 +26,11 @@ func (g *Registry) checkReadable(ctx context.Context, name Name) error {
 	return nil
 }
 
-// checkOpen comes before a change. An edition that was acknowledged must not be deleted by an order that was given before it.
-func (g *Registry) checkOpen(ctx context.Context, name Name) error {
-	isClosed, err := g.Closed(ctx, name.Course())
+// checkNotClosed comes before a change. An edition that was acknowledged must not be deleted by an order that was given before it.
+func (g *Registry) checkNotClosed(ctx context.Context, name Name) (reopened uint32, _ error) {
+	isClosed, lastOrder, err := g.Closed(ctx, name.Course())
 	if isClosed {
-		return fmt.Errorf("%w: %s %v: ask for that to be undone, or choose another name", client.ErrForbidden, name, errClosed)
+		return 0, fmt.Errorf("%w: %s %v: ask for that to be undone, or choose another name", client.ErrForbidden, name, errClosed)
 	}
-	return err
+	return lastOrder, err
 }

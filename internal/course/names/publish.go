@@ -124,7 +124,7 @@ func (g *Registry) publishSteps(ctx context.Context, asked Name, c change) (Reso
 func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change) (Resolved, error) {
 	s, err := g.surveyToSign(ctx, asked)
 	if err == nil {
-		err = g.checkOpen(ctx, s.own.name)
+		s.reopened, err = g.checkNotClosed(ctx, s.own.name)
 	}
 	if err != nil {
 		return Resolved{}, err

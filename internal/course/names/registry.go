@@ -47,8 +47,8 @@ type Config struct {
 	// Eagerly, if it is set, has a listing tell of its first note as soon as any keeper has named that.
 	Eagerly func(_ context.Context, rumoured func(note blob.Key)) context.Context
 	Tag     Tagger // nil only where keys lead to no trees
-	// Closed, if it is set, reports whether the operator has retired a course.
-	Closed func(context.Context, tag.Course) (bool, error)
+	// Closed, if it is set, reports whether the operator has retired a course, and the number of the last order that did so or undid it.
+	Closed func(context.Context, tag.Course) (isClosed bool, lastOrder uint32, _ error)
 }
 
 // Registry resolves names, and signs editions as one member. It is safe for concurrent use.
@@ -82,7 +82,7 @@ func New(config Config) *Registry {
 		g.Follower = noFollower{}
 	}
 	if g.Closed == nil {
-		g.Closed = func(context.Context, tag.Course) (bool, error) { return false, nil }
+		g.Closed = func(context.Context, tag.Course) (bool, uint32, error) { return false, 0, nil }
 	}
 	for i := range g.signing {
 		g.signing[i] = semaphore.NewWeighted(1)

@@ -32,7 +32,7 @@ type Plan struct {
 
 // Plan changes nothing. It fails where a retirement would, for all that can be seen beforehand.
 func (g *Registry) Plan(ctx context.Context, asked Name, which Which) (Plan, error) {
-	past, newest, _, err := g.Ever(ctx, asked)
+	past, newest, isComplete, err := g.Ever(ctx, asked)
 	if err != nil {
 		return Plan{}, err
 	}
@@ -42,7 +42,9 @@ func (g *Registry) Plan(ctx context.Context, asked Name, which Which) (Plan, err
 	next := draft{newest.Key, newest.Terms}
 	if which.Edition != 0 {
 		at := slices.IndexFunc(past, func(p Past) bool { return p.Number == which.Edition })
-		if at < 0 {
+		if at < 0 && !isComplete {
+			return Plan{}, fmt.Errorf("%w: no edition %d of %s is in reach", client.ErrRetryLater, which.Edition, asked)
+		} else if at < 0 {
 			return Plan{}, fmt.Errorf("%d: %w", which.Edition, ErrNoSuchEdition)
 		}
 		err = next.withdraw(past[at].Key)

@@ -22,6 +22,8 @@ type survey struct {
 	tallies []tally // the owner's, and any second publisher's
 	newest  record
 	lead    lead
+	// reopened is as in course.Need.
+	reopened uint32
 	// changesTerms denies a leader its shortcut. An edition from beyond a write-off could outrank its own, and must undo no withdrawal.
 	changesTerms bool
 }

@@ -245,7 +245,13 @@ func (s *Service) Review(owner ring.ID) {
 	}
 }
 
-// IsClosed reports whether the operator has retired a course.
-func (s *Service) IsClosed(course tag.Course) bool {
-	return s.closureOf(course) != nil || s.closureOf(tag.Course{Owner: course.Owner}) != nil
+// LastClosure has the number of the last order about a course or all of its owner's, and is Undone unless either is in force.
+func (s *Service) LastClosure(course tag.Course) tag.Closure {
+	last := tag.Closure{Course: course, Undone: true}
+	for _, about := range []tag.Course{course, {Owner: course.Owner}} {
+		if c := s.closures[about]; c != nil {
+			last.Number, last.Undone = max(last.Number, c.Number), last.Undone && !c.isInForce()
+		}
+	}
+	return last
 }
