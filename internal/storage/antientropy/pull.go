@@ -31,6 +31,8 @@ type Source struct {
 	Priority      upkeep.Priority // of the search for keys
 	Shared        bool            // a whole list may be about to pull from it
 	Refused       func()          // may be nil. It is called before a pull fails because the source takes this node for a stranger
+	// Fellows may be nil. It lists other keepers that probably have the same records, the best first.
+	Fellows func() []peer.Contact
 }
 
 // Puller runs one node's pulls, and serves those of others.
@@ -57,6 +59,7 @@ type pull struct {
 	unspent int           // see maxUnspent
 	flowing bool          // its last call wasted none
 	freshAt peer.Time     // when the source last described the whole span
+	aheadOf *pull         // see spread.go
 	seconds int           // how many of the preference list have been asked to second the source
 
 	startAt peer.Time // when it began, or when a search for locations may
@@ -110,15 +113,15 @@ func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now pee
 		done(now, true)
 		return
 	}
-	queued := p.count(func(other *pull) bool { return other.ID == from.ID && other.depth == keyset.KeysAlone })
+	queued := p.count(func(other *pull) bool { return other.isAwaited(from.Contact, partition.Everything) })
 	switch {
 	case queued >= maxCalling || len(p.pulls) >= maxPulls:
 		done(now, false)
 		return
 	case urgent && !p.has(next.overlaps):
-		p.pulls = slices.Insert(p.pulls, 0, next)
+		p.pulls = slices.Concat(p.fetchesFor(next), []*pull{next}, p.pulls)
 	default:
-		p.pulls = append(p.pulls, next)
+		p.pulls = append(append(p.pulls, p.fetchesFor(next)...), next)
 	}
 	p.Alarms.Set(now, p.Advance)
 }
@@ -142,15 +145,13 @@ func (p *Puller) pullLocations(now peer.Time, from Source) {
 
 // Pulling reports whether a pull of the keys of some of a span from a node is under way.
 func (p *Puller) Pulling(from peer.Contact, span partition.Span) bool {
-	return p.has(func(other *pull) bool {
-		return other.depth == keyset.KeysAlone && other.ID == from.ID && other.Span.Overlaps(span)
-	})
+	return p.has(func(other *pull) bool { return other.isAwaited(from, span) })
 }
 
 // Hasten gives the pulls that Pulling finds the priority of a later call from their source, which waits for them.
 func (p *Puller) Hasten(from Source) {
 	for _, other := range p.pulls {
-		if other.depth == keyset.KeysAlone && other.ID == from.ID && other.Span.Overlaps(from.Span) && from.Priority < other.Priority {
+		if other.isAwaited(from.Contact, from.Span) && from.Priority < other.Priority {
 			other.Priority, other.wasted = from.Priority, 0
 		}
 	}
@@ -256,7 +257,7 @@ func (p *Puller) ask(began peer.Time, next *pull) {
 	d := next.take(1)[0]
 	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Count(arc), d.theirs.Count) {
 		p.split(began, next, next.Contact, split{keyset.Arc(arc), next.depth}, func(_ peer.Time, m parts, reply rpc.Reply) bool {
-			return reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests)
+			return reply.OK && next.isOfSource(m.serial) && next.takeDigests(d, m.digests)
 		})
 		return
 	}
@@ -293,7 +294,7 @@ func (p *Puller) list(began peer.Time, next *pull, l listing, judge func(m page,
 			next.Refused()
 		}
 		// Another serial is another process, which may have another disk, or one that has forgotten the span.
-		ok := reply.OK && !m.refused && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !l.contains(r.Key) })
+		ok := reply.OK && !m.refused && next.isOfSource(m.serial) && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !l.contains(r.Key) })
 		var news keyindex.Records
 		if ok {
 			news, ok = p.index.Learn(now, next.ID, budget.Hearsay, m.records...)
@@ -315,7 +316,7 @@ func (p *Puller) lookAgain(began peer.Time, next *pull) (calling bool) {
 	next.calls, next.freshAt = next.calls+1, began
 	p.split(began, next, next.Contact, split{whole, next.depth}, func(_ peer.Time, m parts, reply rpc.Reply) bool {
 		arcs := whole.Split()
-		ok := reply.OK && m.serial == next.Serial && len(m.digests) == len(arcs)
+		ok := reply.OK && next.isOfSource(m.serial) && len(m.digests) == len(arcs)
 		for i, arc := range arcs {
 			if ok && m.digests[i] == p.index.Digest(arc, next.depth) {
 				next.todo = slices.DeleteFunc(next.todo, func(d difference) bool { return arc.First <= d.arc().First && d.last <= arc.Last })
@@ -394,9 +395,10 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 	if next.depth == keyset.WithValues {
 		p.locateAt = max(p.locateAt, now) + time.Duration(wasted)*time.Second/locateRate
 	}
-	if next.failed && next.calls == 0 {
+	yields := next.turn > longestTurn && next.calls == 0 || !p.mayCall(now, next) // no source may keep others from a span, or from the room
+	if next.failed = next.failed || yields && next.isFetch(); next.failed && next.calls == 0 {
 		p.end(now, next, false)
-	} else if next.turn > longestTurn && next.calls == 0 || !p.mayCall(now, next) { // no source may keep others from a span, or from the room
+	} else if yields {
 		next.turn = 0
 		p.pulls = append(slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == next }), next)
 	}
@@ -405,6 +407,11 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 
 func (p *Puller) end(now peer.Time, ended *pull, ok bool) {
 	p.pulls = slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == ended })
+	for _, other := range p.pulls {
+		if other.aheadOf == ended {
+			other.todo = nil
+		}
+	}
 	if ok = ok && p.index.MayInclude(ended.Span, ended.Keys); ok && ended.depth == keyset.KeysAlone { // else its digest was a lie
 		p.pullLocations(now, ended.Source)
 	}

@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/storage/belief"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/report"
@@ -33,8 +34,29 @@ func (x *Exchanger) merge(now peer.Time, from peer.Contact, theirs *report.Repor
 	if own := x.Role.Ranges().At(theirs.Span.Last); own == nil || !placement.Includes(own.Keepers, from.ID) {
 		source.Located = keyset.Digest{} // only the list is asked where a blob is, and is told when that changes
 	}
+	if theirs.AsLeader {
+		source.Fellows = func() []peer.Contact { return x.fellowsOf(now, theirs) }
+	}
 	source.Refused = func() { x.withdraw(now, m.theirs) }
 	x.Puller.Pull(now, source, urgent, m.proceed)
+}
+
+// fellowsOf lists the keepers in view that have a leader's records by its own history. Those on this campus come first, and the rest by lot.
+func (x *Exchanger) fellowsOf(now peer.Time, leader *report.Report) []peer.Contact {
+	var near, far []peer.Contact
+	for _, k := range x.Overlay.Keepers().List {
+		lacks := func(run report.Run) bool {
+			return run.Value.History.Empty() || !neighbours.HasID(run.Value.History.Active[0].Members, k.ID)
+		}
+		switch {
+		case k.ID == x.Self.ID || k.ID == leader.Member.ID || k.Failing || x.Peers.Silent(now, k.ID) || slices.ContainsFunc(leader.Runs, lacks):
+		case k.Campus == x.Self.Campus:
+			near = slices.Insert(near, x.Rand.IntN(len(near)+1), k.Contact)
+		default:
+			far = slices.Insert(far, x.Rand.IntN(len(far)+1), k.Contact)
+		}
+	}
+	return append(near, far...)
 }
 
 // proceed takes the next step, if the last has succeeded.
