@@ -69,11 +69,6 @@ func (b *books) comparing() bool { return len(b.arcs) > 0 || b.checks.Len() > 0 
 // mostlyMissing reports whether comparing would cost more than it saves.
 func mostlyMissing(mine, theirs keyset.Digest) bool { return 2*theirs.Count <= mine.Count }
 
-// differAllOver reports whether nearly every arc of fewKeys must differ.
-func differAllOver(a, b keyset.Digest) bool {
-	return (max(a.Count, b.Count)-min(a.Count, b.Count))*fewKeys >= a.Count
-}
-
 func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
 	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= handful
 	if wholesale { // they are all to be entered anew
@@ -240,22 +235,31 @@ func (r reconciler) compare(now peer.Time, p *partner) {
 	}
 	p.waiting = rpc.Maintain(r.Calls, now, p.Contact, rpc.Compare, p.priority(now), arc, digestsSize, func(now peer.Time, theirs keyset.Digests, reply rpc.Reply) {
 		defer r.ended(now, p, reply)
-		parts := arc.Split()
 		if len(p.arcs) != last+1 || !reply.OK {
 			return
 		}
 		p.arcs, p.compareAt, r.searched = p.arcs[:last], now+leastGap, r.searched+reply.Cost
-		settled, all := r.digests(p.ID, arc)
-		for i, mine := range settled[:min(len(parts), len(theirs))] {
-			switch part := parts[i]; {
-			case mine == theirs[i] || all[i] == theirs[i] || mine.Count < theirs[i].Count && !p.thorough:
-			case mine.Count > handful && (mine.Count <= siftable || !differAllOver(mine, theirs[i])) && part.First != part.Last:
-				p.arcs = append(p.arcs, part)
-			default:
-				r.checkAll(p, part)
-			}
-		}
+		r.narrow(p, arc, theirs)
 	})
+}
+
+// narrow notes the parts of an arc that differ. Neighbours are joined while one sift can cover them.
+func (r reconciler) narrow(p *partner, arc keyset.Arc, theirs keyset.Digests) {
+	parts := arc.Split()
+	settled, all := r.digests(p.ID, arc)
+	joined := uint32(siftable) // the blobs on the last of p.arcs, if this part may join that
+	for i, mine := range settled[:min(len(parts), len(theirs))] {
+		part, count, before := parts[i], max(all[i].Count, theirs[i].Count), joined
+		switch joined = siftable; {
+		case mine == theirs[i] || all[i] == theirs[i] || mine.Count < theirs[i].Count && !p.thorough:
+		case mine.Count <= handful || mostlyMissing(mine, theirs[i]) || part.First == part.Last:
+			r.checkAll(p, part)
+		case before+count < siftable*3/4: // copies may come meanwhile, and the arc would then be compared again
+			p.arcs[len(p.arcs)-1].Last, joined = part.Last, before+count
+		default:
+			p.arcs, joined = append(p.arcs, part), count
+		}
+	}
 }
 
 // digests sums up the blobs that are shared with a node on each part of an arc: all of them, and those that are settled.
