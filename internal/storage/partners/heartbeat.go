@@ -49,6 +49,8 @@ const (
 	longestHeld = budget.Settle
 	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
 	longestGap = 10 * time.Minute
+	// A partner that has been silent for lostTouch is looked up before each call, and so are all in that much of a new run.
+	lostTouch = 3 * budget.Refresh
 	// A node with oversleep between two beats has slept. It is then deaf until it has asked for the authority's orders.
 	oversleep = budget.Call
 	// A lab's last answer is saved once the log's is staleAnswer old. After a restart its hours away run from the saved one, and so end that much early at most.
@@ -236,7 +238,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		at = k.Contact
 	}
 	beyond := !w.Overlay.Keepers().Arc.Contains(p.ID)
-	if !p.sought && (!at.Addr.IsValid() || p.Silent && p.beatAt != 0 && beyond) {
+	if !p.sought && (!at.Addr.IsValid() || p.Silent && p.beatAt != 0 && beyond && w.mayBothHaveMoved(now, p)) {
 		return w.seek(now, p, priority)
 	}
 	if !at.Addr.IsValid() && !p.Judged && now < w.SettleAt { // after a mass start, the ring and the view may have yet to find it
@@ -273,6 +275,12 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		p.beatAt = due
 	}
 	return p.calling
+}
+
+// mayBothHaveMoved reports whether a silent partner is worth a lookup. One that is back at another address calls this node by itself,
+// and one that was only cut off answers at its old one. Machines seldom move but as they start.
+func (w watcher) mayBothHaveMoved(now peer.Time, p *partner) bool {
+	return now-w.openedAt < lostTouch || now-p.AbsentFrom > lostTouch
 }
 
 // judgeDisk notes whether a partner says that most of the copies are gone, or refuses to speak of them, as one does that cannot read its disk.
