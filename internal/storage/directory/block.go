@@ -105,12 +105,15 @@ func (d *Directory) serveRange(now peer.Time, p partition.ID, respond rpc.Respon
 	}
 }
 
-// serveGreeting answers a sign of life, which may also ask for a range.
-func (d *Directory) serveGreeting(now peer.Time, _ peer.Identity, body rpc.Raw, respond rpc.Respond) {
+// serveGreeting answers a sign of life, which may also ask for a range or a stretch.
+func (d *Directory) serveGreeting(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {
 	var m locate
-	if m.Read(wire.NewReader(body)); m.how == ofBlock {
+	switch m.Read(wire.NewReader(body)); m.how {
+	case ofBlock:
 		d.serveRange(now, m.partition, respond)
-	} else {
+	case ofStretch:
+		respond(now, d.stretchFrom(m.partition, from.ID))
+	default:
 		respond(now, rpc.Raw{})
 	}
 }

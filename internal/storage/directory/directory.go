@@ -27,6 +27,7 @@ type Directory struct {
 	queue       []ring.ID // searches that wait for one of the running to end
 	running     int
 	told        []toldRange // the latest last
+	stretches   []stretch   // the latest last
 	board       []notice    // the latest last
 }
 

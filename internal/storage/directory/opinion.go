@@ -88,7 +88,8 @@ const (
 	fromView means = iota
 	byLookup
 	fromMemory
-	ofBlock // it is the block's list that is wanted: see block.go
+	ofBlock   // it is the block's list that is wanted: see block.go
+	ofStretch // only the callee's own ranges are: see stretch.go
 )
 
 func (m locate) Write(w *wire.Writer) { w.U16(uint16(m.partition)); w.U8(uint8(m.how)) }

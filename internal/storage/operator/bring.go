@@ -50,53 +50,72 @@ func (o *Operator) bringForCallUp(now peer.Time, done func(peer.Time)) {
 	o.vitalRound = o.join(now, &o.bringing, 0, done)
 }
 
-// bringFrom has the leaders pull this node's records of all that it does not keep, from a partition on.
+// bringFrom has the keepers pull this node's records of all that it does not keep, from a partition on.
 func (o *Operator) bringFrom(now peer.Time, from partition.ID, tries int, done func(peer.Time)) {
 	first, has := o.firstUnkept(from)
 	if !has {
 		done(now)
 		return
 	}
-	span := partition.Span{First: first, Last: o.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Last}
-	var to peer.Info
-	next := func(now peer.Time, m receipt, reply rpc.Reply) {
-		if m.taken {
-			o.lastTaker = to.ID
-		} else if !reply.OK || m.refused {
-			tries++
-		}
-		if tries == bringTries {
-			o.unsureUntil = now + budget.Refresh
+	o.findTaker(now, first, tries, func(now peer.Time, span partition.Span, to peer.Contact) {
+		next := func(now peer.Time, m receipt, reply rpc.Reply) {
+			if m.taken {
+				o.lastTaker = to.ID
+			} else if !reply.OK || m.refused {
+				o.Directory.Mistrust(to.ID)
+				tries++
+			}
+			if tries == bringTries {
+				o.unsureUntil = now + budget.Refresh
+			}
+			switch {
+			case !m.taken && tries < bringTries:
+				o.Alarms.Set(now+budget.Call/2, func(now peer.Time) { o.bringFrom(now, first, tries, done) })
+			case span.Last == partition.Everything.Last:
+				done(now)
+			default:
+				o.bringFrom(now, span.Last+1, 0, done)
+			}
 		}
 		switch {
-		case !m.taken && tries < bringTries:
-			o.Alarms.Set(now+budget.Call/2, func(now peer.Time) { o.bringFrom(now, first, tries, done) })
-		case span.Last == partition.Everything.Last:
-			done(now)
-		default:
-			o.bringFrom(now, span.Last+1, 0, done)
-		}
-	}
-	take := func(now peer.Time, led partition.Span, keepers []peer.Info) {
-		if len(keepers) == 0 { // its lookups may all end behind a cut
-			keepers, led = o.membersInReach(now, first), o.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Span
-		}
-		if len(keepers) == 0 {
+		case to.ID == 0:
 			next(now, receipt{}, rpc.Reply{})
-			return
+		case o.bringing.ended < o.vitalRound:
+			o.bring(now, to, span, upkeep.Vital, next)
+		default:
+			o.bring(now, to, span, upkeep.Absence, next)
 		}
-		to = neighbours.LeaderOf(keepers[tries%len(keepers):]) // any will do, since it passes them on
-		if i := slices.IndexFunc(keepers, func(k peer.Info) bool { return k.ID == o.lastTaker }); i >= 0 && tries == 0 {
-			to = keepers[i]
+	})
+}
+
+// findTaker picks a keeper for the records of a span that begins at a partition, or nobody. Any will do, since it passes on what it lacked.
+// A keeper's first try is the cheapest. A laptop may reach only a few keepers, so it always asks for the whole list.
+func (o *Operator) findTaker(now peer.Time, first partition.ID, tries int, done func(peer.Time, partition.Span, peer.Contact)) {
+	fromList := func(now peer.Time, span partition.Span, keepers []peer.Info) {
+		if len(keepers) == 0 { // its lookups may all end behind a cut
+			keepers, span = o.membersInReach(now, first), o.Index.In(partition.Span{First: first, Last: partition.Everything.Last})[0].Span
 		}
-		priority := upkeep.Absence
-		if o.bringing.ended < o.vitalRound {
-			priority = upkeep.Vital
+		switch last := slices.IndexFunc(keepers, func(k peer.Info) bool { return k.ID == o.lastTaker }); {
+		case len(keepers) == 0:
+			done(now, span, peer.Contact{})
+		case last >= 0 && tries == 0:
+			done(now, span, keepers[last].Contact)
+		default:
+			done(now, span, neighbours.LeaderOf(keepers[tries%len(keepers):]).Contact)
 		}
-		span = led
-		o.bring(now, to.Contact, span, priority, next)
 	}
-	o.Ceiling.Bill(func() { o.Directory.Range(now, first, take) })
+	askForList := func(now peer.Time) { o.Ceiling.Bill(func() { o.Directory.Range(now, first, fromList) }) }
+	if tries > 0 || !o.Role.Current().Keeper {
+		askForList(now)
+		return
+	}
+	o.Directory.SomeKeeper(now, first, func(now peer.Time, span partition.Span, keeper peer.Contact, found bool) {
+		if found {
+			done(now, span, keeper)
+		} else {
+			askForList(now)
+		}
+	})
 }
 
 // offerOf is a report of keys alone.
@@ -162,6 +181,8 @@ func (o *Operator) serveBring(now peer.Time, from peer.Identity, body rpc.Raw, r
 	case wanted != nil:
 		respond(now, receipt{wanted: wanted})
 	case theirs.Priority == upkeep.Routine: // a renewal
+		respond(now, receipt{taken: true})
+	case sufficient && theirs.Priority != upkeep.Vital: // this keeper had them all, and its own reports take them to its leader. Only a call-up cannot wait for those
 		respond(now, receipt{taken: true})
 	case sufficient:
 		o.passOn(now, &theirs, respond)

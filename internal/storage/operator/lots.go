@@ -10,15 +10,14 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
-	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/report"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
-// A holder has the records of its copies, which are a few among a leader's many, and the leader nearly always has them all.
-// A pull would find that out at a cost that grows with the leader's keys. So an offer cuts the holder's keys into lots, and the leader
+// A holder has the records of its copies, which are a few among a keeper's many, and the keeper nearly always has them all.
+// A pull would find that out at a cost that grows with the keeper's keys. So an offer cuts the holder's keys into lots, and the keeper
 // proves that it has each: by its receipt for the lot's digest, or else by the prints of the lot's keys, which earn it a receipt.
 // It pulls only if it does lack a key. Receipts are renewed at leisure, so that a vouch finds most of them in place.
 
@@ -34,7 +33,7 @@ const (
 	lotSize = 256
 	// The prints of fewKeys cost less than the call that would ask for them. Such an offer always has them, and gets no receipt.
 	fewKeys = 96
-	// maxLots is twice what a full lab machine has for one leader. Whoever has more has kept the span, and a pull suits it better.
+	// maxLots is twice what a full lab machine has for one block. Whoever has more has kept the span, and a pull suits it better.
 	maxLots = 256
 	// Receipts are renewed every renewalTime, a span in each renewalGap.
 	renewalTime, renewalGap = 10 * time.Minute, 5 * time.Second
@@ -176,17 +175,17 @@ func (o *Operator) checkLots(from ring.ID, span partition.Span, lots []lot) (wan
 	return wanted, true
 }
 
-// A renewal is this node's walk round the leaders of its unkept records.
+// A renewal is this node's walk round the takers of its unkept records.
 type renewal struct {
 	dueAt peer.Time // of its next step
 	from  partition.ID
-	// signed is the offers for which a leader had receipts in this walk, and in the one before.
+	// signed is the offers for which a taker had receipts in this walk, and in the one before.
 	signed, signedBefore []signature
 }
 
 type signature struct {
-	leader ring.ID
-	keys   keyset.Digest
+	taker ring.ID
+	keys  keyset.Digest
 }
 
 // RenewReceipts takes the next step of that walk, if it is due and there is room.
@@ -204,23 +203,22 @@ func (o *Operator) RenewReceipts(now peer.Time) {
 		return
 	}
 	w.dueAt = peer.Never
-	o.Ceiling.Bill(func() { o.Directory.Range(now, first, o.renewAt) })
+	o.findTaker(now, first, 0, o.renewAt)
 }
 
-func (o *Operator) renewAt(now peer.Time, span partition.Span, keepers []peer.Info) {
+func (o *Operator) renewAt(now peer.Time, span partition.Span, taker peer.Contact) {
 	w := &o.renewal
-	if len(keepers) == 0 {
+	if taker.ID == 0 {
 		w.pass(now, partition.Everything.Last)
 		return
 	}
-	leader := neighbours.LeaderOf(keepers)
-	s := signature{leader.ID, o.Index.Digest(span.Arc(), keyset.KeysAlone)}
-	if isSigned := slices.Contains(w.signedBefore, s); isSigned || s.keys.Count <= fewKeys || !o.Calls.MayMaintain(now, leader.Contact, upkeep.Routine, 0) {
+	s := signature{taker.ID, o.Index.Digest(span.Arc(), keyset.KeysAlone)}
+	if isSigned := slices.Contains(w.signedBefore, s); isSigned || s.keys.Count <= fewKeys || !o.Calls.MayMaintain(now, taker, upkeep.Routine, 0) {
 		w.note(s, isSigned)
 		w.pass(now, span.Last)
 		return
 	}
-	o.bring(now, leader.Contact, span, upkeep.Routine, func(now peer.Time, answer receipt, _ rpc.Reply) {
+	o.bring(now, taker, span, upkeep.Routine, func(now peer.Time, answer receipt, _ rpc.Reply) {
 		w.note(s, answer.taken)
 		w.pass(now, span.Last)
 	})
