@@ -26,7 +26,7 @@ const (
 
 // A stretch is a keeper's word on the ranges that it keeps, from some partition on.
 type stretch struct {
-	spans []partition.Span // which adjoin
+	spans []partition.Span // which adjoin, round the ring
 	next  onward
 
 	keeper peer.Contact // which is not sent, nor is the time
@@ -140,7 +140,7 @@ func (d *Directory) stretchFrom(p partition.ID, asker ring.ID) (s stretch) {
 			s.next = onwardFrom(p, list, asker)
 			break
 		}
-		if s.spans, p = append(s.spans, r.Span), r.Last+1; p == 0 {
+		if s.spans, p = append(s.spans, r.Span), r.Last+1; s.spans[0].Contains(p) { // it keeps the whole ring
 			break
 		}
 	}

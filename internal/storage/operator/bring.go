@@ -50,9 +50,31 @@ func (o *Operator) bringForCallUp(now peer.Time, done func(peer.Time)) {
 	o.vitalRound = o.join(now, &o.bringing, 0, done)
 }
 
-// bringFrom has the keepers pull this node's records of all that it does not keep, from a partition on.
-func (o *Operator) bringFrom(now peer.Time, from partition.ID, tries int, done func(peer.Time)) {
-	first, has := o.firstUnkept(from)
+// A walk is what is left of a node's way round the ring. Each begins at its own id, or all would look up the same partition.
+type walk struct {
+	from partition.ID
+	left int // partitions
+}
+
+func (o *Operator) newWalk() walk { return walk{partition.At(o.Self.ID), partition.Everything.Len()} }
+
+// at leaves out all before a partition.
+func (w walk) at(first partition.ID) walk { return walk{first, w.left - int(first-w.from)} }
+
+// past leaves out all up to a partition.
+func (w walk) past(last partition.ID) walk { return walk{last + 1, w.left - int(last-w.from) - 1} }
+
+// nextUnkept finds a walk's next partition that this node has records of, though it is not on the list.
+func (o *Operator) nextUnkept(w walk) (first partition.ID, has bool) {
+	if first, has = o.firstUnkept(w.from); !has {
+		first, has = o.firstUnkept(0)
+	}
+	return first, has && int(first-w.from) < w.left
+}
+
+// bringOn has the keepers pull this node's records of all that it does not keep, on the rest of a walk.
+func (o *Operator) bringOn(now peer.Time, w walk, tries int, done func(peer.Time)) {
+	first, has := o.nextUnkept(w)
 	if !has {
 		done(now)
 		return
@@ -68,13 +90,10 @@ func (o *Operator) bringFrom(now peer.Time, from partition.ID, tries int, done f
 			if tries == bringTries {
 				o.unsureUntil = now + budget.Refresh
 			}
-			switch {
-			case !m.taken && tries < bringTries:
-				o.Alarms.Set(now+budget.Call/2, func(now peer.Time) { o.bringFrom(now, first, tries, done) })
-			case span.Last == partition.Everything.Last:
-				done(now)
-			default:
-				o.bringFrom(now, span.Last+1, 0, done)
+			if rest := w.at(first); !m.taken && tries < bringTries {
+				o.Alarms.Set(now+budget.Call/2, func(now peer.Time) { o.bringOn(now, rest, tries, done) })
+			} else {
+				o.bringOn(now, rest.past(span.Last), 0, done)
 			}
 		}
 		switch {

@@ -178,7 +178,7 @@ func (o *Operator) checkLots(from ring.ID, span partition.Span, lots []lot) (wan
 // A renewal is this node's walk round the takers of its unkept records.
 type renewal struct {
 	dueAt peer.Time // of its next step
-	from  partition.ID
+	walk
 	// signed is the offers for which a taker had receipts in this walk, and in the one before.
 	signed, signedBefore []signature
 }
@@ -193,23 +193,24 @@ func (o *Operator) RenewReceipts(now peer.Time) {
 	w := &o.renewal
 	if w.dueAt == 0 { // by its id, so that machines that start together do not renew together
 		w.dueAt = now + budget.Refresh + time.Duration(uint64(o.Self.ID)%uint64(renewalTime))
+		w.walk = o.newWalk()
 	}
 	if now < w.dueAt || !o.Ceiling.Fits(now, upkeep.Routine, upkeep.MaxExchange) {
 		return
 	}
-	first, has := o.firstUnkept(w.from)
+	first, has := o.nextUnkept(w.walk)
 	if !has || o.countUnkept() <= fewKeys {
-		w.pass(now, partition.Everything.Last)
+		o.endRenewal(now)
 		return
 	}
-	w.dueAt = peer.Never
+	w.dueAt, w.walk = peer.Never, w.at(first)
 	o.findTaker(now, first, 0, o.renewAt)
 }
 
 func (o *Operator) renewAt(now peer.Time, span partition.Span, taker peer.Contact) {
 	w := &o.renewal
 	if taker.ID == 0 {
-		w.pass(now, partition.Everything.Last)
+		o.endRenewal(now)
 		return
 	}
 	s := signature{taker.ID, o.Index.Digest(span.Arc(), keyset.KeysAlone)}
@@ -232,9 +233,11 @@ func (w *renewal) note(s signature, isSigned bool) {
 
 // pass moves the walk past a partition.
 func (w *renewal) pass(now peer.Time, last partition.ID) {
-	if w.from, w.dueAt = last+1, now+renewalGap; w.from == 0 {
-		w.dueAt, w.signed, w.signedBefore = now+renewalTime, nil, w.signed
-	}
+	w.walk, w.dueAt = w.past(last), now+renewalGap
+}
+
+func (o *Operator) endRenewal(now peer.Time) {
+	o.renewal = renewal{dueAt: now + renewalTime, walk: o.newWalk(), signedBefore: o.renewal.signed}
 }
 
 func (o *Operator) countUnkept() int {

@@ -64,7 +64,7 @@ func New(table *neighbours.Table, log *wal.Log, puller *antientropy.Puller) *Ope
 		standing: map[int64]bool{}, guests: map[ring.ID]peer.Contact{}, pulled: map[pulled]bool{},
 		tasks: map[task]*rounds{}, calledUp: map[ring.ID]peer.Time{}, awaiting: map[ring.ID][]func(peer.Time){},
 	}
-	o.bringing.work = func(now peer.Time, done func(peer.Time)) { o.bringFrom(now, 0, 0, done) }
+	o.bringing.work = func(now peer.Time, done func(peer.Time)) { o.bringOn(now, o.newWalk(), 0, done) }
 	rpc.Handle(o.Calls, rpc.CallUp, o.serveCallUp)
 	rpc.Handle(o.Calls, rpc.Bring, o.serveBring)
 	rpc.Handle(o.Calls, rpc.Roll, o.serveRoll)
