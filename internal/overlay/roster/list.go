@@ -21,9 +21,10 @@ const (
 	posts // how many there are
 )
 
-// most bounds each post's entries. The largest campus has 2,400 labs. Stand-ins are only so many in the middle of a copy.
-// Where labs are more, those with the lowest ids are homes, so that every copy has the same.
-var most = [posts]int{lab: 4096, standIn: 4 * standIns, struck: 4096}
+// most bounds each post's entries, since every member hears of every change of a lab. So many labs can send a gigabit each to the largest campus,
+// of whose 12,000 members each reads 8 Mbit/s. Where labs are more, those with the lowest ids are homes, so that every copy has the same.
+// Stand-ins are only so many in the middle of a copy.
+var most = [posts]int{lab: 512, standIn: 4 * standIns, struck: 4096}
 
 // A word is what the roster says of one member. A struck one has no address.
 type word struct {
