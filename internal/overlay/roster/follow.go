@@ -70,6 +70,9 @@ func (r *Roster) follow(now peer.Time) {
 	if now < u.nextAt {
 		return
 	}
+	if u.tries == parentTries && r.awaitRestart(now, r.suspectedLabs(0), silentParents) {
+		return
+	}
 	if u.tries == parentTries || u.tries > 0 && r.lonely() && len(r.strangers) > 0 {
 		r.giveUpParent(now)
 	}

@@ -41,7 +41,11 @@ const (
 )
 
 // Doubt says that a member was silent. If it is a home, the campus checks on it.
-func (r *Roster) Doubt(now peer.Time, id ring.ID) { r.suspect(now, id) }
+func (r *Roster) Doubt(now peer.Time, id ring.ID) {
+	if now >= r.patientUntil { // else it may be starting, and will be missed again if not
+		r.suspect(now, id)
+	}
+}
 
 // suspect returns nil if the member is no home, or is this node.
 func (r *Roster) suspect(now peer.Time, id ring.ID) *suspect {
@@ -100,6 +104,7 @@ func (r *Roster) watch(now peer.Time) {
 	if now < r.watchAt && len(r.suspects) == 0 || !r.list.has(r.port.Self.ID) {
 		return
 	}
+	r.awaitRestart(now, r.suspectedLabs(2), enoughLabs)
 	var gone []ring.ID
 	for i := range r.suspects {
 		if r.pursue(now, &r.suspects[i]) {
