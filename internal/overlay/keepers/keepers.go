@@ -24,7 +24,7 @@ const side = peer.WindowSize + 2
 var shape = tman.Shape{
 	Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper },
 	Calm: 2, Sweep: gossip.Trickle{Brisk: 20 * time.Second, Longest: 15 * time.Second},
-	Burst: 2 * side, Meets: 4, Priority: upkeep.Ring, Tries: 8, HearsayTries: 3,
+	Burst: 2 * side, Meets: 4, Backlog: 4, Priority: upkeep.Ring, Tries: 8, HearsayTries: 3,
 }
 
 // changeTime is the longest that a new keeper waits for its view to fill before it relies on it,

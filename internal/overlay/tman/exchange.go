@@ -148,6 +148,7 @@ func (v *View) ask(now peer.Time, e *Entry) {
 		v.tap(now, e)
 		return
 	}
+	brief = brief || v.hasBacklogBesides(e)
 	if e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false; (e.tries <= fullTries && !brief || lossy && v.leads(e)) && v.admits(&v.port.Self) {
 		v.Introduce(now, e.Contact)
 	} else {
@@ -168,6 +169,15 @@ func (v *View) skipsTry(now peer.Time, e *Entry) bool {
 		return e.tries == 1 && isShock && v.members.Find(v.port.Self.ID, e.ID) == e
 	}
 	return isShock || v.port.Peers.Lagging(now) || !v.port.Ceiling.Fits(now, upkeep.Absence, 0)
+}
+
+// hasBacklogBesides reports whether a peer is outer hearsay, and so much more is waiting that to ask for further names would be of no use.
+func (v *View) hasBacklogBesides(e *Entry) bool {
+	if v.Backlog == 0 || v.hearsay.Find(v.port.Self.ID, e.ID) != e {
+		return false
+	}
+	rank, _ := v.ranking.rank(&e.Info)
+	return rank > 0 && v.hearsay.count(func(other *Entry) bool { return other.tries == 0 }) > v.Backlog
 }
 
 // isAwaited reports whether another view has a request to a member under way. Fingers hear too few of the answers to rely on that.

@@ -56,6 +56,8 @@ type Shape struct {
 	Priority     upkeep.Priority
 	// Imposes is the priority for which the other side must have room, for such a meeting or a sweep.
 	Imposes upkeep.Priority
+	// While more than Backlog peers wait to be met, a meeting asks only for a sign of life. With zero it always asks for more.
+	Backlog int
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
 	Tries, HearsayTries uint8
 }
