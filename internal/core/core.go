@@ -99,6 +99,7 @@ func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
 	c.Private = c.Private || n.config.Storage != nil && n.config.Storage.Private
 	if n.config.Storage != nil {
 		c.Young = func(id ring.ID) { n.Storage.Young(id) }
+		c.Silent = func(id ring.ID) { n.Storage.Silent(id) }
 	}
 	n.Overlay = overlay.New(now, c)
 	n.peers.Keeps = func() bool { return n.Overlay.Self().Keeper }

@@ -39,6 +39,8 @@ type Config struct {
 	Tag func(text []byte) uint32
 	// Young, if set, is told of each message from a member that has just started. A keeper sends one to all of its view.
 	Young func(ring.ID)
+	// Silent, if set, is told of each member that a view has given up on: it has missed all its tries, while others have answered.
+	Silent func(ring.ID)
 
 	Join       []netip.AddrPort
 	Sample     []netip.AddrPort // what a node that remembers nobody tries before Join

@@ -55,6 +55,7 @@ type Overlay struct {
 	sendProbe func(netip.AddrPort, []byte)
 	owns      func(netip.AddrPort) bool
 	young     func(ring.ID)
+	silent    func(ring.ID)
 	seeds     seeds
 	taps      taps
 	door      door
@@ -75,7 +76,7 @@ type Overlay struct {
 
 // New makes a node that will start to gossip at its first tick.
 func New(now peer.Time, config Config) *Overlay {
-	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, owns: config.Owns, young: config.Young, now: now, roundAt: now, seekAt: now, readyBy: peer.Never}
+	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, owns: config.Owns, young: config.Young, silent: config.Silent, now: now, roundAt: now, seekAt: now, readyBy: peer.Never}
 	o.port = gossip.Port{
 		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
 		Advertise: config.Advertise, Started: now, RanBefore: len(config.Remembered) > 0, MayStore: config.MayStore, Alarm: now,

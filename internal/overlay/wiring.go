@@ -32,6 +32,9 @@ func (w *wiring) Silent(now peer.Time, info peer.Info) {
 	w.keepers.Stir(now)
 	w.keepers.Doubt(now, info.ID)
 	w.roster.Doubt(now, info.ID)
+	if w.silent != nil {
+		w.silent(info.ID)
+	}
 }
 
 func (w *wiring) Known() []tman.Table {

@@ -295,6 +295,9 @@ func (n *Node) Deadline() peer.Time { return n.env.Alarms.Next() }
 // Young tells the node that a member has just started, perhaps on an old disk.
 func (n *Node) Young(id ring.ID) { n.partners.Young(id) }
 
+// Silent tells the node that the overlay has called a member in vain.
+func (n *Node) Silent(id ring.ID) { n.partners.GivenUp(id) }
+
 // Found tells the node that a copy which was lost can be read again.
 func (n *Node) Found(now peer.Time, key blob.Key) {
 	if n.Inventory.Add(key); n.Inventory.Banned(key) {

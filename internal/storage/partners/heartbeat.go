@@ -25,6 +25,7 @@ type pulse struct {
 	startedAt peer.Time // when this node, already settled, heard of its restart; or zero
 	askedAt   peer.Time // when it was last sent a heartbeat, or heard
 	owedFrom  peer.Time // when the first heartbeat began that it has been let off since it was heard, or zero
+	givenUpAt peer.Time // by the view
 	early     bool      // it fell silent in this node's first seconds, and has not been asked since
 	accord    accord
 	firstAt   peer.Time // see putsOff
@@ -244,7 +245,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	if !at.Addr.IsValid() && !p.Judged && now < w.SettleAt { // after a mass start, the ring and the view may have yet to find it
 		p.sought = false
 		return false
-	} else if !at.Addr.IsValid() {
+	} else if !at.Addr.IsValid() || w.isKnownSilent(now, p) {
 		w.missed(now, p)
 		return true
 	}

@@ -34,6 +34,18 @@ func (t *Table) Young(id ring.ID) {
 	}
 }
 
+// GivenUp is told of a member that a view has dropped for its silence.
+func (t *Table) GivenUp(id ring.ID) {
+	if p := t.find(id); p != nil && p.inView && p.Judged && !p.Silent {
+		p.givenUpAt = t.now
+	}
+}
+
+// isKnownSilent reports whether the view has just called a partner more often than a heartbeat would.
+func (t *Table) isKnownSilent(now peer.Time, p *partner) bool {
+	return !p.inView && !p.Silent && p.givenUpAt > p.askedAt && now-p.givenUpAt < budget.Call && !t.Peers.Congested(now)
+}
+
 // viewIsPrompt reports whether the keepers' view would tell of a death within seconds.
 func (t *Table) viewIsPrompt(now peer.Time) bool {
 	return !t.Overlay.Keepers().Copied && !t.Peers.Congested(now) && t.Ceiling.Affords(now, upkeep.Ring, 0)
