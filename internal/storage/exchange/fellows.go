@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/report"
 )
@@ -29,8 +30,9 @@ func (x *Exchanger) mayList(_ peer.Time, id ring.ID, p partition.ID) bool {
 	if x.InView(id) || x.fellows[id] {
 		return true
 	}
-	// Where its view does not reach, the partition's keepers are nearer to it than this node is.
-	if start := p.Start(); !x.Overlay.Keepers().Arc.Contains(start) && start.DistanceTo(id) < start.DistanceTo(x.Self.ID) {
+	// Where its view does not have the whole list, the partition's keepers are nearer to it than this node is.
+	_, seesList := placement.BlockList(x.Overlay.Keepers(), p)
+	if start := p.Start(); !seesList && !x.Keeps(p) && start.DistanceTo(id) < start.DistanceTo(x.Self.ID) {
 		return true
 	}
 	isMember := func(h quorum.History) bool {
