@@ -391,7 +391,10 @@ func (p *partner) entry(now peer.Time) wire.Writer {
 func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 	if kind == wal.Partner {
 		info, off := peer.ReadInfo(r), placement.Hours(r.U32())
-		waited, heardAt := time.Duration(r.Uvarint())*time.Second, time.Unix(int64(r.Uvarint()), 0)
+		waited, heardAt := time.Duration(r.Uvarint())*time.Second, time.Time{}
+		if seconds := int64(r.Uvarint()); seconds > 0 { // else it is known only by another's word
+			heardAt = time.Unix(seconds, 0)
+		}
 		if p := t.meet(info.ID); p != nil {
 			p.Info, p.Off, p.AbsentFrom, p.HeardAt, p.Told = info, off, -waited, heardAt, readClosure(r)
 			p.savedAnswer = heardAt
