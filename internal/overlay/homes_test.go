@@ -207,3 +207,34 @@ func TestLabsThatDoNotComeBackWithTheirCampusAreStruck(t *testing.T) {
 	w.stop(slices.Delete(nodes, dead, dead+1))()
 	w.within(80*time.Second, "the rosters are right", w.homesRight)
 }
+
+func TestACampusWaitsForLabsThatRestartUnderItsReaders(t *testing.T) {
+	w := campuses(t, 1, 2**campusSize, 0.125)
+	w.within(10*time.Minute, "the rosters are right", w.homesRight)
+	w.Run(time.Minute)
+	labs := len(w.Keepers())
+	start := w.stop(slices.DeleteFunc(w.Members(), func(n *fleet.Node) bool { return !n.Role.Keeper }))
+	laptops, before := slices.Clone(w.Running()), map[*fleet.Node]uint64{}
+	for _, n := range laptops {
+		before[n] = n.Overlay.Traffic().Roster
+	}
+	for range 3 {
+		for _, n := range laptops {
+			for _, home := range n.Overlay.Homes(ring.ID(w.Rand.Uint64()))[:2] {
+				n.Overlay.Doubt(w.Now(), home.ID)
+			}
+			n.Host.Poke()
+		}
+		w.Run(2 * time.Second)
+	}
+	start()
+	w.throughout(30*time.Second, "few labs are struck", w.all(func(n *fleet.Node) bool {
+		listed, _ := n.Overlay.CountHomes()
+		return 4*listed >= 3*labs
+	}))
+	for _, n := range laptops {
+		if spent := n.Overlay.Traffic().Roster - before[n]; spent > 30_000 {
+			t.Fatalf("a laptop has spent %d bytes", spent)
+		}
+	}
+}

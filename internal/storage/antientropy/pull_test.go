@@ -26,6 +26,8 @@ import (
 type pair struct {
 	alarms       rpc.Alarms
 	taker, giver *keeper
+	keepers      []*keeper // by id, from 1: those two, and any fellows
+	fellows      []peer.Contact
 	endedAt      peer.Time
 	priority     upkeep.Priority
 	keysAlone    bool // no pull of locations follows
@@ -34,21 +36,26 @@ type pair struct {
 type keeper struct {
 	*Puller
 	env.Journal // only Append is used
-	other       *keeper
+	pair        *pair
+	silent      bool
 	bytes       int        // that it has sent
 	loss        *rand.Rand // if set, it draws the one datagram in a hundred that is lost
 }
 
 func newPair() *pair {
-	p := &pair{taker: new(keeper), giver: new(keeper), priority: upkeep.Absence}
-	p.taker.other, p.giver.other = p.giver, p.taker
-	for i, k := range []*keeper{p.taker, p.giver} {
-		self := peer.Identity{Contact: peer.Contact{ID: ring.ID(1 + i)}, MayStore: true}
-		e := &env.Env{Self: self, Notary: trusting{}, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New(), Ceiling: new(upkeep.Ceiling)}
-		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: e.Ceiling})
-		k.Puller = NewPuller(e, keyindex.New(e, wal.New(k)))
-	}
+	p := &pair{priority: upkeep.Absence}
+	p.taker, p.giver = p.add(), p.add()
 	return p
+}
+
+func (p *pair) add() *keeper {
+	k := &keeper{pair: p}
+	p.keepers = append(p.keepers, k)
+	self := peer.Identity{Contact: peer.Contact{ID: ring.ID(len(p.keepers))}, MayStore: true}
+	e := &env.Env{Self: self, Notary: trusting{}, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New(), Ceiling: new(upkeep.Ceiling)}
+	e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: e.Ceiling})
+	k.Puller = NewPuller(e, keyindex.New(e, wal.New(k)))
+	return k
 }
 
 // trusting takes any proof.
@@ -58,15 +65,15 @@ func (trusting) Verify(blob.Key, string) bool { return true }
 
 func (k *keeper) Append([]byte) {}
 
-func (k *keeper) Send(now peer.Time, _ peer.Contact, frame []byte) int {
+func (k *keeper) Send(now peer.Time, to peer.Contact, frame []byte) int {
 	const envelope = 55 // IP, UDP and the link
 	from, frame := k.Self, bytes.Clone(frame)
 	from.Cost = envelope + len(frame)
 	k.bytes += from.Cost
-	if k.loss != nil && k.loss.IntN(100) == 0 {
+	if k.silent || k.loss != nil && k.loss.IntN(100) == 0 {
 		return from.Cost
 	}
-	k.Alarms.Set(now+10*time.Millisecond, func(now peer.Time) { k.other.Calls.Receive(now, from, frame) })
+	k.Alarms.Set(now+10*time.Millisecond, func(now peer.Time) { k.pair.keepers[to.ID-1].Calls.Receive(now, from, frame) })
 	return from.Cost
 }
 
@@ -75,6 +82,7 @@ func (p *pair) pull(t *testing.T) (ok bool) {
 	ends, theirs := 0, p.giver.index
 	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial, Priority: p.priority}
 	source.Keys, source.Located = theirs.Digest(ring.Whole, keyset.KeysAlone), theirs.Digest(ring.Whole, keyset.WithValues)
+	source.Fellows = func() []peer.Contact { return p.fellows }
 	if p.keysAlone {
 		source.Located = keyset.Digest{}
 	}

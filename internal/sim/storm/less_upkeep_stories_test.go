@@ -1,0 +1,112 @@
+package storm
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+)
+
+// peaks has each machine's most bytes of some kinds of message in any minute, since it was last cleared.
+type peaks map[*whole.Machine]float64
+
+func (s *storm) watchKinds(kinds ...string) peaks {
+	p := peaks{}
+	s.WatchUpkeep(func(m *whole.Minute) {
+		sum := 0.0
+		for _, share := range m.Shares() {
+			if slices.Contains(kinds, share.Kind) {
+				sum += 60 * share.Rate
+			}
+		}
+		p[m.Machine] = max(p[m.Machine], sum)
+	})
+	return p
+}
+
+func (p peaks) meanOf(machines []*whole.Machine) (mean float64) {
+	for _, m := range machines {
+		mean += p[m] / float64(len(machines))
+	}
+	return mean
+}
+
+func kindOf[K rpc.Kind | gossip.Kind](cause whole.Cause, kind K) string {
+	return fmt.Sprintf("%v#%d", cause, kind)
+}
+
+func TestALeaderServesLittleOfItsNewcomersRecords(t *testing.T) {
+	university(t, 12, 3, func(t *testing.T, s *storm) {
+		const records = 100_000
+		catalogue := whole.Catalogue{}
+		s.Record(catalogue, records)
+		s.Run(10 * time.Second)
+		spent := s.watchKinds(kindOf(whole.Records, rpc.List))
+		first := s.Machines[0].Process.Storage.Role.Ranges()[0].Keepers[0].ID
+		leader := s.Pick(func(m *whole.Machine) bool { return m.ID == first })
+		newcomers := s.enrol(3, whole.Spec{AlwaysOn: true})
+		s.Run(time.Minute)
+		for _, m := range newcomers {
+			if m.Lacks(catalogue) > 0 {
+				t.Errorf("%v lacks %d records", m, m.Lacks(catalogue))
+			}
+		}
+		if spent[leader] > 40*records/2 {
+			t.Errorf("the leader has spent %.0f bytes on pulls", spent[leader])
+		}
+	})
+}
+
+func TestAHolderBringsRecordsOfTheWholeRingWithFewQuestions(t *testing.T) {
+	university(t, 100, 5, func(t *testing.T, s *storm) {
+		holder, keys := s.Machines[7], make([]blob.Key, 200)
+		spent := s.watchKinds(kindOf(whole.Histories, rpc.Greet), kindOf(whole.Lookups, rpc.Query), kindOf(whole.Lookups, rpc.Answer))
+		holder.Process.Do(func(now peer.Time) {
+			for i := range keys {
+				keys[i] = s.NewBlob(1).Key
+				holder.Process.Storage.Index.Learn(now, holder.ID, budget.Writes, keyindex.Record{Key: keys[i]})
+			}
+		})
+		s.Run(10 * time.Second)
+		s.reboot(s.Machines)
+		s.Run(30 * time.Second)
+		s.vouch()
+		isKept := func(key blob.Key) bool {
+			return slices.ContainsFunc(s.Machines, func(m *whole.Machine) bool {
+				_, has := m.Process.Storage.Index.Get(key)
+				return has && m.Process.Storage.Role.Ranges().At(partition.Of(key)) != nil
+			})
+		}
+		s.Run(70 * time.Second)
+		if lacking := slices.DeleteFunc(keys, isKept); len(lacking) > 0 {
+			t.Fatalf("no keeper has been brought %d of its keys", len(lacking))
+		}
+		if t.Logf("it spent %.0f bytes in a minute on finding the keepers", spent[holder]); spent[holder] > 30_000 {
+			t.Fail()
+		}
+	})
+}
+
+func TestHoldersDoNotCallThoseAgainWhomTheirViewsHaveGivenUp(t *testing.T) {
+	university(t, 20, 20, func(t *testing.T, s *storm) {
+		blobs := s.stocked(600)
+		s.Run(5 * time.Minute)
+		lost := s.Machines[:2]
+		spent := s.watchKinds(kindOf(whole.Holders, rpc.Heartbeat))
+		each(lost, (*whole.Machine).Destroy)
+		s.Run(8 * time.Second)
+		if mean := spent.meanOf(s.Members()); mean > 600 {
+			t.Errorf("a lab has spent %.0f bytes on heartbeats", mean)
+		}
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}
