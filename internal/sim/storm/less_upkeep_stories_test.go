@@ -110,3 +110,26 @@ func TestHoldersDoNotCallThoseAgainWhomTheirViewsHaveGivenUp(t *testing.T) {
 		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
 	})
 }
+
+func TestAListThatFillsUpSlowlyBehindACutIsNotChangedForEachNewcomer(t *testing.T) {
+	university(t, 20, 5, func(t *testing.T, s *storm) {
+		beyond := slices.Clone(s.Machines[10:])
+		s.Sever(func(from, to *whole.Machine) bool { return slices.Contains(beyond, from) != slices.Contains(beyond, to) })
+		s.Run(20 * time.Second)
+		opened := func() (count int) {
+			for _, m := range s.Machines {
+				count += int(m.Process.Storage.Stats().Reconfig.Opened)
+			}
+			return count
+		}
+		before := opened()
+		for i := range 8 {
+			s.Add(whole.Spec{AlwaysOn: true, Campus: i % s.Campuses}, slices.Clone(s.Machines[:3])...).Start()
+			s.Run(7 * time.Second)
+		}
+		if count := opened() - before; count == 0 || count > 4 {
+			t.Errorf("%d configurations were opened for eight newcomers", count)
+		}
+		s.mustPut(s.Machines[:10], 10)
+	})
+}

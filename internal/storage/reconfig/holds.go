@@ -29,6 +29,7 @@ var holds = []struct {
 	{"a silent campus may only be cut off", (*leader).keepsCampus},
 	{"the list is still moving", func(l *leader, now peer.Time, _ proposal) bool { return l.waitsForList(now) }},
 	{"a split may heal", (*leader).awaitsHeal},
+	{"it has just been changed behind a cut", (*leader).hasJustChanged},
 	{"the rest of a campus may be booting", (*leader).awaitsCampus},
 }
 
@@ -105,6 +106,18 @@ func (l *leader) awaitsHeal(now peer.Time, p proposal) bool {
 	}
 	mayWait := l.Role.Stable && !l.pressed && l.counts.refusing == 0 && now-l.change.wantedAt < l.Waits.Drift
 	return mayWait && !l.AnyHistory(l.span, needsChange) && !slices.ContainsFunc(p.pieces, gains)
+}
+
+// hasJustChanged reports whether a leader whose 404s wait anyway has just made a change that serves its puts. Behind a cut its list fills up
+// one keeper at a time, and each change takes three rounds, in which every report also has the configurations that are in doubt.
+func (l *leader) hasJustChanged(now peer.Time, p proposal) bool {
+	cannotWait := func(each piece) bool {
+		h := each.history()
+		isSmall := len(h.Newest().Members) < neighbours.SmallestConfig
+		return isSmall || !h.Newest().Open || each.refuses() || l.isEndangered(h) || l.compare(now, h.Newest(), p.next).awaited
+	}
+	isRecent := l.restlessFor > 0 && now-l.change.proposedAt < 2*budget.Settle
+	return isRecent && l.Role.Stable && l.counts.doubting > 0 && !l.pressed && !slices.ContainsFunc(p.pieces, cannotWait)
 }
 
 // awaitsCampus reports whether a member has rebooted, and others of its campus may be about to come back too. It has them asked.
