@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 )
@@ -73,7 +72,9 @@ func TestTwoLabsOnSlowLinksHoldUpNoOtherLab(t *testing.T) {
 
 // See journal/bugs/two-slow-labs-held-up-the-others.md.
 func TestTwoLabsOnTheSlowestLinksCostNoVouch(t *testing.T) {
-	known.Issue(t, "has no votes")
+	if luck.Rated(t, luck.Baseline{At: "6a026468", Missed: 32, Of: 40, Symptom: `has no votes`, Issue: true}) {
+		return
+	}
 	campuses(t, []int{9}, func(t *testing.T, s *storm) {
 		labs := s.byRank()
 		labs[0].Lag, labs[1].Lag = 2500*time.Millisecond, 2500*time.Millisecond
