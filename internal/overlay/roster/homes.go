@@ -11,7 +11,7 @@ import (
 var homesOf = [...]int{lab: 8, standIn: 3}
 
 // A home has a place at each of these distances from its id, and a position belongs to the nearest place.
-// With six, the busiest of 2,400 has 2.3 times the mean, and yet a home's keys lie on a few short arcs,
+// With six, the busiest of 512 has under three times the mean, and yet a home's keys lie on a few short arcs,
 // whose keepers it soon knows. The distances only have to be irregular: they are the fractions of √2, √3, √5, √7 and √11.
 var places = [...]ring.ID{0, 0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372fe94f82b, 0xa54ff53a5f1d36f1, 0x510e527fade682d1}
 

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"driftwood/internal/overlay/gossip"
@@ -22,9 +23,12 @@ const (
 )
 
 // most bounds each post's entries, since every member hears of every change of a lab. So many labs can send a gigabit each to the largest campus,
-// of whose 12,000 members each reads 8 Mbit/s. Where labs are more, those with the lowest ids are homes, so that every copy has the same.
+// of whose 12,000 members each reads 8 Mbit/s. Where labs are more, those with the lowest lots are homes, so that every copy has the same.
 // Stand-ins are only so many in the middle of a copy.
 var most = [posts]int{lab: 512, standIn: 4 * standIns, struck: 4096}
+
+// lotOf is a lab's id backwards. Homes must lie all round the ring, so the first digits may not decide which labs are left out.
+func lotOf(id ring.ID) uint64 { return bits.Reverse64(uint64(id)) }
 
 // A word is what the roster says of one member. A struck one has no address.
 type word struct {
@@ -65,10 +69,11 @@ func (e *entry) word() word { return word{e.Contact, e.post} }
 
 // list is one node's copy of the roster. It numbers its changes, so that a follower can ask for those that it lacks.
 type list struct {
-	byPost [posts][]entry // each in order of id
-	serial uint32
-	digest uint32  // of all who are not struck
-	past   []state // before each of the latest changes, the latest last
+	byPost  [posts][]entry // each in order of id
+	serial  uint32
+	digest  uint32  // of all who are not struck
+	lastLab ring.ID // the one with the highest lot
+	past    []state // before each of the latest changes, the latest last
 }
 
 type state struct{ serial, digest uint32 }
@@ -151,21 +156,27 @@ func (l *list) all() iter.Seq[*entry] {
 // set makes a word the latest change.
 func (l *list) set(w word, a accord) {
 	l.past = append(l.past[max(0, len(l.past)+1-maxPast):], state{l.serial, l.digest})
-	for p, entries := range l.byPost {
-		if i, found := search(entries, w.ID); found {
-			l.digest ^= entries[i].word().hash()
-			l.byPost[p] = slices.Delete(entries, i, i+1)
-		}
-	}
+	l.remove(w.ID)
 	l.serial++
-	if labs := l.byPost[lab]; w.post == lab && len(labs) == most[lab] && w.ID < labs[len(labs)-1].ID {
-		l.digest ^= labs[len(labs)-1].word().hash()
-		l.byPost[lab] = labs[:len(labs)-1]
+	if w.post == lab && len(l.byPost[lab]) == most[lab] && lotOf(w.ID) < lotOf(l.lastLab) {
+		l.remove(l.lastLab)
 	}
 	if entries := l.byPost[w.post]; len(entries) < most[w.post] {
 		i, _ := search(entries, w.ID)
 		l.byPost[w.post] = slices.Insert(entries, i, entry{w.Contact, l.serial, w.post, a})
 		l.digest ^= w.hash()
+	}
+	if labs := l.byPost[lab]; len(labs) > 0 {
+		l.lastLab = slices.MaxFunc(labs, func(a, b entry) int { return cmp.Compare(lotOf(a.ID), lotOf(b.ID)) }).ID
+	}
+}
+
+func (l *list) remove(id ring.ID) {
+	for p, entries := range l.byPost {
+		if i, found := search(entries, id); found {
+			l.digest ^= entries[i].word().hash()
+			l.byPost[p] = slices.Delete(entries, i, i+1)
+		}
 	}
 }
 

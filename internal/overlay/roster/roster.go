@@ -1,4 +1,4 @@
-// Package roster keeps a node's view of its own campus's homes: all its lab machines, and a few laptops that stand in for them.
+// Package roster keeps a node's view of its own campus's homes: its lab machines up to a bound, and a few laptops that stand in for them.
 //
 // It is a T-Man view whose ranking is the same for the whole campus, so every member ends with the same view, and can
 // name a key's home without asking anybody. The ranking also picks the partners. Each node follows a parent, which is
@@ -223,15 +223,19 @@ func (r *Roster) postFor(member peer.Info) post {
 	return struck
 }
 
-// hasPlace reports whether an id is among the lowest so many of a post. A vacancy is for the few whose ids are likely to come next,
+// hasPlace reports whether a member is among the first so many of a post: labs by lot, and stand-ins by id. A vacancy is for the few that are likely to come next,
 // or the whole campus would apply.
 func (r *Roster) hasPlace(p post, places int, id ring.ID) bool {
 	listed := r.list.byPost[p]
-	if len(listed) < places/2 || id <= listed[len(listed)-1].ID {
+	if len(listed) < places/2 {
 		return true
 	}
-	likelyEnd := float64(listed[len(listed)-1].ID) * float64(places+1) / float64(len(listed))
-	return len(listed) < places && float64(id) <= likelyEnd
+	own, last := uint64(id), uint64(listed[len(listed)-1].ID)
+	if p == lab {
+		own, last = lotOf(id), lotOf(r.list.lastLab)
+	}
+	likelyEnd := float64(last) * float64(places+1) / float64(len(listed))
+	return own <= last || len(listed) < places && float64(own) <= likelyEnd
 }
 
 // report takes news that the parent has yet to hear.

@@ -65,7 +65,7 @@ func TestNoHomeHasThreeTimesItsShareOfKeys(t *testing.T) {
 	for _, labs := range []int{1, 2, 11, 150, 2400} {
 		const each = 200
 		r, keys, most := withLabs(t, labs, dice), map[ring.ID]int{}, 0
-		for range labs * each {
+		for range min(labs, 512) * each {
 			home := r.Homes(ring.ID(dice.Uint64()))[0].ID
 			keys[home]++
 			most = max(most, keys[home])
