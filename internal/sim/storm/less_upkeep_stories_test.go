@@ -114,7 +114,9 @@ func TestHoldersDoNotCallThoseAgainWhomTheirViewsHaveGivenUp(t *testing.T) {
 func TestAListThatFillsUpSlowlyBehindACutIsNotChangedForEachNewcomer(t *testing.T) {
 	university(t, 20, 5, func(t *testing.T, s *storm) {
 		beyond := slices.Clone(s.Machines[10:])
-		s.Sever(func(from, to *whole.Machine) bool { return slices.Contains(beyond, from) != slices.Contains(beyond, to) })
+		s.Sever(func(from, to *whole.Machine) bool {
+			return slices.Contains(beyond, from) != slices.Contains(beyond, to)
+		})
 		s.Run(20 * time.Second)
 		opened := func() (count int) {
 			for _, m := range s.Machines {
