@@ -154,6 +154,24 @@ func (h *hotel) believesNoMeddler(t *testing.T) {
 	}
 }
 
+func (h *hotel) isToldWhatWasFreed(t *testing.T) {
+	mustRun(t, h.Network, h.lab, "authority", "free-after", h.AuthorityDir(), "1s", "--yes")
+	mustRun(t, h.Network, h.lab, "publish", coursetest.Tree{"draft": []byte("a draft")}.Write(t), "--name", "drafts")
+	mustRun(t, h.Network, h.lab, "course", "retire", "drafts", "--all", "--yes")
+	key := client.KeyOf([]byte("a draft"))
+	localtest.Eventually(t, func() error {
+		for _, keeper := range h.Nodes() {
+			if answer, _ := read(t, keeper, "/v1/local/blobs/"+key); answer.StatusCode == http.StatusOK {
+				return fmt.Errorf("%s still has it", keeper.Name)
+			}
+		}
+		return nil
+	})
+	if _, err := h.laptop.Client.Get(t.Context(), key); !errors.Is(err, client.ErrFreed) {
+		t.Errorf("the get ends with %v", err)
+	}
+}
+
 func (h *hotel) obeysOrders(t *testing.T) {
 	down, other := h.Put(h.lab, []byte("to be taken down")).Key, h.Put(h.lab, []byte("for members")).Key
 	mustRun(t, h.Network, h.lab, "authority", "takedown", h.AuthorityDir(), down)
@@ -176,5 +194,6 @@ func TestWhereOnlyHTTPSPassesANodeReadsThroughThePublicSite(t *testing.T) {
 	t.Run("courses", h.readsCourses)
 	t.Run("an absent key", func(t *testing.T) { h.isInDoubt(t, client.KeyOf([]byte("never put"))) })
 	t.Run("a meddler", h.believesNoMeddler)
+	t.Run("a freed blob", h.isToldWhatWasFreed)
 	t.Run("orders", h.obeysOrders)
 }

@@ -72,10 +72,15 @@ S3 clients retry any 503 a few times. `403 InvalidObjectState` would have stoppe
 |---|---|
 | `course/retire`, in memory: an owner, an assistant and a second machine that retires, with calls that are delayed and fail, and dead blobs freed at once | 150 seeds, about 940 blobs freed and 1,400 standing editions checked: none lost a blob. It fails if the assistant's editions are left out, or if a listing's doubt is ignored. |
 | Five planted bugs in that package's tests | All are caught. |
-| `cmd/driftwood/retire_test.go`, on four or six real labs | A whole life through every gateway; blobs shared with another course, a put and Git LFS; a publication paused across a retirement and its wait; restarts between the steps; a publisher at its quota; the operator's orders; a new key; a restricted course. |
+| `cmd/driftwood/retire_test.go`, on four or six real labs | A whole life through every gateway; blobs shared with another course, a put and Git LFS; a publication paused across a retirement and its wait; restarts between the steps; a publisher at its quota; the operator's orders; a new key; a restricted course. A member that has only HTTPS is in `localnet/site_test.go`. |
 | The page, in Chromium | Retire, bring back, too late. |
 
 Real processes found one fault: after the wait was cut from 30 days, keepers rested for ten minutes before they looked.
 A revert that comes too late may put a manifest again from its node's cache, and tags what is left. That is then a failed upload, until the next retirement.
 
-**Not run:** a course of over 20 MB, or with hundreds of editions; `free-after` beside a real v0.3.1 publisher; a freed blob read through a site by a member that has only HTTPS.
+[By hand](../runs/retiring-by-hand.sh), once, on four labs that shared three busy cores:
+
+- A v0.3.1 assistant read a course that had a retirement as unconfirmed, and was refused its next edition. A tree that it had named as a course of its own was whole after its source had been retired and freed.
+- A course had 40 editions of 3,002 files and 106 MB. `free-after` took 0.8 s, to retire one edition 0.5 s, and to retire all but the last 0.3 s. Its use fell from 169 MB to 119, which is what one edition takes in whole blocks.
+
+**Not run:** a course of gigabytes or of hundreds of editions, `free-after` on a large catalogue, or any of this on slow links.
