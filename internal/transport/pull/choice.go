@@ -67,7 +67,7 @@ func (f *Fetch) soonest(now peer.Time, piece int) (best *stream) {
 		}
 	}
 	for _, s := range slices.Backward(f.streams) {
-		if delay := s.delay(f.chunksOf(piece)); delay <= bound && s.has(piece) && s.usable(now) {
+		if delay := s.delay(f.chunksOf(piece)); delay <= bound && s.has(piece) && s.usable(now) && !s.standsBy(now) {
 			best, bound = s, delay
 		}
 	}
@@ -113,7 +113,7 @@ func (f *Fetch) thief(now peer.Time, piece int, within time.Duration) (best *str
 		if !s.Near {                                                   // the piece will cross twice, and a source that has yet to send promises more than it keeps
 			delay *= 2
 		}
-		if delay < within && s.has(piece) && f.claimOf(s, piece) == nil && s.usable(now) {
+		if delay < within && s.has(piece) && f.claimOf(s, piece) == nil && s.usable(now) && !s.standsBy(now) {
 			best, within = s, delay
 		}
 	}

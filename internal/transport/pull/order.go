@@ -17,6 +17,8 @@ const (
 	longestIdle = 300 * time.Millisecond
 	// longestAhead is more than a reader of a file begins its next part ahead. Two fetches that overlap for longer are two players'.
 	longestAhead = 2 * time.Second
+	// A window learns a slow link's rate within learningTime. It is also what a slow first source can cost a player.
+	learningTime = 700 * time.Millisecond
 	// promptPiece is a piece's time at 25 Mbit/s.
 	promptPiece = 20 * time.Millisecond
 )
@@ -103,6 +105,15 @@ func (f *Fetch) waitsInOrder(now peer.Time) bool {
 	}
 	f.takeWhatIsThere(now)
 	return slices.ContainsFunc(f.streams, func(s *stream) bool { return s.hasPending() && !s.silent() && !s.isFast() })
+}
+
+// standsBy reports whether a source is to leave a young fetch with an order to the one that has begun it, which may be filling the link.
+// Two would overflow that before its rate is known, and leave no piece whole for long.
+func (s *stream) standsBy(now peer.Time) bool {
+	f := s.fetch
+	return f.order != nil && len(s.claims) == 0 && now-f.began < learningTime && slices.ContainsFunc(f.streams, func(first *stream) bool {
+		return len(first.claims) > 0 && !first.silent() && !first.isFast() && (f.metQueue || first.arrived < pieceChunks/3)
+	})
 }
 
 // isFast reports whether a source's pieces have been seen to take so little time that their order does not matter.

@@ -2,6 +2,7 @@ package pull
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,20 +71,35 @@ func newHome(seed uint64, rate float64) home {
 	return h
 }
 
-// play fetches from a step to the body's end, from a new lab.
-func (h home) play(from int, isOnCampus bool) *Fetch {
+// begin is for the steps from one to the body's end.
+func (h home) begin(from int) *Fetch {
 	var order []blob.Cut
 	for step := from; step < blob.Steps(h.claim.Size); step++ {
 		order = append(order, h.claim.CutOf(step))
 	}
-	source, size := h.add(lab, 0), blob.ChainSize(h.claim.Size)
+	f := h.reader.StartInOrder(h.now, blob.ChainSize(h.claim.Size), 0, order, traffic.Client, func() {})
+	f.Away = true
+	return f
+}
+
+// play is begin with a new lab for a source.
+func (h home) play(from int, isOnCampus bool) *Fetch {
+	f, source := h.begin(from), h.add(lab, 0)
 	if isOnCampus {
 		source.site = h.site
 	}
-	f := h.reader.StartInOrder(h.now, size, 0, order, traffic.Client, func() {})
-	f.Away = true
-	(&transfer{Fetch: f, at: h.node}).addFor(size, source)
+	(&transfer{Fetch: f, at: h.node}).addFor(blob.ChainSize(h.claim.Size), source)
 	return f
+}
+
+// await returns how long a fetch's first steps have taken.
+func (h home) await(f *Fetch, steps int) time.Duration {
+	for range steps {
+		if h.runUntil(func() bool { return f.Ready() || f.Stalled() }); f.Take() == nil {
+			return time.Hour
+		}
+	}
+	return h.now - f.began
 }
 
 func TestNoSeekFloodsAHomesLinkOnceItsRateIsKnown(t *testing.T) {
@@ -111,6 +127,41 @@ func TestTheNextPartTakesLittleOfAFullLinkFromTheOneThatPlays(t *testing.T) {
 		h.runUntil(func() bool { return playing.missing == 0 })
 		if early := next.pieces - next.missing; early > 1 {
 			t.Errorf("seed %d: %d steps of the next part came first", seed, early)
+		}
+	}
+}
+
+// A new node does not know its link, so its first source floods it. The offers' times are unknown, true, or have met a queue.
+func TestMoreSourcesHardlyHoldUpAHomesFirstLecture(t *testing.T) {
+	const steps = 14
+	var waits []time.Duration
+	for seed := range uint64(100) {
+		h := newHome(seed, 1e6)
+		f := h.begin(0)
+		for range 3 {
+			source := h.add(lab, time.Duration(h.random.IntN(50))*ms)
+			h.reader.AddSource(h.now, f, h.offerOf(source, blob.ChainSize(h.claim.Size), time.Duration(h.random.IntN(3))*h.offerTime(source)))
+			(&transfer{Fetch: f, at: h.node}).add()
+			h.runFor(time.Duration(h.random.IntN(100)) * ms)
+		}
+		waits = append(waits, h.await(f, steps))
+	}
+	slices.Sort(waits)
+	if floor := wireTime(steps*blob.StepSize, 1e6); waits[95] > floor*4/3 {
+		t.Errorf("the median is %v and the p95 %v, for a floor of %v", waits[50], waits[95], floor)
+	}
+}
+
+func TestASlowFirstSourceDoesNotKeepALectureToItself(t *testing.T) {
+	for seed := range uint64(40) {
+		h := newHome(seed, 20e6)
+		f, slow := h.begin(0), h.add(1e6, 0)
+		slow.up.depth = 300 * ms
+		(&transfer{Fetch: f, at: h.node}).addFor(blob.ChainSize(h.claim.Size), slow)
+		h.runFor(10 * ms)
+		(&transfer{Fetch: f, at: h.node}).addFor(blob.ChainSize(h.claim.Size), h.add(lab, 20*ms))
+		if took := h.await(f, 16); took > 1500*ms {
+			t.Errorf("seed %d: two seconds of a lecture took %v", seed, took)
 		}
 	}
 }
