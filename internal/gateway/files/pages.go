@@ -41,14 +41,16 @@ func openedIn(r *http.Request) (id string, isInAddress bool) {
 	return "", false
 }
 
-// findForPage is findAsked for /files/. A page's files may outlast a withdrawal that this node has not heard of for as long as the page loads.
-// A player's seeks may for minutes, as its answer would if it played on. On a slow link a lookup would take a tenth of each seek's time.
+// findForPage is findAsked for /files/. A page's files may outlast a withdrawal that this node has not heard of for as long as the page loads,
+// and so may a player that has just been sent to its edition. Its seeks may for minutes, as its answer would if it played on. A lookup fills a link of 1 Mbit/s for up to half a second.
 func (c *Courses) findForPage(r *http.Request) (Found, error) {
 	at := r.PathValue("path")
 	id, isInAddress := openedIn(r)
 	within := loadingSeconds * time.Second
-	if pins := r.URL.Query()["edition"]; len(pins) == 1 && isSeek(r) && !isKey(r.PathValue("ref")) && !strings.HasPrefix(at, names.EditionsFolder) {
-		id, isInAddress, within = pins[0], true, names.LatelyLifetime
+	if pins := r.URL.Query()["edition"]; len(pins) == 1 && isPlayer(r) && !isKey(r.PathValue("ref")) && !strings.HasPrefix(at, names.EditionsFolder) {
+		if id, isInAddress = pins[0], true; isSeek(r) {
+			within = names.LatelyLifetime
+		}
 	}
 	if !names.IsID(id) || strings.TrimSuffix(at, "/") == names.EditionsFolder {
 		return c.findAsked(r, c.FindAddress)

@@ -184,13 +184,18 @@ func TestOpeningAPageHasItsFolderReadAhead(t *testing.T) {
 	}
 }
 
-func TestOnlyAPlayersSeekWaitsForNoLookupAndNoneOutlastsAKnownWithdrawal(t *testing.T) {
+func TestAPlayerLooksItsCourseUpOnceAndOutlastsNoKnownWithdrawal(t *testing.T) {
 	s := newSite(t)
 	player := func(address, ranges string) filestest.Answer {
 		return s.Do("GET", address, "", "Range", ranges, "Icy-MetaData", "1")
 	}
+	s.Do("GET", "/files/c/quiz/a.pdf", "")
+	oneLookup := s.listings.Load()
 	pinned := player("/files/c/quiz/a.pdf", "bytes=0-").Request.URL.RequestURI()
 	before := s.listings.Load()
+	if before != 2*oneLookup {
+		t.Errorf("a start took %d listings, and a lookup takes %d", before-oneLookup, oneLookup)
+	}
 	if got := player(pinned, "bytes=8-"); got.Text != "one" || s.listings.Load() != before || got.Header.Get(client.ConfirmedHeader) != "" {
 		t.Errorf("%q after %d listings, with %v", got.Text, s.listings.Load()-before, got.Header)
 	}

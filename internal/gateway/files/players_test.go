@@ -62,7 +62,7 @@ func TestASeekThatLooksLikeAnOpeningBeginsTheNewestEditionWhole(t *testing.T) {
 	}
 	again := g.Do("GET", "/files/c/a.mp3", "", "Icy-MetaData", "1")
 	rest := g.Do("GET", "/files/c/a.mp3", "", "Icy-MetaData", "1", "Range", "bytes=5-")
-	if again.Text != "take two" || rest.Text != "two" || again.Header.Get("ETag") == first.Header.Get("ETag") || again.Header.Get("Driftwood-Confirmed") != "true" {
+	if again.Text != "take two" || rest.Text != "two" || again.Header.Get("ETag") == first.Header.Get("ETag") || again.Request.Response.Header.Get("Driftwood-Confirmed") != "true" {
 		t.Errorf("it has %q and then %q, with %v", again.Text, rest.Text, again.Header)
 	}
 }
