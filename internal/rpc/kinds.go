@@ -67,6 +67,7 @@ const (
 	Free                  // they may: delete your copies
 	Claim                 // as our campus's usher: this is what I move through the uplink (no reply)
 	Allow                 // and this is what you may (no reply)
+	Turn                  // may I begin a put, or a proof?
 
 	kinds
 )
@@ -111,7 +112,8 @@ type rule struct {
 	toKeepers bool
 	// A broad request goes to many at once, of whom any few will do. So it too is sent only twice.
 	broad bool
-	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
+	// A vital call matters most in an overload: a blob's third copy may hang on it, or a flood's end.
+	// Its request is taken though it has gone stale, and its reply,
 	// which has one part, though the caller has slept. It outwaits an overload.
 	vital bool
 	// A told request gets no reply, so it is over once it has been handled.
@@ -157,6 +159,7 @@ var rules = [kinds]rule{
 	Allow:   {mayAsk: keeper, mayAnswer: keeper, told: true},
 	Stock:   {mayAsk: anybody, mayAnswer: keeper, broad: true},
 	Hail:    {mayAsk: anybody, mayAnswer: anybody, broad: true},
+	Turn:    {mayAsk: anybody, mayAnswer: keeper, broad: true, vital: true},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
 	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true, toKeepers: true},
 	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief, toKeepers: true},

@@ -14,10 +14,12 @@ import (
 // Unlike a round trip, it does not grow with distance or with a full link.
 type lag struct {
 	here, keepers samples
-	lastKeepers   [3]ring.ID // whose samples were taken
-	peakGoneAt    peer.Time  // when the longest two waits in a row here will have faded
-	theirsGoneAt  peer.Time  // and the longest that two keepers in a row have told of
-	staleAt       peer.Time  // when the message in hand was read, if it is stale
+	lastKeepers   [3]ring.ID       // whose samples were taken
+	peakGoneAt    peer.Time        // when the longest two waits in a row here will have faded
+	theirsGoneAt  peer.Time        // and the longest that two keepers in a row have told of
+	longest       [2]time.Duration // of the waits here in the span that began at spanAt, and in the one before
+	spanAt        peer.Time
+	staleAt       peer.Time // when the message in hand was read, if it is stale
 }
 
 // samples is the last few waits. Their median is not moved by one pause, or by one slow or lying peer.
@@ -133,9 +135,27 @@ func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
 	if l.staleAt = 0; waited > staleRequest {
 		l.staleAt = now
 	}
+	l.pass(now)
+	l.longest[0] = max(l.longest[0], waited)
 	if now-l.here.at >= sampleGap {
 		l.here.add(now, waited)
 		l.peakGoneAt = max(l.peakGoneAt, min(l.here.goneAt[0], l.here.goneAt[1], now+fade*congestedLag))
+	}
+}
+
+// Backlog is the longest that a message has waited in this machine within the last sampleGap or two.
+// Unlike the lag it rises with one message, so it is only for decisions that a pause may spoil.
+func (p *Peers) Backlog(now peer.Time) time.Duration {
+	p.lag.pass(now)
+	return max(p.lag.longest[0], p.lag.longest[1])
+}
+
+func (l *lag) pass(now peer.Time) {
+	switch age := now - l.spanAt; {
+	case age >= 2*sampleGap:
+		l.longest, l.spanAt = [2]time.Duration{}, now
+	case age >= sampleGap:
+		l.longest, l.spanAt = [2]time.Duration{0, l.longest[0]}, l.spanAt+sampleGap
 	}
 }
 

@@ -66,7 +66,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Asks
 	case rpc.Read, rpc.Notes, rpc.Locate:
 		return QuorumReads
-	case rpc.Write, rpc.Store, rpc.Outlook, rpc.Survey, rpc.Rehash:
+	case rpc.Write, rpc.Store, rpc.Turn, rpc.Outlook, rpc.Survey, rpc.Rehash:
 		return Puts
 	case rpc.Relay, rpc.Publish, rpc.Split, rpc.List:
 		return Records

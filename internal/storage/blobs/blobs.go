@@ -55,6 +55,10 @@ type Service struct {
 	enclosures enclosures
 	wary       wariness
 
+	puts                 int // that have passed the door
+	putTurns, proofTurns turns
+	silentLab            silentLab
+
 	verifications int // under way
 
 	// IsFinal is health.Service.IsFinal, without whose yes no blob is called lost.
@@ -77,6 +81,7 @@ func New(parts Parts) *Service {
 	rpc.Handle(s.Calls, rpc.Survey, s.serveSurvey)
 	rpc.Handle(s.Calls, rpc.Rehash, s.serveRehash)
 	rpc.Handle(s.Calls, rpc.Settled, s.serveSettled)
+	rpc.Handle(s.Calls, rpc.Turn, s.serveTurn)
 	return s
 }
 

@@ -67,6 +67,7 @@ type put struct {
 	stage int       // counts the steps that have succeeded
 	tries int       // of a step that has failed
 
+	admitted bool // it has passed the door
 	chained  bool // its body leaves this node once, before the other holders are asked
 	crowded  bool // as the uplink last said
 	slow     bool // its body was still on its way after some seconds
@@ -107,16 +108,28 @@ func (s *Service) PutFor(now peer.Time, key blob.Key, size int64, note bool, cla
 	}
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
 	p.due = now + lastCall + p.timeAt(crawlRate)
-	p.knock(now)
+	s.awaitTurn(now, turnRequest{forPut: true}, p.takeTurn)
+}
+
+// takeTurn refuses a put at once in a flood, so that it ties up none of its client's connections.
+func (p *put) takeTurn(now peer.Time, granted bool) {
+	if !granted {
+		p.finish(now, admission.ErrOverloaded)
+	} else if !p.over {
+		p.knock(now)
+	}
 }
 
 // knock waits at the door for a moment, so that a busy spell delays a put and only an overload refuses it.
 func (p *put) knock(now peer.Time) {
-	switch admitted := p.Door.Admit(now, admission.Put); {
-	case admitted && now < p.wary.until:
-		p.inquire(now, p.joinLine)
-	case admitted:
-		p.joinLine(now)
+	switch {
+	case p.Door.Admit(now, admission.Put):
+		p.admitted = true
+		if p.puts++; now < p.wary.until {
+			p.inquire(now, p.joinLine)
+		} else {
+			p.joinLine(now)
+		}
 	case now+knockGap-p.began < budget.Call && !p.Door.Overloaded(now):
 		p.Alarms.SetUnless(now+knockGap, p.isOver, p.knock)
 	default:
@@ -534,7 +547,9 @@ func (p *put) finish(now peer.Time, err error) {
 	if p.over {
 		return
 	}
-	p.over = true
+	if p.over = true; p.admitted {
+		p.puts--
+	}
 	if p.size > chainAbove {
 		defer p.uplink.leave(now, p)
 	} else if p.isSmall() {

@@ -248,7 +248,21 @@ func (g *get) read(now peer.Time) {
 	}
 	g.reached, g.searching = QuorumRead, provingAbsent
 	g.reads++
-	admitted := g.fetch.Recorded() || g.Door.Admit(now, admission.Proof)
+	switch {
+	case g.fetch.Recorded():
+		g.prove(now, true)
+	case g.Door.Admit(now, admission.Proof):
+		g.awaitTurn(now, turnRequest{}, g.prove)
+	default:
+		g.prove(now, false)
+	}
+}
+
+// prove begins the quorum read, if that has been admitted.
+func (g *get) prove(now peer.Time, admitted bool) {
+	if g.searching == finished {
+		return
+	}
 	if !admitted {
 		g.reads = maxReads
 		g.conclude(now, errNoProof)
