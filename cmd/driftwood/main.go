@@ -61,8 +61,23 @@ const description = `Driftwood stores files by their SHA-256 on machines that ke
 
 To join your university's network, run "driftwood open". To see it work by itself, run "driftwood dev".`
 
-func newParser() *kong.Kong {
-	return kong.Must(&commands{},
+// nodeAlone is the part of commands that starts a node. To build the whole grammar would be a third of that start's work.
+type nodeAlone struct {
+	Node    nodeCommand      `cmd:"" help:"Run a node."`
+	Version kong.VersionFlag `help:"Print the version."`
+}
+
+func newParser() *kong.Kong { return parserOf(&commands{}) }
+
+func parserFor(command string) *kong.Kong {
+	if command == "node" {
+		return parserOf(&nodeAlone{})
+	}
+	return newParser()
+}
+
+func parserOf(grammar any) *kong.Kong {
+	return kong.Must(grammar,
 		kong.Name("driftwood"),
 		kong.Description(description),
 		kong.Vars{"version": "driftwood " + version(), "default_api": client.DefaultAddr, "default_redirect": signin.DefaultRedirect},
@@ -106,7 +121,7 @@ func run(ctx context.Context, args []string) error {
 			return usageError{fmt.Errorf("%.80q is not in UTF-8: set the terminal to UTF-8, or rename the file", arg)}
 		}
 	}
-	command, err := newParser().Parse(args)
+	command, err := parserFor(args[0]).Parse(args)
 	if err == nil {
 		err = checkFlags(command)
 	}

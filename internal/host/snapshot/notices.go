@@ -22,8 +22,8 @@ var generationDevice = regexp.MustCompile(`(?i)vm_gen_counter|vmgenctr|vmgenid`)
 
 // countsResumptions reports whether resumptions are among the machine's notices.
 func countsResumptions(root string) bool {
-	return slices.ContainsFunc(glob(root, "sys/bus/*/devices/*/modalias"), func(path string) bool {
-		names, _ := os.ReadFile(path) // not every device has any
+	return slices.ContainsFunc(glob(root, "sys/bus/*/devices/*"), func(device string) bool {
+		names, _ := os.ReadFile(filepath.Join(device, "modalias")) // not every device has any, but to glob for it would list each one's folder
 		return generationDevice.Match(names)
 	})
 }
