@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 	maxSearches = 1024
 	// inTime is the wait that a get is promised.
 	inTime = 2 * time.Second
+	// restartTime is how long labs are silent if they are stopped for two seconds, and then start.
+	restartTime = 3 * time.Second
 	// overtimeStep is how often a reader that is past its deadline checks that the body is still on the wire.
 	overtimeStep = 500 * time.Millisecond
 )
@@ -102,8 +105,41 @@ func (n *Node) share(now peer.Time, r *Reader) {
 	}
 	s := &search{readers: []*Reader{r}, began: now}
 	r.search, n.searches[r.Key] = s, s
-	s.Pending = n.find(now, r.Key, func(now peer.Time, got blobs.Got) { n.end(now, r.Key, got) })
+	pending := n.find(now, r.Key, func(now peer.Time, got blobs.Got) {
+		if n.mayOutlast(now, s, got.Err) {
+			n.tryAgain(r.Key, s)
+		} else {
+			n.end(now, r.Key, got)
+		}
+	})
+	if s.Cancel == nil { // else it has failed at once, and pauses
+		s.Pending = pending
+	}
 	n.alarms.SetUnless(now+inTime, func() bool { return n.searches[r.Key] != s }, func(now peer.Time) { n.shed(now, s) })
+}
+
+// mayOutlast reports whether a client's search has failed only because every lab is silent, and that is news. They may all be restarting.
+func (n *Node) mayOutlast(now peer.Time, s *search, err error) bool {
+	if !n.peers.Unanswered(now) {
+		n.silentFrom = 0
+		return false
+	}
+	if !blobs.ReachedNobody(err) {
+		return false
+	}
+	n.silentFrom = cmp.Or(n.silentFrom, s.began)
+	return now < n.silentFrom+restartTime && slices.ContainsFunc(s.readers, func(r *Reader) bool { return !r.campus && !r.gone() })
+}
+
+// tryAgain has a search pause until the labs should be back, and then begin anew. It asks nobody meanwhile.
+func (n *Node) tryAgain(key blob.Key, s *search) {
+	end := func(now peer.Time, got blobs.Got) { n.end(now, key, got) }
+	s.Pending = blobs.Pending{
+		WireTime:   func() time.Duration { return 0 },
+		Unanswered: func() bool { return false }, // it is no sign of an overload
+		Cancel:     func(now peer.Time, why error) { end(now, blobs.Got{Err: why}) },
+	}
+	n.alarms.SetUnless(n.silentFrom+restartTime, func() bool { return n.searches[key] != s }, func(now peer.Time) { s.Pending = n.find(now, key, end) })
 }
 
 // countSearches is admission.Door.Searches.

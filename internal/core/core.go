@@ -62,13 +62,14 @@ type Node struct {
 	// Founded and Revoked say that the node has the order that founded the network, and one that expels it.
 	Founded, Revoked bool
 
-	config    Config
-	peers     *rpc.Peers
-	alarms    rpc.Alarms // of clients' calls
-	searches  map[blob.Key]*search
-	find      func(peer.Time, blob.Key, func(peer.Time, blobs.Got)) blobs.Pending // blobs.Service.Get
-	detours   detours
-	writeOffs member.WriteOffCount
+	config     Config
+	peers      *rpc.Peers
+	alarms     rpc.Alarms // of clients' calls
+	searches   map[blob.Key]*search
+	find       func(peer.Time, blob.Key, func(peer.Time, blobs.Got)) blobs.Pending // blobs.Service.Get
+	silentFrom peer.Time                                                           // when the first search began that no lab has answered, or zero
+	detours    detours
+	writeOffs  member.WriteOffCount
 }
 
 // New joins the layers.

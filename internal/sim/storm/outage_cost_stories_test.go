@@ -30,3 +30,23 @@ func TestAGetCostsLittleWhileEveryLabIsDown(t *testing.T) {
 		t.Errorf("that is over %d", mostEach)
 	}
 }
+
+func TestAGetOutlastsARestartOfEveryLab(t *testing.T) {
+	const labs, students, absence = 10, 10, 2 * time.Second
+	h := hallReading(t, smallBlob, labs, students, whole.Spec{})
+	all := h.Select(func(m *whole.Machine) bool { return m.AlwaysOn })
+	each(all, kill)
+	h.After(absence, func() { each(all, (*whole.Machine).Start) })
+	served := 0
+	for _, m := range h.students {
+		m.Get(h.blob, func(a whole.Answer) {
+			if a.Err == nil {
+				served++
+			}
+		})
+		h.Run(absence / students)
+	}
+	if h.Run(10 * time.Second); served < students {
+		t.Errorf("%d of %d gets were served", served, students)
+	}
+}

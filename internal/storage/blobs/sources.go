@@ -65,6 +65,9 @@ var (
 	errNoProof  = errors.New("the blob was not found, but the network is too busy to make sure that it does not exist")
 )
 
+// ReachedNobody reports whether a get has ended because the key's keepers, or the blob's holders, were silent.
+func ReachedNobody(err error) bool { return errors.Is(err, errNoKeeper) || errors.Is(err, errNoHolder) }
+
 // try reports whether a source has taken the turn. It must then see to it that the fetch is advanced or finished.
 func (g *get) try(now peer.Time, source Source, why need) bool {
 	switch source {
