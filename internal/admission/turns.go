@@ -28,7 +28,8 @@ type Turns struct {
 }
 
 const (
-	// Up to freeBacklog every turn is granted. Beyond it turns are spaced by so many times the excess, so they never stop.
+	// Up to freeBacklog every turn is granted. Beyond it turns that are asked for in quick succession
+	// are spaced by so many times the excess, so they never stop.
 	freeBacklog, spacing, longestSpace = 10 * time.Millisecond, 64, 2 * time.Second
 	// One call in usualGap is a tenth of a core's work, so a backlog beside fewer has another cause.
 	usualGap = 125 * time.Millisecond
@@ -42,7 +43,7 @@ func (t *Turns) Ask(now peer.Time, by ring.ID, isRepeat bool, backlog time.Durat
 	if !isRepeat {
 		t.askedTo = min(max(t.askedTo, now)+usualGap, now+longestCrowd)
 	}
-	if by == t.last || now-t.at >= min(spacing*(backlog-freeBacklog), longestSpace) {
+	if by == t.last || t.askedTo <= now+usualGap || now-t.at >= min(spacing*(backlog-freeBacklog), longestSpace) {
 		t.last, t.at = by, now
 		return Granted
 	}
