@@ -112,6 +112,7 @@
 - [Reconfiguration as a state machine](reconfig-as-a-state-machine.md)
 - [Keeping a member from becoming another's address](relays.md)
 - [Homes remember the keepers, and a lost question is repeated at once](remembered-keepers.md)
+- [Repair outwaits an overload](repair-outwaits-an-overload.md)
 - [Making reports cheap, and having large fleets wait](reports.md)
 - [One way to ask, and one ceiling for upkeep](request-layer.md)
 - [A restarted node has no vote](restarts.md)
@@ -156,6 +157,7 @@
 - [Moving a body in the wire's own time](transport.md)
 - [Trials with full stores and large campuses](trials-with-full-stores.md)
 - [What a failing get asked for, and what bounds it now](trouble-adds-no-work.md)
+- [A put asks its lab for a turn](turns.md)
 - [Digests that a member cannot match](twins.md)
 - [A rolling upgrade](upgrade.md)
 - [The busiest node's maintenance](upkeep.md)
