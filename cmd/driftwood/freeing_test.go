@@ -67,7 +67,7 @@ func TestAFullFleetTakesPutsAgainOnceACourseIsFreed(t *testing.T) {
 	before := d.storedBytes()
 	d.run(d.lab, 0, "", "publish", lectures(0, 60), "--name", "algebra")
 	next := lectures(60, 90)
-	if result := d.Program.Run(t, "", "publish", next, "--name", "algebra", "--retry", "5s", "--api", d.lab.API); !strings.Contains(result.Stderr, "room") {
+	if result := d.Program.Run(t, "", "publish", next, "--name", "algebra", "--retry", "5s", "--api", d.lab.API); !strings.Contains(result.Stderr, "full or failing") {
 		t.Fatalf("the fleet is not full: %+v", result)
 	}
 	retired := d.storedBytes() - before

@@ -21,6 +21,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
@@ -74,9 +75,10 @@ type Service struct {
 
 	book
 	startedAt, beatAt peer.Time
-	steadyFrom        peer.Time // since when it has been a keeper that is in no doubt, or peer.Never
-	judgeAt           peer.Time // when that is next looked at
-	wasEarly          bool      // it has asked for consent in this run, and the wait was not over
+	steadyFrom        peer.Time                 // since when it has been a keeper that is in no doubt, or peer.Never
+	judgeAt           peer.Time                 // when that is next looked at
+	wasEarly          bool                      // it has asked for consent in this run, and the wait was not over
+	unjudged          keyset.Table[keyset.None] // the copies that publishers have tagged while it was catching up
 	comparison        comparison
 	sweep             sweep
 	search            search
@@ -119,6 +121,7 @@ func (s *Service) Beat(now peer.Time) {
 		s.advance(ran)
 	}
 	s.compare(now)
+	s.judgeClaims()
 	if s.isEmpty() {
 		s.steadyFrom = peer.Never
 	} else {
@@ -152,6 +155,9 @@ func (s *Service) hasWaited(now peer.Time, age time.Duration) bool {
 
 // lateness is how long ago a copy got a tag that was dead already, if that tag still waits.
 func (s *Service) lateness(now peer.Time, key blob.Key) (age time.Duration, isLate bool) {
+	if _, is := s.unjudged.Get(key); is {
+		return 0, true
+	}
 	since, is := s.late.Get(key)
 	age = s.odometer - time.Duration(since)
 	return age, is && !s.hasWaited(now, age)
@@ -189,7 +195,7 @@ func (s *Service) Spares(key blob.Key, copies []placement.Copy) bool {
 	}
 	if s.isRecordedFreed(key) {
 		mayLackRelease := s.wait.Length > 0 && !s.hasCaughtUp() && s.beatAt-s.startedAt < longestCatchUp
-		return s.fateOf(key).isDead || mayLackRelease && !s.Inventory.Tags(key).IsPermanent()
+		return s.isUnwanted(s.beatAt, key) || mayLackRelease && !s.Inventory.Tags(key).IsPermanent()
 	}
 	// A keeper that has been off finds the others' copies gone. It must ask before it replaces them, unless its calendar has proved wrong.
 	mayBeFreed := !s.wasEarly && (s.mayAsk() || s.beatAt-s.startedAt < 2*budget.Settle)
@@ -211,13 +217,31 @@ func (s *Service) HadDeadTags(key blob.Key) bool {
 }
 
 // claimed begins a copy's wait anew if a publisher gives it a tag that is dead already, as an upload with an old stamp does.
-// Any other tag's wait begins later anyway, when its release comes.
+// Any other tag's wait begins later anyway, when its release comes. A node that is catching up finds out later which is which.
 func (s *Service) claimed(key blob.Key, tags tag.Set) (isLogged bool) {
-	if key.IsNote() || s.isEmpty() || !s.judge(tags).isDead {
+	if key.IsNote() || tags == tag.Nothing {
 		return false
 	}
-	s.setLate(key, s.odometer)
-	return true
+	if !s.isEmpty() && s.judge(tags).isDead {
+		s.setLate(key, s.odometer)
+		return true
+	}
+	if s.IsFreeing() && !s.hasCaughtUp() {
+		s.unjudged.Put(key, keyset.None{})
+	}
+	return false
+}
+
+func (s *Service) judgeClaims() {
+	if s.unjudged.Len() == 0 || !s.hasCaughtUp() {
+		return
+	}
+	for key := range s.unjudged.On(ring.Whole) {
+		if s.fateOf(key).isDead {
+			s.setLate(key, s.odometer)
+		}
+	}
+	s.unjudged = keyset.Table[keyset.None]{}
 }
 
 // Wait is the order that is in force.

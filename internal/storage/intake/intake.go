@@ -375,7 +375,11 @@ func (n *Intake) refusal(r Request) Receipt {
 			used += l.bytes
 		}
 	}
-	fits := placement.Takes(r.Reason, r.Size, used, limit, n.Reserve())
+	reserve := n.Reserve()
+	if r.Key.IsNote() && r.Reason == placement.Put { // or no course could be retired to make room
+		reserve /= 2
+	}
+	fits := placement.Takes(r.Reason, r.Size, used, limit, reserve)
 	if r.Reason == placement.Stranded {
 		fits = placement.Footprint(r.Size) <= n.roomForStranded()
 	}
