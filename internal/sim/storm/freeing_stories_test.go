@@ -222,11 +222,32 @@ func TestHoldersThatComeBackBringNoFreedBlobBack(t *testing.T) {
 			restored.RollBack(image)
 			before := s.repaired()
 			each([]*whole.Machine{off, restored}, start)
-			s.mustFree(retired, 3*time.Minute)
+			s.mustFree(retired, month+3*time.Minute)
 			if sum := s.blobsByHealth(); s.repaired() != before || sum.Blobs.None > 0 {
 				t.Errorf("repair has made %d copies, and health counts %+v", s.repaired()-before, sum.Blobs)
 			}
 		})
+	}
+}
+
+func TestARestoreFromBeforeARetirementFreesNothingThatStays(t *testing.T) {
+	s := school(t, 12, whole.Spec{})
+	c := s.courses[0]
+	staying := s.lecture(c, 1)
+	holders := staying[0].Holders()
+	images := map[*whole.Machine]whole.Image{}
+	each(holders[1:], func(m *whole.Machine) { images[m] = m.Backup() })
+	s.retire(s.Machines[0], c, func(*whole.Edition) bool { return false })
+	s.Run(2 * month)
+	each(holders, kill)
+	holders[0].Wipe()
+	each(holders[1:], func(m *whole.Machine) { m.RollBack(images[m]) })
+	each(holders, start)
+	s.mustKeep(staying, month*3/4)
+	s.Pick(func(m *whole.Machine) bool { return !slices.Contains(holders, m) }).Process.WriteOffAsAdvised(idsOf(holders))
+	s.mustKeep(staying, 80*time.Minute)
+	if staying[0].Sound < 4 || !staying[0].IsPermanent() {
+		t.Errorf("it has %d copies, which may yet be freed", staying[0].Sound)
 	}
 }
 

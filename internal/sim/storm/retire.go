@@ -235,18 +235,21 @@ func (s *storm) finishRetirements() {
 }
 
 // checkFreed spares a blob while a holder waits for a lab that is silent, since all that repair counts must agree.
+// And it spares one on a machine that was written off, which may have been restored from before the blob was tagged again.
 func (s *storm) checkFreed() error {
 	if len(s.Keepers()) < placement.SafeCopies {
 		return nil
 	}
 	for _, b := range s.Blobs {
 		holders := slices.DeleteFunc(b.Holders(), func(m *whole.Machine) bool { return !member(m) })
-		if len(holders) > 0 && b.IsDue() && !slices.ContainsFunc(holders, func(m *whole.Machine) bool { return s.awaitsALab(m, b) }) {
+		if len(holders) > 0 && b.IsDue() && !slices.ContainsFunc(holders, func(m *whole.Machine) bool { return s.awaitsALab(m, b) || wasWrittenOff(m) }) {
 			return fmt.Errorf("%v is dead, and still on %v", b, holders)
 		}
 	}
 	return nil
 }
+
+func wasWrittenOff(m *whole.Machine) bool { return m.Process.Storage.Index.Obeyed() != 0 }
 
 func (s *storm) awaitsALab(holder *whole.Machine, b *whole.Blob) bool {
 	isSilent := func(id ring.ID) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -221,6 +222,8 @@ type fate struct {
 	age       time.Duration // by the odometer
 	signed    int64         // by its signer's calendar
 	isDoubted bool
+	// released is the earliest date of the releases that it rests on. A closure needs no tag to have been raised, and so has none.
+	released int64
 }
 
 // judge finds a set dead if each of its tags is, and it is not permanent.
@@ -235,7 +238,7 @@ func (b *book) judge(tags tag.Set) (all fate) {
 		case i == 0:
 			all = f
 		default:
-			all = fate{true, min(all.age, f.age), max(all.signed, f.signed), all.isDoubted || f.isDoubted}
+			all = fate{true, min(all.age, f.age), max(all.signed, f.signed), all.isDoubted || f.isDoubted, min(all.released, f.released)}
 		}
 	}
 	return all
@@ -243,19 +246,19 @@ func (b *book) judge(tags tag.Set) (all fate) {
 
 // judgeTag goes by whatever has ended it first. No release ends a stamp that is for ever, since none is above that.
 func (b *book) judgeTag(t tag.Tag) (f fate) {
-	endedBy := func(since time.Duration, signed int64, isDoubted bool) {
+	endedBy := func(since time.Duration, signed, released int64, isDoubted bool) {
 		if age := b.odometer - since; !f.isDead || age > f.age {
-			f = fate{true, age, signed, isDoubted}
+			f = fate{true, age, signed, isDoubted, released}
 		}
 	}
 	for _, c := range b.closuresOf(t) {
 		if c != nil {
-			endedBy(c.since, c.signed, c.isDoubted)
+			endedBy(c.since, c.signed, math.MaxInt64, c.isDoubted)
 		}
 	}
 	if _, r := b.find(t.Course); r != nil && !r.isVoid && t.Stamp < r.Below {
 		first := slices.IndexFunc(r.steps, func(s step) bool { return t.Stamp < s.below })
-		endedBy(r.steps[first].since, r.Issued, r.isDoubted)
+		endedBy(r.steps[first].since, r.Issued, r.Issued, r.isDoubted)
 	}
 	return f
 }

@@ -150,6 +150,16 @@ func TestOnlyAPublishersOwnSignatureMakesARelease(t *testing.T) {
 	}
 }
 
+func TestAnAnswerCountsMoreRetirementsThanItNames(t *testing.T) {
+	var w wire.Writer
+	var got Pending
+	Pending{Waiting: 50_000}.Write(&w)
+	r := wire.NewReader(w)
+	if got.Read(r); !r.OK() || got.Waiting != 50_000 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func FuzzMessagesAndRecords(f *testing.F) {
 	var page wire.Writer
 	releases{ann.Release("algebra", 5, time.Now())}.Write(&page)

@@ -27,7 +27,7 @@ func (m *plea) Read(r *wire.Reader) { m.keys.Read(r); m.tags.Read(r) }
 type verdict uint8
 
 const (
-	wanted  verdict = iota // its own copy has more tags
+	wanted  verdict = iota // its own copy has more tags, or may have lost some
 	unaware                // it knows of nothing that ends those tags, or knows that to be void
 	late                   // a publisher has put or named the blob within the wait
 	waiting                // it has no objection, but cannot say that the wait is over
@@ -79,6 +79,8 @@ func (s *Service) opinionOn(now peer.Time, key blob.Key, theirs tag.Set) opinion
 		return opinion{verdict: unaware}
 	case isLate:
 		return opinion{late, age}
+	case s.Inventory.Has(key) && !s.isUnwanted(now, key):
+		return opinion{verdict: wanted}
 	case s.isOver(now, f):
 		return opinion{verdict: over}
 	}

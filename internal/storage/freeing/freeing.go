@@ -168,7 +168,10 @@ func (s *Service) fateOf(key blob.Key) fate {
 	if key.IsNote() || s.isEmpty() || !s.Inventory.Has(key) {
 		return fate{}
 	}
-	return s.judge(s.Inventory.Tags(key))
+	if f := s.judge(s.Inventory.Tags(key)); !s.wasRestored(key, f) {
+		return f
+	}
+	return fate{}
 }
 
 // isDue reports whether it is worth asking the other holders to free a copy. A keeper that was switched off has counted

@@ -70,7 +70,7 @@ func (m Pending) Write(w *wire.Writer) {
 }
 
 func (m *Pending) Read(r *wire.Reader) {
-	m.Waiting = r.Count(maxReleases * (maxSteps + 1))
+	m.Waiting = int(min(r.Uvarint(), maxReleases*(maxSteps+1)))
 	for range r.Count(maxRetirements) {
 		course := tag.Course{Owner: ring.ID(r.U64()), Title: string(r.Bytes())}
 		m.Retirements = append(m.Retirements, Retirement{course, tag.Stamp(r.Uvarint()), int64(r.U64()), time.Duration(min(r.Uvarint(), 1<<32)) * time.Second})

@@ -300,6 +300,7 @@ func (s *Service) free(key blob.Key) {
 
 // isUnwanted reports whether this node has a copy whose tags are all dead, and none of which has come within the wait.
 func (s *Service) isUnwanted(now peer.Time, key blob.Key) bool {
+	f := s.fateOf(key)
 	_, isLate := s.lateness(now, key)
-	return s.wait.Length > 0 && s.fateOf(key).isDead && !isLate
+	return s.wait.Length > 0 && f.isDead && !isLate && !s.mayBeRestored(key, f)
 }

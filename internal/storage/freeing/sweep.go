@@ -3,6 +3,7 @@ package freeing
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -13,8 +14,8 @@ import (
 	"driftwood/internal/tag"
 )
 
-// looksPerBeat is about a millisecond's work, and a full store in half a minute.
-const looksPerBeat = 2048
+// looksPerBeat is under a millisecond's work, and a full store in two minutes.
+const looksPerBeat = 512
 
 // A cursor goes through the store, a step at a time.
 type cursor struct{ next blob.Key }
@@ -53,6 +54,7 @@ func (s *Service) advanceSweep(now peer.Time) {
 		s.forgetLate(now)
 	}
 	hasEnded := w.step(s, func(key blob.Key) bool {
+		s.keepIfRestored(now, key)
 		if s.excuse(key); s.fateOf(key).isDead {
 			w.counted++
 		}
@@ -66,7 +68,8 @@ func (s *Service) advanceSweep(now peer.Time) {
 // rest is the pause between two passes through the store.
 func (s *Service) rest() peer.Time {
 	const longest = 10 * budget.Refresh
-	return min(max(cmp.Or(s.wait.Length/8, longest), budget.Call), longest)
+	pass := time.Duration(s.Inventory.Len()/looksPerBeat) * budget.Beat
+	return min(max(cmp.Or(s.wait.Length/8, longest), budget.Call, 2*pass), longest)
 }
 
 // excuse leaves a copy's dead tags out of the charges, if a live one pays for it. A copy that only dead tags want is charged
@@ -135,7 +138,7 @@ func (s *Service) consider(now peer.Time, key blob.Key) bool {
 	if h.round.isFull() {
 		return false
 	}
-	if !s.isDue(now, key) {
+	if !s.isDue(now, key) || !s.isUnwanted(now, key) {
 		return true
 	}
 	copies, sure := s.Partners.Others(key, []placement.Copy{{Info: s.Overlay.Self(), State: placement.Live}})

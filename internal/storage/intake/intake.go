@@ -338,7 +338,7 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
 func (n *Intake) Reserve() int64 {
 	used, limit := n.Bodies.Space()
 	held := n.Inventory.Len()
-	lacking := used / int64(max(held, 1)) * int64(max(n.Index.Len()-n.TakenDown-(held-n.Unrecorded), 0))
+	lacking := used / int64(max(held, 1)) * int64(max(n.Index.Len()-n.Index.Freed-n.TakenDown-(held-n.Unrecorded), 0))
 	others, limits := n.Partners.NotClosed()
 	keepers := max(len(n.Overlay.Keepers().List), 1+others) // those that have crashed still count
 	reserve := placement.Reserve(limit, int64(n.Exposed*float64(used)), lacking, keepers)

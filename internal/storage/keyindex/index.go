@@ -46,6 +46,8 @@ type Index struct {
 	Founder ring.ID
 	// Latest spares searches for records.
 	Latest Latest
+	// Freed counts the records of blobs that were.
+	Freed int
 	// Banned, if set, reports whether a key has been taken down.
 	Banned func(blob.Key) bool
 
@@ -169,12 +171,25 @@ func (x *Index) Genuine(now peer.Time, from ring.ID, r Record) bool {
 }
 
 func (x *Index) put(r Record) {
+	if x.Freed > 0 { // or a start would look each key up twice
+		if old, _ := x.records.Get(r.Key); old.IsFreed() {
+			x.Freed--
+		}
+	}
+	if r.IsFreed() {
+		x.Freed++
+	}
 	if x.records.Put(r.Key, r.Location); r.Proof != "" {
 		x.proofs[r.Key] = r.Proof
 	}
 }
 
 func (x *Index) remove(span partition.Span) {
+	for _, l := range x.records.On(span.Arc()) {
+		if l.IsFreed() {
+			x.Freed--
+		}
+	}
 	x.records.RemoveArc(span.Arc())
 	x.Latest.keys = nil
 	x.receipts.void(span)
