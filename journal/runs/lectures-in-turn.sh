@@ -33,8 +33,8 @@ for i in 0 1 2; do
 	video) play video $((i * 8)) 8 students -nginx "${NGINX-nginx}" video & ;;
 	exam) play exam $((i * 10)) 10 students exam & ;;
 	rates)
-		play model $((i * 10)) 6 more -for 45s rates &
-		play mpv $((i * 10 + 6)) 4 more -for 60s -films "$work/films$i" -links 1:3,4:3,20:1,100:1 rates &
+		play model $((i * 10)) 6 more -for 35s rates &
+		play mpv $((i * 10 + 6)) 4 more -for 45s -films "$work/films$i" -links 1:3,4:3,20:1,100:1 rates &
 		;;
 	esac
 done
