@@ -16,6 +16,8 @@ Measured once each on real processes: VLC plays on after the gap, and after a pa
 | A longer limit on the pause alone | Each paused player would pin up to 16 MiB of parts. |
 | Pauses at the public site too | Strangers could hold its requests at no cost, and a proxy in front drops them anyway. |
 
-**What stays.** A request that begins within the gap, such as a seek, gets 503 in ten seconds. Two laptops that hear only each other do not count as cut off. A paused zip or `/v1/blobs` is still dropped.
+**A seek within the gap** got 503, and VLC gave the lecture up. It now gets its headers within the ten seconds, and its bytes once the network is back. VLC then played on after a gap of 40 s (measured). A zip of up to 10,000 entries may now be paused like a file.
 
-**Tests.** `TestABegunAnswerOutlastsAGapInTheNetworkAndNoOtherFailure` and `TestAPausedPlayerHoldsNoPartAndGetsTheRestHoursLater`.
+**What stays.** Any other request that begins within the gap gets 503 in ten seconds. Two laptops that hear only each other do not count as cut off. A paused `/v1/blobs` is still dropped, and can be resumed.
+
+**Tests.** `TestABegunAnswerOutlastsAGapInTheNetworkAndNoOtherFailure`, `TestASeekInAGapIsAnsweredInTimeAndGetsItsBytesAfterIt`, `TestAPausedZipHoldsNoPartAndIsWholeHoursLater` and `TestAPausedPlayerHoldsNoPartAndGetsTheRestHoursLater`.

@@ -127,6 +127,7 @@
 - [Storage, second design: who repairs, and how a get finds what has moved](second-design.md)
 - [Keeping keys off the wire](secret-keys.md)
 - [A seek has the link to itself, and playing still reads ahead](seeks-and-read-ahead.md)
+- [Where a seek's time goes on a slow link](seeks-on-slow-links.md)
 - [Doubts that no lost disk explains](service.md)
 - [Loss without a queue: shallow buffers, and homes that begin together](shallow-buffers-and-bells.md)
 - [Reading it as a newcomer](shape.md)

@@ -22,7 +22,7 @@ A relay helps a reader that is near it: the far round trips are then the home's,
 | **The holders, and the campus if they are busy or silent** | Chosen. Of 30 students who began 20 ms apart, with holders of 100 Mbit/s, the campus served 22, and the slowest took 1.2 s (simulated). |
 
 **It applies only where the laptop knows the key's keepers,** from its own view or an earlier lookup. To look them up and meet one costs as much as the relay (reckoned). A laptop knows all the keepers of a small network, and few of the consortium's 6,000.
-So there it will mostly go through its campus, as before, and the figures below do not carry over. A laptop could learn the whole list, which is under a megabyte, or have its home name the holders. Neither was built.
+So one that plays a lecture now [walks round the ring of keepers](#learning-all-the-keepers), once in two hours.
 
 ## Manifests in their offers
 
@@ -64,6 +64,19 @@ mpv played a new MP4 of 20 minutes and 91 MB, once at each rate, on three shared
 | 4 | 0.90; 0.79 | 1.38; 1.38 |
 | 20 | 0.57; 0.70 | 0.87; 1.12 |
 | 100 | 0.57; 1.06 | 0.91; 0.38 |
+
+## Learning all the keepers
+
+| Option | Verdict |
+|---|---|
+| The home names the holders | The round trip to the home, and then a handshake with a holder, take as long as the relay (reckoned). Not built. |
+| Look up each part's keepers ahead | A seek goes to any of hundreds of parts. Not built. |
+| List all keepers at once, as `health` does | About 1,250 handshakes among 6,000 keepers, and eight seconds of a slow link (reckoned). Not built. |
+| **Ask the last known keeper for the next two dozen, one at a time** | Chosen. Among 6,000 that is 260 calls and half a megabyte, in about a minute (reckoned). It needs no new message. |
+
+Among 160 simulated keepers, the campus relayed 29 of a lecture's 30 parts without the walk, and with it at most two of the last 24. Each relayed part crosses the campus's uplink twice.
+On 96 real labs, in one run each, seeks took 0.44 and 0.24 s from the holders at 20 and 100 Mbit/s, and 0.54 and 0.31 through the campus (medians). At 1 Mbit/s they were equal.
+**A whole part is not quicker that way:** it took 428 ms from strangers, and 370 through a campus's one lab, which had been met (simulated, in fleets of 240 and 160). Nor does the walk help a node's first lecture.
 
 ## A class still crosses more than once
 

@@ -24,7 +24,8 @@ Once the router opened, the node was ready in a second. When it closed again, th
 **What is left.**
 
 - Students must be told the address. It could come with the credential.
-- Joining and renewing need the enrolment server's own port.
+- Joining and renewing do not go through the site. They are TLS already, so a member that cannot reach the enrolment server's port tries 443 at the same host, and the server can listen on both. Behind a router that dropped all else, `join` took 10 s (measured).
+  A proxy that decrypts HTTPS still stops them, since the server's key is pinned. A tunnel through the site would pass that, and was not built.
 - The node gets no orders, so it does not learn that a lecturer was revoked, or given a new key, until it meets a member.
 - A rogue site can lead a bare title to another publisher's course of that title. A full name is safe.
 - Two readers of one part each fetch it, and a read that began just as the network changed fails once.

@@ -44,7 +44,7 @@ The prototype kept the last obeyed write-off in the note. It is in the log inste
 ## The default folder
 
 Linux has `/run` and `$XDG_RUNTIME_DIR`. A login with neither gets `/dev/shm/driftwood-UID`, where another account could come first, so a folder or a note that is another's is refused. That costs a reboot and no more.
-macOS has no folder in memory, but its boot has a random id, so the user's `$TMPDIR` will do. The boot of Windows is known here only by a count that a restore puts back, so it has no default.
+macOS has no folder in memory, but its boot has a random id, so the user's `$TMPDIR` will do. Windows counts its boots, but a restore puts that back, so there [a volatile registry key](../bugs/faults-on-windows-and-macos.md) names the boot.
 The code for those two is compiled, and has never been run.
 
 ## What went with the witnesses
