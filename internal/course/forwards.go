@@ -17,6 +17,8 @@ const (
 	leadTime = time.Second
 	// leastLead is two blocks. firstLead is less than a part, so that the part after a seek is the first to end, and has the link.
 	leastLead, firstLead = 2 * blob.BlockSize, 768 << 10
+	// A part that comes backwards, as from a relay, shows all at once at its end. So a range that grows by over longestLeap shows no rate.
+	longestLeap = 4 * blob.BlockSize
 	// At fastRate a whole part takes half a second. Whoever reads a whole file then gains nothing by going forwards, which hashes twice.
 	fastRate = 4 << 20
 )
@@ -67,12 +69,13 @@ func (r *run) openForwards(t *transfer) (Body, error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	wanted := blob.Range{Claim: blob.Claim{Key: t.Key, Size: t.Size, Proof: t.Proof}, From: t.from - t.Offset, To: t.to - t.Offset}
-	var first int64
+	var first, last int64
 	var firstAt time.Time
 	excerpt, ok := r.library.Watch(wanted, func(ready int64) {
-		if firstAt.IsZero() {
+		if firstAt.IsZero() || ready-last > longestLeap {
 			first, firstAt = ready, time.Now()
 		}
+		last = ready
 		r.library.gauge.note(ready-first, firstAt)
 		r.change(func() { r.grow(t, t.Offset+ready) })
 		if ready == wanted.To && wanted.To-wanted.From < t.Size {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -170,6 +171,32 @@ func TestAWholeFileGoesForwardsOnlyUntilTheLinkHasProvedFast(t *testing.T) {
 		reader.Forwards, reader.Steady = true, true
 		if got, err := io.ReadAll(reader); err != nil || !bytes.Equal(got, content) || watched != 1 {
 			t.Errorf("read %d bytes, with %d parts forwards: %v", len(got), watched, err)
+		}
+	})
+}
+
+func TestAPartThatShowsAllAtOnceIsNoSignOfAFastLink(t *testing.T) {
+	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+		const partTime = 2 * time.Second
+		file, content := addProven(store, honestly)
+		store.Delay(func(key blob.Key) time.Duration {
+			if key == file.Key {
+				return 0
+			}
+			return partTime
+		})
+		var begun atomic.Int32
+		library.Watch = func(r blob.Range, grown func(int64)) (blob.Excerpt, bool) {
+			part := content[int64(begun.Add(1)-1)*partSize:]
+			time.AfterFunc(partTime-2*time.Millisecond, func() { grown(r.From + 1) })
+			time.AfterFunc(partTime-time.Millisecond, func() { grown(r.To) })
+			return &excerpt{bytes.NewReader(part), make(chan struct{})}, true
+		}
+		reader := forwardReader(t, library, file, 0, 0)
+		defer reader.Close()
+		io.CopyN(io.Discard, reader, partSize)
+		if time.Sleep(partTime / 2); begun.Load() != 2 {
+			t.Errorf("%d parts have been begun", begun.Load())
 		}
 	})
 }

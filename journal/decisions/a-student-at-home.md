@@ -82,7 +82,15 @@ On 96 real labs, in one run each, seeks took 0.44 and 0.24 s from the holders at
 
 None of this is for a class on its campus. One that plays a lecture together crossed 1.11 to 1.24 times with two labs, in three runs, of which headers are about 0.06.
 With no lab, and laptops of 20 Mbit/s, it crossed **1.65 and 2.12** times. In the trace, a third of the gets turn to the holders after just over 200 ms, which is a reader's patience with a silent home.
-We infer that a laptop's answers wait behind the bodies that it relays. That was not mended here.
+We inferred that a laptop's answers wait behind the bodies that it relays. A later trace of every stream showed otherwise: most of the excess was parts that one laptop had fetched ahead, and dropped unfinished at its seek. A lab would have finished them.
+It had up to seven under way, since a part from a relay shows all at once, and that was taken for the link's rate.
+
+| Ten laptops and no lab, 24 MB and one seek (measured) | Crossings | Until all have the file, s | Median seek, s |
+|---|---|---|---|
+| Before, five runs of two seeds | 1.56 to 2.12 | 21.8 to 24.4 | 1.4 to 2.1 |
+| With that mended, three runs | 1.56 to 1.59 | 19.1 to 20.8 | 1.2 to **2.7** |
+
+What is left is some 12 MB for the class's two hang-ups, which should not grow with the lecture (reckoned). A laptop could finish what it has lent, but on the link that its own seek needs. That was not built.
 
 ## In turn with v0.3.1
 
