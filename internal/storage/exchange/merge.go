@@ -34,7 +34,7 @@ func (x *Exchanger) merge(now peer.Time, from peer.Contact, theirs *report.Repor
 	if own := x.Role.Ranges().At(theirs.Span.Last); own == nil || !placement.Includes(own.Keepers, from.ID) {
 		source.Located = keyset.Digest{} // only the list is asked where a blob is, and is told when that changes
 	}
-	if theirs.AsLeader {
+	if isLeader := theirs.AsLeader || theirs.IsReply && !urgent; isLeader {
 		source.Fellows = func() []peer.Contact { return x.fellowsOf(now, theirs) }
 	}
 	source.Refused = func() { x.withdraw(now, m.theirs) }
