@@ -135,3 +135,19 @@ func TestAListThatFillsUpSlowlyBehindACutIsNotChangedForEachNewcomer(t *testing.
 		s.mustPut(s.Machines[:10], 10)
 	})
 }
+
+func TestHoldersDoNotLookForLabsOnCampusesThatAreDark(t *testing.T) {
+	university(t, 100, 5, func(t *testing.T, s *storm) {
+		s.StockAsRepaired(1000, 1000)
+		s.Run(4 * time.Minute)
+		heal := s.Sever(func(from, to *whole.Machine) bool { return (from.Campus < 2) != (to.Campus < 2) })
+		s.Run(40 * time.Second)
+		spent := s.watchKinds(kindOf(whole.Lookups, rpc.Query), kindOf(whole.Lookups, rpc.Answer))
+		s.Run(time.Minute)
+		if t.Logf("a lab has spent %.0f bytes on lookups", spent.meanOf(s.Machines)); spent.meanOf(s.Machines) > 8000 {
+			t.Fail()
+		}
+		heal()
+		s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+	})
+}

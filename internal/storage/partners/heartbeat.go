@@ -238,6 +238,10 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	if k, inView := w.Directory.InView(p.ID); inView {
 		at = k.Contact
 	}
+	if !at.Addr.IsValid() && p.isBeyondACut(now) {
+		p.beatAt = now + time.Duration(w.Rand.Int64N(int64(budget.Refresh)))
+		return false
+	}
 	beyond := !w.Overlay.Keepers().Arc.Contains(p.ID)
 	if !p.sought && (!at.Addr.IsValid() || p.Silent && p.beatAt != 0 && beyond && w.mayBothHaveMoved(now, p)) {
 		return w.seek(now, p, priority)
@@ -276,6 +280,11 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		p.beatAt = due
 	}
 	return p.calling
+}
+
+// isBeyondACut reports whether a lookup of a partner would be in vain. Any lab of its campus shows when the cut has healed.
+func (p *partner) isBeyondACut(now peer.Time) bool {
+	return p.IsDark() && !p.doubted && now-p.AbsentFrom < lostTouch
 }
 
 // mayBothHaveMoved reports whether a silent partner is worth a lookup. One that is back at another address calls this node by itself,
