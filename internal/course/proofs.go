@@ -216,14 +216,21 @@ func (ps *proofs) busyUntil(sum blob.Key) (until time.Time) {
 	return until
 }
 
-// remembered returns the file that was proved to have a sum, unless it has been taken down since. Another cut may still stand.
+// remembered returns the file that was proved to have a sum, unless it has been taken down or freed since. Another cut may still stand.
 func (l *Library) remembered(ctx context.Context, sum blob.Key) (provenFile, bool) {
 	file, ok := l.proofs.proven.Get(sum)
-	if ok && errors.Is(l.CheckTakedown(ctx, file.Entry), client.ErrGone) {
+	if !ok {
+		return file, false
+	}
+	err := l.CheckTakedown(ctx, file.Entry)
+	if err == nil {
+		_, err = l.partsOf(ctx, file.Entry)
+	}
+	if errors.Is(err, client.ErrGone) || errors.Is(err, client.ErrFreed) {
 		l.proofs.forget(file.Entry)
 		return provenFile{}, false
 	}
-	return file, ok
+	return file, true
 }
 
 // forget lets another cut of the same bytes take the place of a file that cannot be read.

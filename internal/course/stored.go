@@ -49,7 +49,7 @@ func CountCopies(ctx context.Context, found client.Placement) (int, error) {
 
 // CheckStored returns nil if the network has a file with this sha256sum, and has it as safely as an acknowledged one.
 // Fewer copies may be all that a refused upload has left. It reads no large file, nor asks after its parts.
-// Of one that was cut it is therefore not sure, and the caller should go on to OpenBytes and CheckSafe. size says only where to look first.
+// Of one that was cut it is therefore not sure, and the caller should go on to OpenBytes and CheckAnySafe. size says only where to look first.
 func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (sure bool, _ error) {
 	if err := CheckKey(ctx, l.store, sum); err != nil {
 		return false, err
@@ -89,6 +89,25 @@ func (l *Library) CheckSafe(ctx context.Context, file manifest.Entry) error {
 		})
 	})
 	return cmp.Or(checks.Wait(), err)
+}
+
+// CheckAnySafe is CheckSafe for a file or any other manifest of its bytes. One that was pushed is kept, whatever becomes of a course's.
+func (l *Library) CheckAnySafe(ctx context.Context, file manifest.Entry) error {
+	unsafe := l.CheckSafe(ctx, file)
+	if !errors.Is(unsafe, client.ErrPrecondition) && !errors.Is(unsafe, client.ErrFreed) {
+		return unsafe
+	}
+	hints := ListAuthors(ctx, l.store, hintLabel(file.Sum))
+	_, err := l.tryListed(ctx, file.Sum, hints, func(ctx context.Context, author ring.ID, other manifest.Entry) (provenFile, error) {
+		if err := l.CheckSafe(ctx, other); err != nil {
+			return provenFile{}, err
+		}
+		return l.prove(ctx, author, other)
+	})
+	if err == nil || client.MayPass(err) {
+		return err
+	}
+	return unsafe
 }
 
 // checkLeads is CheckSafe for what leads to a file: its one blob, or else its manifest and a hint that names it.

@@ -1,9 +1,11 @@
 package course_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
@@ -29,4 +31,26 @@ func TestAFileIsSafeOnlyIfEveryPartHasItsCopies(t *testing.T) {
 			}
 		}
 	})
+}
+
+// v0.3.1 wrote manifests without proofs. So what it has pushed gets a second one when a course has the same file.
+func TestAFileIsSafeIfAnyOfItsTrueManifestsIs(t *testing.T) {
+	for _, unsafe := range []error{client.ErrPrecondition, client.ErrFreed} {
+		inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+			truth := []byte("the real lecture")
+			courses := addHinted(t, store.As(2), truth, truth[:2], truth[2:])
+			if _, err := library.OpenBytes(t.Context(), courses.Sum); err != nil {
+				t.Fatal(err)
+			}
+			fail(store, map[blob.Key]error{courses.Key: unsafe}, "Copies")
+			addHinted(t, store.As(3), truth, []byte("a lie that is safe"))
+			if err := library.CheckAnySafe(t.Context(), courses); !errors.Is(err, unsafe) {
+				t.Errorf("before it is pushed: %v", err)
+			}
+			addHinted(t, store, truth, truth[:4], truth[4:])
+			if err := library.CheckAnySafe(t.Context(), courses); err != nil {
+				t.Errorf("once it is pushed: %v", err)
+			}
+		})
+	}
 }

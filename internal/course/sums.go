@@ -191,11 +191,18 @@ func (l *Library) search(ctx context.Context, sum blob.Key, giveUp time.Time, fi
 
 // tryHints has try accept one of the files that are said to have this sum. Each author's hints are tried beside the others',
 // so a lie, however slow to read, holds up only its own author's.
-func (l *Library) tryHints(ctx context.Context, sum blob.Key, try func(context.Context, ring.ID, manifest.Entry) (provenFile, error)) (provenFile, error) {
+func (l *Library) tryHints(ctx context.Context, sum blob.Key, try trial) (provenFile, error) {
 	listing := ListAuthors(ctx, l.store, hintLabel(sum))
 	if file, ok := l.remembered(ctx, sum); ok {
 		return file, nil
 	}
+	return l.tryListed(ctx, sum, listing, try)
+}
+
+// A trial accepts or refuses a file that some author says has a sum.
+type trial func(ctx context.Context, author ring.ID, file manifest.Entry) (provenFile, error)
+
+func (l *Library) tryListed(ctx context.Context, sum blob.Key, listing Listing, try trial) (provenFile, error) {
 	verdict := fmt.Errorf("%w: no blob or file has the key %s", client.ErrNotFound, sum)
 	if !listing.Complete {
 		verdict = fmt.Errorf("%w %s: %w", errUnlisted, sum, cmp.Or(listing.Gap, errors.New("too few machines answer")))
@@ -215,6 +222,7 @@ func (l *Library) tryHints(ctx context.Context, sum blob.Key, try func(context.C
 		case err == nil:
 			truth, verdict = file, nil
 			cancel()
+		case errors.Is(err, client.ErrFreed) && errors.Is(verdict, client.ErrRetryLater): // another manifest may stand
 		case !errors.Is(verdict, client.ErrRetryLater), errors.Is(err, client.ErrRetryLater): // perhaps the truth, so "not found" can no longer be the answer
 			verdict = err
 		}

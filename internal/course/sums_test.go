@@ -241,6 +241,39 @@ func TestAProvenFileThatIsLostGivesWayToAnotherCut(t *testing.T) {
 	})
 }
 
+// fail has some kinds of call about a key fail.
+func fail(store *coursetest.Store, why map[blob.Key]error, methods ...string) {
+	store.Before(func(call coursetest.Call) error {
+		if slices.Contains(methods, call.Method) {
+			return why[call.Key]
+		}
+		return nil
+	})
+}
+
+func TestAFileIsNotCalledFreedWhileAnotherManifestOfItStands(t *testing.T) {
+	for _, ids := range [][2]ring.ID{{1, 2}, {2, 1}, {1, 1}} {
+		inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+			truth := []byte("the real lecture")
+			retired := addHinted(t, store.As(ids[0]), truth, truth[:2], truth[2:])
+			if _, err := library.Open(t.Context(), retired.Sum); err != nil {
+				t.Fatal(err)
+			}
+			pushed := addHinted(t, store.As(ids[1]), truth, truth[:4], truth[4:])
+			fail(store, map[blob.Key]error{retired.Key: client.ErrFreed}, "Get")
+			if got, err := library.Open(t.Context(), pushed.Sum); err != nil || got != pushed {
+				t.Errorf("once the one that it has proved is freed: %+v, %v", got, err)
+			}
+			for _, keys := range [][2]blob.Key{{retired.Key, pushed.Key}, {pushed.Key, retired.Key}} {
+				fail(store, map[blob.Key]error{keys[0]: client.ErrFreed, keys[1]: client.ErrRetryLater}, "Get")
+				if _, err := course.NewLibrary(store).Open(t.Context(), pushed.Sum); !client.MayPass(err) {
+					t.Errorf("while the other is out of reach: %v", err)
+				}
+			}
+		})
+	}
+}
+
 // Clients give up at once on a gap, so it is not the answer for a file that somebody knows.
 func TestAFileOutOfReachIsNotSaidToLieInAGap(t *testing.T) {
 	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {

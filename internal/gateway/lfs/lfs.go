@@ -231,7 +231,7 @@ func (g gateway) prove(ctx context.Context, oid blob.Key, isHopeless *atomic.Boo
 	for tries := 0; ctx.Err() == nil; time.Sleep(heartbeat) {
 		file, err := g.courses.Library.OpenBytes(ctx, oid)
 		if err == nil {
-			_, err = client.Retry(ctx, heartbeat, func() (any, error) { return nil, g.courses.Library.CheckSafe(ctx, file) })
+			_, err = client.Retry(ctx, heartbeat, func() (any, error) { return nil, g.courses.Library.CheckAnySafe(ctx, file) })
 			return err
 		}
 		if !errors.Is(err, course.ErrProofsBusy) {
