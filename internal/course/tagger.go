@@ -109,7 +109,7 @@ func (l *Library) Tagging(claim tag.Claim, demand Demand) *Tagging {
 
 // Tag returns nil once three holders of each of a tree's blobs have synced the claim.
 func (t *Tagging) Tag(ctx context.Context, key blob.Key) error {
-	ctx = client.WithTag(ctx, t.claim.String()+client.Unread)
+	ctx = t.claiming(ctx)
 	root, err := t.library.Root(ctx, key)
 	if err != nil {
 		return t.judge(".", err)
@@ -136,6 +136,22 @@ func (t *Tagging) Tag(ctx context.Context, key blob.Key) error {
 		clear(t.tagged)
 	}
 	return err
+}
+
+// TagBlobs is Tag for up to client.MaxVerified blobs, and for nothing beneath them.
+func (t *Tagging) TagBlobs(ctx context.Context, keys []blob.Key) error {
+	paths := map[blob.Key]string{}
+	for _, key := range keys {
+		paths[key] = key.String()
+	}
+	return t.tagBatch(t.claiming(ctx), paths)
+}
+
+func (t *Tagging) claiming(ctx context.Context) context.Context {
+	if t.claim.IsRaw() {
+		return client.WithTag(ctx, "")
+	}
+	return client.WithTag(ctx, t.claim.String()+client.Unread)
 }
 
 func (t *Tagging) isNew(key blob.Key) bool {

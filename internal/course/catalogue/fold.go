@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/tag"
 )
 
 const (
@@ -47,6 +49,9 @@ func (n network) fold(ctx context.Context) error {
 		if err := f.addBatch(ctx, end-f.end > maxDelay); err != nil {
 			return err
 		}
+	}
+	if err := f.adopt(ctx); err != nil {
+		return err
 	}
 	if err := f.write(ctx); err != nil {
 		return err
@@ -121,6 +126,17 @@ func gather(ctx context.Context, keys []blob.Key, atOnce int, read func(context.
 		maps.Copy(all, v)
 	}
 	return all, err
+}
+
+// adopt tags the volumes that stay as they are. Those who put them may leave, and have all their puts freed.
+func (f *folding) adopt(ctx context.Context) error {
+	var kept []blob.Key
+	for tier, keys := range f.tiers {
+		if f.changed[tier] == nil {
+			kept = append(kept, keys...)
+		}
+	}
+	return course.NewLibrary(f.patient).Tagging(tag.Claim{}, course.Whole).TagBlobs(ctx, kept)
 }
 
 // write puts the tiers that have changed, one volume at a time: the laptop's user has not asked for this.

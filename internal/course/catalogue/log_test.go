@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,8 +14,10 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/ring"
 )
 
 func (w world) countCalls() *atomic.Int64 {
@@ -115,6 +118,57 @@ func TestWhatIsLostShowsAsIncompleteUntilPublishersHaveMendedIt(t *testing.T) {
 		w.fill(4, maxDelay+1)
 		twoFold()
 		w.expectCount(w.member(), (5+maxDelay)*batchAuthors-1)
+	})
+}
+
+// wanting notes which members have put or verified each blob.
+type wanting struct {
+	course.Store
+	id ring.ID
+	by map[blob.Key][]ring.ID
+}
+
+func (s wanting) Put(ctx context.Context, key blob.Key, body []byte) error {
+	s.by[key] = append(s.by[key], s.id)
+	return s.Store.Put(ctx, key, body)
+}
+
+func (s wanting) Verify(ctx context.Context, keys []blob.Key) ([]blob.Key, error) {
+	for _, key := range keys {
+		s.by[key] = append(s.by[key], s.id)
+	}
+	return s.Store.Verify(ctx, keys)
+}
+
+func TestItStaysWholeWhenThePutsOfMembersWhoHaveLeftAreFreed(t *testing.T) {
+	inWorld(t, func(w world) {
+		wanted := map[blob.Key][]ring.ID{}
+		as := func(id ring.ID) network {
+			store := wanting{w.As(id), id, wanted}
+			return network{store, store, w.Store, id}
+		}
+		w.fill(0, 18)
+		w.must(errors.Join(as(1).fold(w.Context()), as(2).fold(w.Context())))
+		for i, leaver := range []ring.ID{1, 2} { // one after the other, so that the signposts are kept up
+			w.fill(18+uint32(i), 1)
+			w.must(errors.Join(as(3).fold(w.Context()), as(4).fold(w.Context())))
+			w.Revoke(leaver)
+		}
+		var many []Card
+		for i := range 200 {
+			many = append(many, madeUp(5, fmt.Sprint("course-", i), names.About{}))
+		}
+		text, err := as(5).noteOf(w.Context(), newDrawer(5, many))
+		w.must(errors.Join(err, w.As(5).PostNote(w.Context(), batchLabel(20), 1, text)))
+		w.Revoke(5)
+
+		w.Before(func(call coursetest.Call) error {
+			if by := wanted[call.Key]; len(by) > 0 && !slices.Contains(by, 3) && !slices.Contains(by, 4) {
+				return client.ErrFreed
+			}
+			return nil
+		})
+		w.expectCount(w.member(), 20*batchAuthors)
 	})
 }
 

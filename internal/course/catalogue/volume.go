@@ -118,7 +118,7 @@ func (n network) readDrawer(ctx context.Context, note blob.Key) (volume, error) 
 	if d, found := v[note.Author()]; found {
 		return volume{note.Author(): d}, nil
 	}
-	for _, final := range []error{nil, client.ErrNotFound, client.ErrGone, client.ErrGapAfterWriteOff, client.ErrTooLarge, client.ErrMalformed, client.ErrInvalid} {
+	for _, final := range []error{nil, client.ErrNotFound, client.ErrGone, client.ErrFreed, client.ErrGapAfterWriteOff, client.ErrTooLarge, client.ErrMalformed, client.ErrInvalid} {
 		if errors.Is(err, final) {
 			return volume{}, nil
 		}
