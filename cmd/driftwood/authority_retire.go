@@ -42,7 +42,7 @@ func openOperator(ctx context.Context, dir string, flags apiFlags, patience time
 	return o, err
 }
 
-func (o operator) storedCourses(ctx context.Context) (census.List, error) {
+func (o *operator) storedCourses(ctx context.Context) (census.List, error) {
 	all, err := client.Retry(ctx, o.patience, func() (client.SpaceUsage, error) { return o.client().UsageByCourse(ctx, o.warrant) })
 	if err != nil {
 		return census.List{}, err
@@ -51,7 +51,7 @@ func (o operator) storedCourses(ctx context.Context) (census.List, error) {
 }
 
 // give numbers an order above all of its kind that the node has. By then the node has those of the authority too.
-func (o operator) give(ctx context.Context, numbered func(uint32) member.Order) error {
+func (o *operator) give(ctx context.Context, numbered func(uint32) member.Order) error {
 	order := numbered(o.pending.LastOrder + 1)
 	if err := giveFinal(ctx, o.issuer, o.client(), member.Writ{Order: order}); err != nil {
 		return err
@@ -114,7 +114,7 @@ func (c authorityRetireCommand) Run(ctx context.Context) error {
 }
 
 // checkRetirable catches a mistyped name, and lists what will go.
-func (o operator) checkRetirable(ctx context.Context, course tag.Course) error {
+func (o *operator) checkRetirable(ctx context.Context, course tag.Course) error {
 	if isRevoked, err := o.issuer.HasRevoked(course.Owner); err != nil {
 		return err
 	} else if course.Title == "" && !isRevoked {
@@ -144,7 +144,8 @@ func (o operator) checkRetirable(ctx context.Context, course tag.Course) error {
 }
 
 // checkUndoable only warns if it is too late, since a course whose files are gone must still be opened before it can be published again.
-func (o operator) checkUndoable(ctx context.Context, course tag.Course) error {
+// It fails if the order would stop nothing, while something that may be meant goes on waiting.
+func (o *operator) checkUndoable(ctx context.Context, course tag.Course) error {
 	const timeToSpread = 60 // seconds
 	pending, err := client.Retry(ctx, o.patience, func() (client.Pending, error) {
 		return o.client().Pending(ctx, client.PendingQuery{Course: course.String()})
@@ -152,14 +153,26 @@ func (o operator) checkUndoable(ctx context.Context, course tag.Course) error {
 	if err != nil {
 		return err
 	}
+	o.pending.LastOrder = max(o.pending.LastOrder, pending.LastOrder) // a laptop may only now have fetched the orders about that owner
 	all := tag.Course{Owner: course.Owner}
 	if course != all && slices.ContainsFunc(pending.Retirements, func(r client.Retirement) bool { return r.Name == all.String() }) {
 		return usageError{fmt.Errorf("all that %v has stored is retired: undo that by its id, and then retire the other courses one by one", course.Owner)}
 	}
-	isInTime := func(r client.Retirement) bool {
-		return r.ByOperator && r.Name == course.String() && (r.LeftSeconds > timeToSpread || o.pending.WaitSeconds == 0)
+	isMeant := func(r client.Retirement) bool { return r.ByOperator && r.Name == course.String() }
+	meant := slices.IndexFunc(pending.Retirements, isMeant)
+	others := o.pending
+	others.Retirements = slices.DeleteFunc(slices.Clone(others.Retirements), func(r client.Retirement) bool {
+		isRelated := r.Name == course.String() || (meant < 0 || course == all) && strings.HasSuffix(r.Name, all.String())
+		return isMeant(r) || !isRelated
+	})
+	const remedy = "Your own are undone by their exact names, and an owner's by `driftwood course revert`, `driftwood authority replace` or `driftwood authority revoke`"
+	if printPending(os.Stderr, others) {
+		if meant < 0 {
+			return errors.New("this would stop none of those. " + remedy)
+		}
+		fmt.Fprintln(os.Stderr, "This stops none of those.", remedy+".")
 	}
-	if !slices.ContainsFunc(pending.Retirements, isInTime) {
+	if meant < 0 || pending.Retirements[meant].LeftSeconds <= timeToSpread && o.pending.WaitSeconds > 0 {
 		fmt.Fprintln(os.Stderr, "No such retirement of yours has over a minute left. Files that were deleted do not come back: run `driftwood check`, and have them published again.")
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +21,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/disk"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -445,6 +447,86 @@ func TestARestrictedCourseIsRetiredAndBroughtBackForItsPresentReaders(t *testing
 	d.run(present, 0, "", "fetch", "exam", "-o", copied)
 	tree.Check(t, copied)
 	d.run(former, exitRefused, "", "ls", "exam")
+}
+
+func TestASealedExamOpensAfterItsNewestEditionWasFreed(t *testing.T) {
+	d := newDepartment(t, 4, "1s")
+	classOf := func(reader *localnet.Node) string {
+		return filepath.Join(coursetest.Tree{"class": []byte(d.run(reader, 0, "", "course", "reader-key"))}.Write(t), "class")
+	}
+	former, present := d.Nodes()[1], d.Nodes()[2]
+	d.run(d.lecturer, 0, "", "publish", treeOf(t, "right"), "--name", "exam", "--readers", classOf(former), "--sealed")
+	d.run(d.lecturer, 0, "", "publish", coursetest.Tree{"wrong": coursetest.Random(1, 1e6)}.Write(t), "--name", "exam", "--readers", classOf(present))
+	for range 2 {
+		d.run(d.lecturer, 0, "", "course", "retire", "exam", "--edition", "2", "--yes")
+	}
+	d.outlast()
+	d.await(d.lecturer, `exam@\S+ +\d+ kB\n`, "usage")
+	d.Kill(d.lecturer)
+	if err := os.RemoveAll(d.lecturer.DataDir()); err != nil { // with its cache
+		t.Fatal(err)
+	}
+	d.lecturer = d.add(d.lecturer.Spec)
+	d.run(d.lecturer, 0, "", "course", "open", "exam")
+	d.await(present, "right", "ls", "exam")
+	d.run(former, exitRefused, "", "ls", "exam")
+}
+
+func TestAnUndoThatStopsNothingFails(t *testing.T) {
+	d := newDepartment(t, 4, "30d")
+	algebra, dir := "algebra@"+d.lecturer.ID, d.AuthorityDir()
+	d.publish(d.lecturer, "algebra", "vectors")
+	d.publish(d.lecturer, "tides", "moon")
+	d.order("", "retire", "tides@"+d.lecturer.ID)
+	d.await(d.lecturer, "tides@.* the operator retired", "usage")
+	d.run(d.lab, exitFailed, "(?s)tides@.* deleted in .*stop none", "authority", "retire", dir, "tide@"+d.lecturer.ID, "--undo")
+	d.order("", "retire", "tides@"+d.lecturer.ID, "--undo")
+	d.order("", "retire", "tides@"+d.lecturer.ID, "--undo")
+
+	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--all", "--yes")
+	for _, what := range []string{algebra, d.lecturer.ID} {
+		d.run(d.lab, exitFailed, "(?s)its owner retired.*authority replace", "authority", "retire", dir, what, "--undo")
+	}
+	d.order("", "retire", algebra)
+	d.await(d.lecturer, "algebra@.* the operator retired", "usage")
+	d.order("(?s)its owner retired.*authority replace", "retire", algebra, "--undo")
+}
+
+func TestANetworkThatLostAnUndoAndAWaitIsGivenThemAgain(t *testing.T) {
+	d := newDepartment(t, 4, "1h")
+	algebra := "algebra@" + d.lecturer.ID
+	d.publish(d.lecturer, "algebra", "vectors")
+	d.order("", "retire", algebra)
+	d.Kill(d.lecturer)
+	labs, backups := slices.DeleteFunc(d.Nodes(), func(n *localnet.Node) bool { return n.ID == d.lecturer.ID }), map[string][]byte{}
+	for _, lab := range labs {
+		path := filepath.Join(lab.DataDir(), disk.OrdersFile)
+		localtest.Eventually(t, func() (err error) {
+			if backups[path], err = os.ReadFile(path); !bytes.Contains(backups[path], []byte("algebra")) {
+				return fmt.Errorf("%s lacks the retirement: %v", path, err)
+			}
+			return nil
+		})
+	}
+	d.order("", "retire", algebra, "--undo")
+	d.order("", "free-after", "30d")
+	for _, lab := range labs {
+		d.Kill(lab)
+	}
+	for path, orders := range backups {
+		if err := os.WriteFile(path, orders, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, lab := range labs {
+		d.lab = d.add(lab.Spec)
+	}
+	d.await(d.lab, "retired by the network's operator", "ls", "algebra")
+	d.order("Giving it those 2 again", "vouch", "--withdraw")
+	d.await(d.lab, "vectors", "ls", "algebra")
+	if pending, err := d.lab.Client.Pending(t.Context(), client.PendingQuery{}); pending.WaitSeconds != 30*24*60*60 {
+		t.Errorf("%+v, %v", pending, err)
+	}
 }
 
 func TestANewKeyStopsAThiefsRetirement(t *testing.T) {

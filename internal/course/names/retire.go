@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 )
 
 // A retirement is a withdrawal whose record says that the space of all that is withdrawn will be given up. Package retire does that.
@@ -126,30 +127,44 @@ type retirementSlot struct {
 	number uint32
 }
 
-// Staying returns every edition that a retirement leaves, its own first, or fails if any may be out of sight. Later ones were tagged above it.
+// Remains is what a retirement leaves.
+type Remains struct {
+	Editions []Edition // its own first. Later ones were tagged above it.
+	// Roster is the edition that says who reads a restricted course, though it may be going. In an open one it is NoFiles.
+	Roster blob.Key
+}
+
+// Staying fails if any edition that a retirement leaves may be out of sight.
 //
 // It answers only for a record that was acknowledged to this process. One that was refused may be listed too,
 // beneath an edition that knew nothing of it and has lower stamps.
-func (g *Registry) Staying(ctx context.Context, name Name, number uint32) ([]Edition, error) {
+func (g *Registry) Staying(ctx context.Context, name Name, number uint32) (Remains, error) {
 	retirement, ok := g.retirements.Get(retirementSlot{name, number})
 	if !ok {
-		return nil, fmt.Errorf("%w: this node has made no retirement %d of %s since it started: retire again", client.ErrPrecondition, number, name)
+		return Remains{}, fmt.Errorf("%w: this node has made no retirement %d of %s since it started: retire again", client.ErrPrecondition, number, name)
 	}
 	records, doubts := recordsInReach(ctx, g.Store, g.Self.Network, name)
 	lowest := retirement.lowestThatMatters(records)
 	for _, doubt := range doubts {
 		if unread, ok := errors.AsType[*unreadRecord](doubt); doubt != nil && !errors.Is(doubt, errRecordGone) && (!ok || unread.number >= lowest) {
-			return nil, fmt.Errorf("nothing is released while an edition of %s may be out of sight: %w", name, doubt)
+			return Remains{}, fmt.Errorf("nothing is released while an edition of %s may be out of sight: %w", name, doubt)
 		}
 	}
 	if retirement.IsWithdrawal() {
-		return nil, nil
+		return Remains{Roster: NoFiles}, nil
 	}
-	staying := []Edition{retirement.Edition}
+	staying := Remains{[]Edition{retirement.Edition}, NoFiles}
+	var past []Past
 	for _, r := range records {
-		if r.Number <= number && r.noteKey() != retirement.Record && !r.IsWithdrawal() && !retirement.Withdraws(r.Edition) {
-			staying = append(staying, r.Edition)
+		if r.Number > number || r.noteKey() == retirement.Record || r.IsWithdrawal() {
+			continue
 		}
+		if past = append(past, Past{Edition: r.Edition}); !retirement.Withdraws(r.Edition) {
+			staying.Editions = append(staying.Editions, r.Edition)
+		}
+	}
+	if retirement.Restricted {
+		staying.Roster = MadeLast(past)
 	}
 	return staying, nil
 }

@@ -26,6 +26,7 @@ import (
 	"filippo.io/age/agessh"
 	"golang.org/x/crypto/ssh"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/member"
@@ -58,6 +59,22 @@ func Read(ctx context.Context, library *course.Library, root manifest.Entry) (En
 		}
 	}
 	return e, err
+}
+
+// RosterBlobs names the blobs of an edition that Envelope.Roster and Envelope.About read, and its root.
+func RosterBlobs(ctx context.Context, library *course.Library, edition blob.Key) ([]blob.Key, error) {
+	root, err := library.Root(ctx, edition)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := library.List(ctx, root)
+	keys := []blob.Key{edition}
+	for _, entry := range entries {
+		if entry.Name == rosterFile || entry.Name == aboutFile {
+			keys = append(keys, entry.Key)
+		}
+	}
+	return keys, err
 }
 
 // IsSealed reports whether only its publishers and its code open it.

@@ -16,6 +16,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/names"
+	"driftwood/internal/course/restrict"
 	"driftwood/internal/tag"
 )
 
@@ -41,7 +42,10 @@ func (r *Retirer) Finish(ctx context.Context, name names.Name, record uint32) (i
 	return r.jobs.Await(ctx, claim, func(ctx context.Context) error {
 		staying, err := r.names.Staying(ctx, name, record)
 		if err == nil {
-			err = Keep(ctx, r.library.Tagging(claim, course.Whole), staying)
+			err = Keep(ctx, r.library.Tagging(claim, course.Whole), staying.Editions)
+		}
+		if err == nil && staying.Roster != names.NoFiles {
+			err = r.keepRoster(ctx, staying.Roster, claim)
 		}
 		if _, ok := errors.AsType[*course.Damage](err); ok {
 			return fmt.Errorf("nothing is released while an edition that stays is not whole, so mend it or retire it too: %w", err)
@@ -51,6 +55,19 @@ func (r *Retirer) Finish(ctx context.Context, name names.Name, record uint32) (i
 		_, err = r.release(ctx, claim.Course, claim.Stamp)
 		return err
 	})
+}
+
+// keepRoster tags what a restricted course's next edition takes its readers from, but none of that edition's files.
+// If that is gone already, the publisher is asked for the readers anyway.
+func (r *Retirer) keepRoster(ctx context.Context, edition blob.Key, claim tag.Claim) error {
+	keys, err := restrict.RosterBlobs(ctx, r.library, edition)
+	if err == nil {
+		err = r.library.Tagging(claim, course.AsItIs).TagBlobs(ctx, keys)
+	}
+	if client.MayPass(err) && !errors.Is(err, client.ErrLost) {
+		return fmt.Errorf("nothing is released until the list of its readers has been kept: %w", err)
+	}
+	return context.Cause(ctx)
 }
 
 // Keep tags the files of some editions.

@@ -52,23 +52,12 @@ func (g *Gateway) standingOf(r *http.Request) (s standing, _ error) {
 	if err != nil {
 		return s, err
 	}
-	if s.latest, s.unread = g.envelope(r.Context(), madeLast(editions)); s.unread != nil && !s.IsWithdrawal() {
+	if s.latest, s.unread = g.envelope(r.Context(), names.MadeLast(editions)); s.unread != nil && !s.IsWithdrawal() {
 		s.latest, _ = g.envelope(r.Context(), s.Key) // which still shows whether the course is sealed
 	} else if s.unread == nil && (s.isLost || !isComplete) {
 		s.unread = fmt.Errorf("%w: a later edition may be out of reach, and have other readers", client.ErrRetryLater)
 	}
 	return s, nil
-}
-
-// madeLast returns the key that was the last to appear among some editions, which come newest first.
-func madeLast(editions []names.Past) (key blob.Key) {
-	seen := map[blob.Key]bool{names.NoFiles: true}
-	for _, edition := range slices.Backward(editions) {
-		if !seen[edition.Key] {
-			seen[edition.Key], key = true, edition.Key
-		}
-	}
-	return key
 }
 
 var errOpenEdition = api.Errorf(client.ErrInvalid, "that edition is not encrypted: publish its files again, with --readers")
