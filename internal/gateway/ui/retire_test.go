@@ -3,12 +3,14 @@ package ui_test
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
 
@@ -85,4 +87,34 @@ func TestALecturerRetiresEditionsAndBringsOneBack(t *testing.T) {
 	confirm("Retire")
 	page.awaitText("This course is withdrawn or retired.")
 	studentSees("tides", "This is no longer available")
+}
+
+func TestGoingBackInARestrictedCourseKeepsItsPresentReaders(t *testing.T) {
+	t.Parallel()
+	network := localtest.Start(t, 4)
+	lecturer, former, present := network.Nodes()[0], network.Nodes()[1], network.Nodes()[2]
+	network.Put(lecturer, nil)
+	run := func(at *localnet.Node, code int, args ...string) string {
+		t.Helper()
+		result := network.Program.Run(t, "", append(args, "--api", at.API)...)
+		if result.Code != code {
+			t.Fatalf("%q: %+v", args, result)
+		}
+		return result.Stdout
+	}
+	for i, reader := range []*localnet.Node{former, former, present} {
+		class := filepath.Join(coursetest.Tree{"class": []byte(run(reader, 0, "course", "reader-key"))}.Write(t), "class")
+		run(lecturer, 0, "publish", coursetest.Tree{fmt.Sprint("week-", i+1): []byte("notes")}.Write(t), "--name", "tides", "--readers", class)
+	}
+	run(lecturer, 0, "course", "retire", "tides", "--edition", "2", "--yes")
+	page := openPage(t, lecturer.Client.URL("/#/teach/tides"))
+	for i, labels := range [][2]string{{"Go back to edition 1", "Go back to it"}, {"Bring back edition 2", "Bring it back"}} {
+		page.press(labels[0])
+		page.await("$$('dialog button').find(e => e.innerText === %q).click(); true", labels[1])
+		page.awaitText(fmt.Sprintf("has the files of edition %d again", i+1))
+		if listed := run(present, 0, "ls", "tides"); !strings.Contains(listed, fmt.Sprint("week-", i+1)) {
+			t.Errorf("after %q its reader has %s", labels[0], listed)
+		}
+		run(former, 5, "ls", "tides")
+	}
 }

@@ -3,7 +3,8 @@
 import { aboutFields, aboutOf, labelled } from './about.js';
 import { call, change, thisNode } from './api.js';
 import { ask, html, show } from './dom.js';
-import { editionList } from './editions.js';
+import { editionList, revert } from './editions.js';
+import { whichEdition } from './format.js';
 import { courseCall, courseLink, fullName } from './links.js';
 import { newEditionForm } from './publish.js';
 import { askPending, retire, space } from './retire.js';
@@ -61,7 +62,7 @@ class Manage {
     const [name, load] = [fullName(course), ++this.#loads];
     const orNull = path => call(path, { signal: this.#visit }).catch(() => null);
     const [history, usage, pending] = await Promise.all([orNull(courseCall(name, 'history')), orNull('/v1/usage'), askPending(name, this.#visit)]);
-    if (load === this.#loads) show(this.#space, space({ course, name, past: history?.editions ?? [], isRestricted: history?.restricted, usage, pending }, (...call) => this.#act(...call), which => this.#retire(which)));
+    if (load === this.#loads) show(this.#space, space({ course, name, past: history?.editions ?? [], usage, pending }, edition => this.#goBack(edition), which => this.#retire(which)));
   }
 
   #editions() {
@@ -83,7 +84,7 @@ class Manage {
         html('p', { class: 'soft' }, back(), isOpen && [' · ', html('a', { href: courseLink([fullName(course)]) }, 'See it as students do')]),
         !isOpen && html('p', {}, 'This course is withdrawn or retired. Nobody can find it, or open it by its name.')),
       this.#outcome,
-      isOpen && section('Editions', editionList(list, isOwner, act, which => this.#retire(which))),
+      isOpen && section('Editions', editionList(list, isOwner, { act, retire: which => this.#retire(which), goBack: edition => this.#goBack(edition) })),
       section('New files', this.#newFiles),
       isOwner && section('Space', this.#space),
       isOwner && isOpen && [description(course, act), sharing(course, act), ending(course, act)]);
@@ -96,6 +97,10 @@ class Manage {
 
   #act(done, method, rest, body) {
     return this.#attempt(() => change(method, courseCall(this.#name, ...rest), body).then(() => done));
+  }
+
+  #goBack(edition) {
+    return this.#attempt(() => revert(this.#name, edition.key).then(() => `The course has the files of edition ${whichEdition(edition)} again.`));
   }
 
   #retire(which) {

@@ -53,8 +53,8 @@ export async function retire(name, which) {
   return 'They are retired.';
 }
 
-// space is for a course's owner. It takes Manage's act, and its like for a retirement.
-export function space({ course, name, past, isRestricted, usage, pending }, act, giveUp) {
+// space is for a course's owner. goBack takes an edition, and giveUp which editions to retire.
+export function space({ course, name, past, usage, pending }, goBack, giveUp) {
   const used = usage?.publishers[0].courses?.find(other => other.name === name);
   const standing = new Set(past.filter(edition => !edition.withdrawn).map(edition => edition.key));
   const retired = past.filter((edition, at) => edition.retired && !standing.has(edition.key) && edition.key !== past[at - 1]?.key);
@@ -68,17 +68,16 @@ export function space({ course, name, past, isRestricted, usage, pending }, act,
       button('Free leftover space', { before: 1 }),
       !course.withdrawn && button('Retire the course', { all: true }, 'danger')),
     retired.length > 0 && html('details', { open: retired.length <= 3 }, html('summary', {}, plural(retired.length, 'retired edition')),
-      html('ul', { class: 'editions' }, retired.map(edition => retiredRow(edition, isRestricted, act)))),
+      html('ul', { class: 'editions' }, retired.map(edition => retiredRow(edition, goBack)))),
   ];
 }
 
-// retiredRow leaves a restricted edition to the command, which gives it the readers that the course has now.
-function retiredRow(edition, isRestricted, act) {
+function retiredRow(edition, goBack) {
   const which = whichEdition(edition);
   const bringBack = async () => {
-    if (await ask(`Give students the files of edition ${which} again? They will then be kept.`, 'Bring it back')) act(`The course has the files of edition ${which} again.`, 'PUT', [], { key: edition.key });
+    if (await ask(`Give students the files of edition ${which} again? They will then be kept.`, 'Bring it back')) goBack(edition);
   };
   return html('li', { class: 'row wrap' },
     html('div', { class: 'grow' }, html('strong', {}, `Edition ${which}`), html('p', { class: 'soft' }, `${moment(edition.time)}. Retired on ${moment(edition.retired)}.`)),
-    isRestricted ? html('code', {}, `driftwood course revert ${edition.name} ${edition.number}`) : html('button', { onclick: bringBack, 'aria-label': `Bring back edition ${which}` }, 'Bring back'));
+    html('button', { onclick: bringBack, 'aria-label': `Bring back edition ${which}` }, 'Bring back'));
 }
