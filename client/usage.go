@@ -54,7 +54,7 @@ type Warranted struct {
 	Warrant []byte `json:"warrant"` // the authority's, for the node that is asked
 }
 
-// UsageByCourse returns every publisher's, by course.
+// UsageByCourse returns every publisher's, by course. A blob counts once in each course, for its owner if that pays too.
 func (c *Client) UsageByCourse(ctx context.Context, warrant []byte) (SpaceUsage, error) {
 	body, _ := json.Marshal(Warranted{warrant}) // bytes always encode
 	return call[SpaceUsage](ctx, c, http.MethodPost, "/v1/usage/courses", bytes.NewReader(body))
@@ -71,6 +71,8 @@ type NameQuery struct {
 // CourseNames is a page of those.
 type CourseNames struct {
 	Names []string `json:"names"`
+	// Notes are the keys of some that name no course in a tag. Those may be records that v0.3.1 has posted.
+	Notes []string `json:"notes,omitempty"`
 	Next  string   `json:"next,omitempty"`
 }
 

@@ -42,12 +42,12 @@ func openOperator(ctx context.Context, dir string, flags apiFlags, patience time
 	return o, err
 }
 
-func (o *operator) storedCourses(ctx context.Context) (census.List, error) {
+func (o *operator) storedCourses(ctx context.Context, askAll bool) (census.List, error) {
 	all, err := client.Retry(ctx, o.patience, func() (client.SpaceUsage, error) { return o.client().UsageByCourse(ctx, o.warrant) })
 	if err != nil {
 		return census.List{}, err
 	}
-	return census.Take(ctx, o.client(), o.warrant, all, o.patience)
+	return census.Take(ctx, o.client(), o.warrant, all, askAll, o.patience)
 }
 
 // give numbers an order above all of its kind that the node has. By then the node has those of the authority too.
@@ -120,7 +120,7 @@ func (o *operator) checkRetirable(ctx context.Context, course tag.Course) error 
 	} else if course.Title == "" && !isRevoked {
 		return usageError{fmt.Errorf("%v is not revoked: revoke it first, or retire its courses one by one", course.Owner)}
 	}
-	stored, err := o.storedCourses(ctx)
+	stored, err := o.storedCourses(ctx, false)
 	if err != nil {
 		return err
 	}

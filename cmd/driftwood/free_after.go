@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"driftwood/client"
+	"driftwood/internal/course"
 	"driftwood/internal/course/census"
 	"driftwood/internal/course/retire"
 	"driftwood/internal/member"
@@ -88,17 +89,17 @@ func (c freeAfterCommand) Run(ctx context.Context) error {
 }
 
 func (c freeAfterCommand) tagEverything(ctx context.Context, o operator) error {
-	stored, err := o.storedCourses(ctx)
+	stored, err := o.storedCourses(ctx, true)
 	if err != nil {
 		return err
 	}
 	listed, unlisted := census.Listed(ctx, c.client())
-	var all []string
-	for _, course := range stored.Courses {
-		all = append(all, course.Name)
+	all, unread := stored.Untagged(ctx, course.Patient(course.Remote(c.client()), c.Retry), o.issuer.Network())
+	for _, used := range stored.Courses {
+		all = append(all, used.Name)
 	}
-	for _, course := range listed {
-		all = append(all, course.FullName())
+	for _, edition := range listed {
+		all = append(all, edition.FullName())
 	}
 	slices.Sort(all)
 	all = slices.Compact(all)
@@ -106,6 +107,9 @@ func (c freeAfterCommand) tagEverything(ctx context.Context, o operator) error {
 	failures := retire.KeepCourses(ctx, c.client(), all, c.Retry)
 	if unlisted != nil {
 		failures["catalogue"] = unlisted
+	}
+	if unread != nil {
+		failures["keepers"] = unread
 	}
 	if stored.Silent >= placement.SafeCopies { // so many could have all the records of a course
 		failures["keepers"] = fmt.Errorf("%d did not name their courses", stored.Silent)

@@ -20,10 +20,15 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/names"
 	"driftwood/internal/disk"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
+	"driftwood/internal/member"
 )
 
 // A department is some labs and a lecturer, in a network that frees space.
@@ -527,6 +532,42 @@ func TestANetworkThatLostAnUndoAndAWaitIsGivenThemAgain(t *testing.T) {
 	if pending, err := d.lab.Client.Pending(t.Context(), client.PendingQuery{}); pending.WaitSeconds != 30*24*60*60 {
 		t.Errorf("%+v, %v", pending, err)
 	}
+}
+
+// The course is in no catalogue, and neither its record nor its files have its tag, as when v0.3.1 has named them.
+func TestTurningFreeingOnFindsACourseByItsRecordAloneAndCountsNoneTwice(t *testing.T) {
+	d := newDepartment(t, 4, "never")
+	key, _ := blob.ParseKey(strings.TrimSpace(d.run(d.lecturer, 0, "", "publish", coursetest.Tree{"lecture": coursetest.Random(1, 3e6)}.Write(t), "--name", "algebra")))
+	old := d.add(localnet.Spec{Name: "old", Campus: "south", NoStore: true})
+	text, unread := os.ReadFile(old.CredentialFile())
+	self, err := member.ParseCredential(text)
+	if err := errors.Join(unread, err); err != nil {
+		t.Fatal(err)
+	}
+	notes := coursetest.NewStore().As(self.ID)
+	registry := names.New(names.Config{Store: notes, Node: notes, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 20), Dir: "editions"}})
+	var labels sync.Map
+	notes.Before(func(call coursetest.Call) error {
+		if call.Method == "PostNote" {
+			labels.Store(call.Key, call.Label)
+		}
+		return nil
+	})
+	if _, err := registry.Publish(t.Context(), registry.OwnUnlessFull(names.Name{Title: "copy"}), key); err != nil {
+		t.Fatal(err)
+	}
+	for note, label := range labels.Range {
+		text, _ := notes.ReadNote(t.Context(), note.(blob.Key))
+		if err := course.Patient(course.Remote(old.Client), time.Minute).PostNote(t.Context(), label.(string), note.(blob.Key).Serial(), text); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	d.setWait("1s")
+	d.await(d.lab, `algebra@\S+ +3\.. MB`, "authority", "courses", d.AuthorityDir())
+	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--all", "--yes")
+	d.outlast()
+	d.run(d.lab, 0, "It is sound", "check", "copy@"+old.ID)
 }
 
 func TestANewKeyStopsAThiefsRetirement(t *testing.T) {

@@ -36,7 +36,7 @@ func (c storedCoursesCommand) Run(ctx context.Context) error {
 		return err
 	}
 	pending := askPending(ctx, c.client(), client.PendingQuery{Warranted: client.Warranted{Warrant: warrant}})
-	list, err := census.Take(ctx, c.client(), warrant, all, c.Retry)
+	list, err := census.Take(ctx, c.client(), warrant, all, false, c.Retry)
 	if err != nil {
 		return err
 	}

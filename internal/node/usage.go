@@ -131,13 +131,16 @@ func (n *Node) CourseNames(ctx context.Context, query client.NameQuery) (client.
 		return client.CourseNames{}, err
 	}
 	return await(ctx, n, func(now peer.Time, answer func(client.CourseNames, error)) {
-		n.core.Storage.Usage.ListNames(now, peer.Contact{ID: id, Addr: addr}, query.Warrant, from, func(_ peer.Time, rows []usage.Row, next blob.Key, err error) {
+		n.core.Storage.Usage.ListNames(now, peer.Contact{ID: id, Addr: addr}, query.Warrant, from, func(_ peer.Time, found usage.Page, err error) {
 			page := client.CourseNames{Names: []string{}}
-			for _, row := range rows {
+			for _, row := range found.Rows {
 				page.Names = append(page.Names, row.Course.String())
 			}
-			if next != (blob.Key{}) {
-				page.Next = next.String()
+			for _, note := range found.Notes {
+				page.Notes = append(page.Notes, note.String())
+			}
+			if found.Next != (blob.Key{}) {
+				page.Next = found.Next.String()
 			}
 			answer(page, err)
 		})

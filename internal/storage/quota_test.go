@@ -153,7 +153,8 @@ func TestTheOperatorFindsEveryCourseThoughUsageIsASample(t *testing.T) {
 	}
 	named := map[string]bool{}
 	for from, pages := (blob.Key{}), 0; pages == 0 || from != (blob.Key{}); pages++ {
-		b.hosts[0].Usage.ListNames(b.now, b.hosts[1].self.Contact, nil, from, func(_ peer.Time, rows []usage.Row, next blob.Key, err error) {
+		b.hosts[0].Usage.ListNames(b.now, b.hosts[1].self.Contact, nil, from, func(_ peer.Time, page usage.Page, err error) {
+			rows, next := page.Rows, page.Next
 			for _, row := range rows {
 				named[row.Title] = true
 			}

@@ -55,8 +55,8 @@ No record says that a course is closed, so a reader's node goes by its orders. I
 `authority free-after` is the operator's word that no v0.3.1 publisher is left. An owner's retirement tags all of its own editions anyway, and v0.3.1 signs nothing after one.
 So what remains is a v0.3.1 node that has *named*, with `PUT /v1/courses`, a tree which only another course has tagged. Nothing records that, so the command tags every course that the catalogue or the keepers name.
 
-- **It misses** a course that is unlisted, and that only v0.3.1 has ever changed. That matters only if it names another course's tree without having published it.
-- **It charges** all those tags to the node that it is given at, so `authority courses` counts those courses twice. A tag that nobody pays for would have needed another kind of tag.
+- **It at first missed** an unlisted course that only v0.3.1 had changed, and [an independent test](../runs/deleting-what-is-live.md) lost one so. Keepers now offer the notes that have no course's tag, one for each author and label, and the command reads those.
+- **It charges** all those tags to the node that it is given at. A tag that nobody pays for would have needed another kind of tag. `authority courses` counts a blob once in a course, whoever pays.
 - **Its time was not measured** on a large catalogue. It is one verification for each 256 blobs, with no bytes read.
 
 ## A freed blob

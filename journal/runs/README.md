@@ -31,6 +31,7 @@
 - [Verdicts of the check of the promises, seed 209](check-seed-209.md)
 - [The check of the fixes to cf50dd8's nineteen bugs](check-seed-5101.md)
 - [The consortium's checks, after the homes and the one account](check-seed-5201.md)
+- [An hour of trying to delete what is live](deleting-what-is-live.md)
 - [The fixes to publishing, fetching, orders, names and upgrades, checked independently](everyday-fixes-checked.md)
 - [The final check](final-check.md)
 - [First reads among 6,000 simulated nodes, and a hall of 500](first-reads-6000.md)

@@ -13,7 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/catalogue"
+	"driftwood/internal/course/names"
+	"driftwood/internal/member"
 )
 
 // atOnce is how many keepers are asked together.
@@ -21,27 +25,29 @@ const atOnce = 16
 
 // A List has each course once, the largest first.
 type List struct {
-	// A course's bytes are what all its publishers pay for. They are zero if a sample has missed it.
+	// A course's bytes are zero if a sample has missed it.
 	Courses        []client.CourseUsage `json:"courses"`
 	UnchargedBytes int64                `json:"uncharged_bytes"`
 	Exact          bool                 `json:"exact"`
 	// Silent counts the keepers that did not name their courses.
 	Silent int `json:"silent"`
+
+	notes []string // as in client.CourseNames
 }
 
-// Take completes what UsageByCourse has answered. If that was a sample, it asks every keeper whose records it holds.
-func Take(ctx context.Context, node *client.Client, warrant []byte, usage client.SpaceUsage, patience time.Duration) (List, error) {
+// Take completes what UsageByCourse has answered. If that was a sample, or askAll is set, it asks every keeper whose records it holds.
+func Take(ctx context.Context, node *client.Client, warrant []byte, usage client.SpaceUsage, askAll bool, patience time.Duration) (List, error) {
 	list, bytes := List{Courses: []client.CourseUsage{}, UnchargedBytes: usage.UnchargedBytes, Exact: usage.Exact}, map[string]int64{}
 	retired := map[string]int64{}
 	for _, publisher := range usage.Publishers {
-		for _, course := range publisher.Courses {
-			bytes[course.Name] += course.Bytes
-			retired[course.Name] += course.RetiredBytes
+		for _, u := range publisher.Courses {
+			bytes[u.Name] += u.Bytes
+			retired[u.Name] += u.RetiredBytes
 		}
 	}
 	var keepers []client.Peer
 	var err error
-	if !usage.Exact {
+	if askAll || !usage.Exact {
 		keepers, err = client.Retry(ctx, patience, func() ([]client.Peer, error) { return node.Keepers(ctx) })
 	}
 	var mu sync.Mutex
@@ -49,10 +55,11 @@ func Take(ctx context.Context, node *client.Client, warrant []byte, usage client
 	calls.SetLimit(atOnce)
 	for _, keeper := range keepers {
 		calls.Go(func() error {
-			names, err := namesAt(ctx, node, client.NameQuery{Warranted: client.Warranted{Warrant: warrant}, Keeper: keeper.ID, Addr: keeper.Addr}, patience)
+			found, err := namesAt(ctx, node, client.NameQuery{Warranted: client.Warranted{Warrant: warrant}, Keeper: keeper.ID, Addr: keeper.Addr}, patience)
 			mu.Lock()
 			defer mu.Unlock()
-			for _, name := range names {
+			list.notes = append(list.notes, found.Notes...)
+			for _, name := range found.Names {
 				bytes[name] += 0
 			}
 			if err != nil {
@@ -71,15 +78,41 @@ func Take(ctx context.Context, node *client.Client, warrant []byte, usage client
 	return list, err
 }
 
-func namesAt(ctx context.Context, node *client.Client, query client.NameQuery, patience time.Duration) (names []string, _ error) {
+func namesAt(ctx context.Context, node *client.Client, query client.NameQuery, patience time.Duration) (all client.CourseNames, _ error) {
 	const mostPages = 1000 // of a keeper that makes them up
 	for range mostPages {
 		page, err := client.Retry(ctx, patience, func() (client.CourseNames, error) { return node.CourseNames(ctx, query) })
-		if names, query.From = append(names, page.Names...), page.Next; page.Next == "" {
-			return names, err
+		all.Names, all.Notes = append(all.Names, page.Names...), append(all.Notes, page.Notes...)
+		if query.From = page.Next; page.Next == "" {
+			return all, err
 		}
 	}
-	return names, client.ErrTooLarge
+	return all, client.ErrTooLarge
+}
+
+// Untagged returns the full names of the courses whose records have no tag, by reading the notes that the keepers have offered.
+// Beside an error it returns those that it has.
+func (l List) Untagged(ctx context.Context, store course.Store, network member.Network) (fullNames []string, _ error) {
+	var mu sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(atOnce)
+	for _, text := range slices.Compact(slices.Sorted(slices.Values(l.notes))) {
+		reads.Go(func() error {
+			key, _ := blob.ParseKey(text) // the node has written it
+			note, err := store.ReadNote(ctx, key)
+			mu.Lock()
+			defer mu.Unlock()
+			if name, isRecord := names.CourseOf(network, note); isRecord {
+				fullNames = append(fullNames, name.String())
+			}
+			if client.MayPass(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	err := reads.Wait()
+	return fullNames, err
 }
 
 // Listed returns the courses of the catalogue. Beside an error it returns those that it has.

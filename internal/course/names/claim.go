@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/due"
+	"driftwood/internal/member"
 	"driftwood/internal/tag"
 )
 
@@ -20,6 +21,12 @@ type Tagger func(ctx context.Context, root blob.Key, need course.Need) error
 
 // Course is how tags name the course. The name must be qualified.
 func (n Name) Course() tag.Course { return tag.Course{Owner: n.Publisher, Title: n.Title} }
+
+// CourseOf returns the full name of the course that a note is a record of, if it is one.
+func CourseOf(network member.Network, note []byte) (_ Name, isRecord bool) {
+	r := parseRecord(network, note)
+	return r.Name, r.exists()
+}
 
 // NextClaim guesses what this member's next edition under a name will need, so that an upload can have it from the start.
 // If the guess is wrong, the blobs are tagged again before the edition is signed.

@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/tag"
 	"driftwood/internal/wire"
@@ -34,6 +35,7 @@ type statement struct {
 	counted, copies int64
 	next            blob.Key // the first that is left out
 	refused         bool
+	notes           keyset.Keys // see Page
 }
 
 func (m statement) Write(w *wire.Writer) {
@@ -50,6 +52,7 @@ func (m statement) Write(w *wire.Writer) {
 		w.Uvarint(uint64(m.rows[row]))
 	}
 	w.Raw(m.next[:])
+	m.notes.Write(w)
 }
 
 func (m *statement) Read(r *wire.Reader) {
@@ -69,6 +72,7 @@ func (m *statement) Read(r *wire.Reader) {
 		m.rows[row] = int64(min(r.Uvarint(), mostUnits))
 	}
 	r.Fill(m.next[:])
+	m.notes.Read(r)
 }
 
 func (a Row) compare(b Row) int {
@@ -105,16 +109,27 @@ func (s *Service) serve(now peer.Time, from peer.Identity, q Question, respond r
 		case key.Compare(q.from) < 0:
 			return
 		case m.counted < m.copies:
-		case len(m.rows) >= maxRows:
+		case len(m.rows) >= maxRows || len(m.notes) == keyset.MaxKeys:
 			m.next = key
 		default:
 			if m.counted++; q.Scope != Names || key.IsNote() {
 				tags = c.AppendTags(tags[:0])
 				s.add(m.rows, from.ID, q.Scope, key, c, tags)
 			}
+			if q.Scope == Names && key.IsNote() && !slices.ContainsFunc(tags, func(t tag.Tag) bool { return !t.IsRaw() }) {
+				m.offer(key)
+			}
 		}
 		m.copies++
 	}, func(now peer.Time) { respond(now, m) })
+}
+
+// offer lists a note that may be a record, unless it has a later one of the same author and label. Records count from 1.
+func (m *statement) offer(note blob.Key) {
+	last := len(m.notes) - 1
+	if note.Serial() > 0 && (last < 0 || m.notes[last].Label() != note.Label() || m.notes[last].Author() != note.Author()) {
+		m.notes = append(m.notes, note)
+	}
 }
 
 // add counts this copy's part of a blob, of which every running holder counts as much.
@@ -144,8 +159,18 @@ func (s *Service) add(rows map[Row]int64, asker ring.ID, scope Scope, key blob.K
 		if isFirst := i == 0 || tags[i-1].Payer != t.Payer; isFirst && scope != Names {
 			count(Row{Payer: t.Payer, IsTotal: true})
 		}
-		if scope == Own || scope != Publishers && !t.IsRaw() {
+		if scope == Own || scope != Publishers && !t.IsRaw() && standsForCourse(tags, i) {
 			count(Row{Payer: t.Payer, Course: t.Course})
 		}
 	}
+}
+
+// standsForCourse picks one of a copy's tags for each course, so that a course's rows add up to its size. That is its owner's, if it has one.
+func standsForCourse(tags []tag.Tag, place int) bool {
+	t := tags[place]
+	isOwners := func(other tag.Tag) bool { return other.Course == t.Course && other.Payer == t.Owner }
+	if owners := slices.IndexFunc(tags, isOwners); owners >= 0 {
+		return place == owners
+	}
+	return place == slices.IndexFunc(tags, func(other tag.Tag) bool { return other.Course == t.Course })
 }

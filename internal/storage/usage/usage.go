@@ -56,7 +56,7 @@ type Scope uint8
 const (
 	Own        Scope = iota // the asker's total, each of its courses, and its raw puts
 	Publishers              // every payer's total
-	Courses                 // those, and all their courses
+	Courses                 // those, and all their courses, in which a blob counts for only one payer
 	Names                   // the courses whose records a keeper holds
 )
 
@@ -144,13 +144,21 @@ func scaleUp(answers []statement, keepers int) Report {
 	return report
 }
 
-// ListNames asks one keeper for a page of the courses whose records it holds. The key that follows the last page is zero.
-func (s *Service) ListNames(now peer.Time, keeper peer.Contact, warrant []byte, from blob.Key, done func(_ peer.Time, _ []Row, next blob.Key, _ error)) {
+// A Page has some of the courses whose records a keeper holds.
+type Page struct {
+	Rows []Row
+	// Notes have no course's tag. The records that a program without tags has posted are among them, and only their texts tell.
+	Notes []blob.Key
+	Next  blob.Key // zero after the last
+}
+
+// ListNames asks one keeper for a page.
+func (s *Service) ListNames(now peer.Time, keeper peer.Contact, warrant []byte, from blob.Key, done func(peer.Time, Page, error)) {
 	rpc.Call(s.Calls, now, keeper, rpc.Usage, Question{Names, warrant, from}, func(now peer.Time, m statement, reply rpc.Reply) {
 		if !reply.OK || m.refused || m.next != (blob.Key{}) && m.next.Compare(from) <= 0 {
-			done(now, nil, blob.Key{}, ErrNoAnswer)
+			done(now, Page{}, ErrNoAnswer)
 		} else {
-			done(now, Report{Bytes: m.rows}.Rows(), m.next, nil)
+			done(now, Page{Report{Bytes: m.rows}.Rows(), m.notes, m.next}, nil)
 		}
 	})
 }
