@@ -267,6 +267,7 @@ func (s *storm) checkFreedAnswers() (complaint error) {
 			continue
 		}
 		if !slices.ContainsFunc(s.Keepers(), isMarked) {
+			s.Tell("%v was freed, and seems lost", b)
 			s.counts["freeing: a freed blob seems lost"]++
 			continue
 		}

@@ -212,13 +212,13 @@ func (r *round) askWitnesses(now peer.Time) {
 }
 
 func (r *round) countAgreed(now peer.Time) {
-	r.keep(now, func(b *condemned) bool {
+	for _, b := range r.blobs {
 		if b.agreed < placement.SafeCopies {
 			r.doubt(b.tags)
 			r.wasEarly = true
 		}
-		return b.agreed >= placement.SafeCopies
-	})
+	}
+	r.keep(now, func(b *condemned) bool { return b.agreed >= placement.SafeCopies })
 	r.phase, r.until = recording, now+patience
 }
 
