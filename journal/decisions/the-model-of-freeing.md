@@ -4,7 +4,7 @@
 
 Nothing is ever freed. The plan is that each copy says who wants it, and goes once all have signed that they no longer do. An earlier model had checked that with one writer.
 It had no quotas, no operator's order, no thief, and none of the rules that came later: [away copies](away-is-not-lost.md), [copies that make way](making-way.md) and [a lasting yes](a-yes-that-lasts.md).
-[The new one](../../internal/tag/model) has them. **Only its tags are built.** Retiring, releases and the undo are not.
+[The new one](../../internal/tag/model) has them. Only its tags were built at first. The rest came later, with [freeing](freeing.md), which added three rules.
 
 ## What it searches
 
@@ -35,10 +35,10 @@ These came from reading the plan against today's code. The model then showed eac
 |---|---|---|---|
 | Tags ride in the vouch before a trim | `ok-to-stop --for-good` has a machine that stays read its copy. If that one has missed the newest tag, it frees the copy, and the wipe takes the rest. No disk fails. | The reading hands the tags over. | Yes |
 | Every change that sets a key tags it | To withdraw the newest edition sets no key, and goes back to one that is listed. That may be a refused record which turned up after a retirement, and which nobody tagged again. | Every change to other files than the newest's tags them. | Yes |
-| All the holders that repair counts must agree | Behind a cut that is one holder, whose clock may be wrong. | Three keepers must agree, however few are in reach. | No |
-| An undo or a revocation voids a release | A keeper that has not heard of it deletes. | Each of the three has fetched the orders since its wait ended. | No |
-| Nothing on away copies | One that has missed a tag counts as the third copy, so a blob rests at two that are wanted. | An away copy counts only if the digests agreed since the blob's last new tag. | No |
-| Courses are tagged once every *keeper* is upgraded | A v0.3.1 *publisher* names a tree, or reverts, and tags nothing. | Nothing is freed while one may publish, nor until what such have named is tagged. | No |
+| All the holders that repair counts must agree | Behind a cut that is one holder, whose clock may be wrong. | Three keepers must agree, however few are in reach. | Later |
+| An undo or a revocation voids a release | A keeper that has not heard of it deletes. | Each of the three has fetched the orders since its wait ended. | Later |
+| Nothing on away copies | One that has missed a tag counts as the third copy, so a blob rests at two that are wanted. | An away copy counts only if the digests agreed since the blob's last new tag. | Later |
+| Courses are tagged once every *keeper* is upgraded | A v0.3.1 *publisher* names a tree, or reverts, and tags nothing. | Nothing is freed while one may publish, nor until what such have named is tagged. | Later |
 
 One more is not in the model, and has a test: a retirement's record may be taken down. The stamp therefore counts on from the highest record that is listed, and not from the newest that can be read.
 
