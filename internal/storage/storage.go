@@ -144,6 +144,7 @@ func New(c Config) *Node {
 	n.Freeing = freeing.New(freeing.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Relay: n.relay, Role: n.Role, Directory: dir,
 		InDoubt: func() bool { inDoubt, _ := n.Troubles(); return inDoubt },
+		Heed:    func(now peer.Time, key blob.Key) { n.repair.Heed(now, key) },
 	})
 	n.repair = repair.New(repair.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,

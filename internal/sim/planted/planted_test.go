@@ -96,7 +96,7 @@ var stormPlants = map[string]stormPlant{
 	"honour a replaced key's release": {
 		[]bug{{"core/authority.go", "a.Link.Keys.IsCurrent(c) && ", ""}}, whole.OnlyTheDeadGo, ""},
 	"give a dead stamp no wait of its own": {
-		[]bug{{"storage/freeing/freeing.go", "\ts.setLate(key, s.odometer)\n", ""}}, whole.OnlyTheDeadGo, ""},
+		[]bug{{"storage/freeing/freeing.go", "if !s.isEmpty() && s.judge(tags).isDead {", "if false {"}}, whole.OnlyTheDeadGo, ""},
 	"never merge rings": {
 		[]bug{{"overlay/round.go", "o.knock(now)", ""}}, storm.OneRing, "cut"},
 	"take a history without its records": {

@@ -61,6 +61,8 @@ type Parts struct {
 	Relay     *antientropy.Relay
 	Role      *role.Role
 	Directory *directory.Directory
+	// Heed is repair.Repairer.Heed.
+	Heed func(peer.Time, blob.Key)
 	// InDoubt reports whether so many of this keeper's fellows are out of reach that an order might be too.
 	InDoubt func() bool
 }

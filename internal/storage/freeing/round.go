@@ -47,6 +47,7 @@ const (
 type condemned struct {
 	key     blob.Key
 	tags    tag.Set
+	at      keyindex.Location // by its record, when the holders were chosen
 	holders []ring.ID
 	answers int  // of the holders, in this phase
 	agreed  int  // the keepers that have found the wait over
@@ -69,7 +70,8 @@ const (
 func (r *round) isFull() bool { return len(r.blobs) == tag.FullSets || r.bytes >= maxRound }
 
 func (r *round) add(key blob.Key, others []placement.Copy) {
-	b := &condemned{key: key, tags: r.Inventory.Tags(key)}
+	record, _ := r.Index.Get(key)
+	b := &condemned{key: key, tags: r.Inventory.Tags(key), at: record.Location}
 	for _, c := range others {
 		b.holders = append(b.holders, c.ID)
 		if !slices.ContainsFunc(r.holders, func(h peer.Contact) bool { return h.ID == c.ID }) {
@@ -223,13 +225,13 @@ func (r *round) countAgreed(now peer.Time) {
 }
 
 // record reports whether the phase is over. This node's index has a record only once one of the key's keepers does.
-// A holder that is not among those may not know the old one's version until it has tried.
+// A holder that is not among those may not know the old one until it has tried, and then begins again.
 func (r *round) record(now peer.Time) (isOver bool) {
 	const resendGap = budget.Settle
 	isOver = true
 	r.keep(now, func(b *condemned) bool {
 		old, _ := r.Index.Get(b.key)
-		if old.IsFreed() || now >= r.until {
+		if old.IsFreed() || now >= r.until || old.Location != b.at { // it may name holders that were not asked
 			return old.IsFreed()
 		}
 		if isOver = false; now >= r.until-patience+time.Duration(b.marks)*resendGap {

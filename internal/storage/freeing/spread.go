@@ -210,19 +210,24 @@ func (s *Service) compare(now peer.Time) {
 			c.arcs, c.nextAt = nil, min(c.nextAt, now+budget.Call)
 			return
 		}
-		s.take(now, reply.From, m.lacking)
-		parts := keyset.Arc(arc).Split()
-		for _, i := range s.Rand.Perm(min(len(parts), len(m.parts))) { // or what can never agree would hide the rest
-			if theirs := m.parts[i]; theirs.Count > 0 && theirs != s.digest(parts[i]) && parts[i] != arc {
-				c.arcs = append(c.arcs, parts[i])
-			}
-		}
-		if len(c.arcs) == 0 && !s.hasCaughtUp() && !slices.Contains(c.first, c.with.ID) {
-			c.first, c.nextAt = append(c.first, c.with.ID), now
-		}
+		s.takeDifference(now, reply.From, arc, m)
 	})
 	if !c.calling && now >= c.nextAt+budget.Refresh { // that keeper never has room
 		c.arcs = nil
+	}
+}
+
+func (s *Service) takeDifference(now peer.Time, from peer.Identity, arc ring.Arc, m difference) {
+	c := &s.comparison
+	s.take(now, from, m.lacking)
+	parts := keyset.Arc(arc).Split()
+	for _, i := range s.Rand.Perm(min(len(parts), len(m.parts))) { // or what can never agree would hide the rest
+		if theirs := m.parts[i]; theirs.Count > 0 && theirs != s.digest(parts[i]) && parts[i] != arc {
+			c.arcs = append(c.arcs, parts[i])
+		}
+	}
+	if len(c.arcs) == 0 && !s.hasCaughtUp() && !slices.Contains(c.first, c.with.ID) {
+		c.first, c.nextAt = append(c.first, c.with.ID), now
 	}
 }
 

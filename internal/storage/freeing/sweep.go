@@ -141,6 +141,7 @@ func (s *Service) consider(now peer.Time, key blob.Key) bool {
 	if !s.isDue(now, key) || !s.isUnwanted(now, key) {
 		return true
 	}
+	s.Heed(now, key) // the record may name the holders of a later put
 	copies, sure := s.Partners.Others(key, []placement.Copy{{Info: s.Overlay.Self(), State: placement.Live}})
 	switch {
 	case !sure || !allAnswer(copies):

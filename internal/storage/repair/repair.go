@@ -270,7 +270,7 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 		if s.mistrusts && r.Role.Ranges().At(partition.Of(key)) == nil {
 			r.Index.Mistrust(key)
 		}
-		r.heed(now, key)
+		r.Heed(now, key)
 		a := r.assess(key)
 		if s.exposure.Add(a.copies, r.roomOf(key)); needsCandidates {
 			s.candidates.add(key, r.sacrificeOf(key, a.copies, takers), r.roomOf(key))
@@ -420,7 +420,7 @@ func (r *Repairer) claimFrom(now peer.Time, p priority, looks *int) (keys []blob
 		key := nextIn(queue, r.next[p])
 		r.next[p] = key
 		queue.Remove(key)
-		r.heed(now, key)
+		r.Heed(now, key)
 		if a := r.assess(key); a.priority >= p && r.mayClaim(key, a.priority) {
 			r.claim(key, a.priority)
 			keys = append(keys, key)
@@ -494,10 +494,10 @@ func (r *Repairer) claim(key blob.Key, p priority) {
 	}
 }
 
-// heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
+// Heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
 // on the other side of a cut. It does so once for each record, or a holder that has said no would be believed again.
 // Each is asked at once, for the record may be old.
-func (r *Repairer) heed(now peer.Time, key blob.Key) {
+func (r *Repairer) Heed(now peer.Time, key blob.Key) {
 	if record, _ := r.Index.Get(key); r.Inventory.Heed(key, record.Location.Hash()) {
 		for _, id := range record.Holders() {
 			r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
