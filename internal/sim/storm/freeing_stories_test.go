@@ -191,6 +191,19 @@ func TestKeepersBehindACutFreeNothing(t *testing.T) {
 	s.mustKeep(saved, month)
 }
 
+func TestADrainDoesNotWaitForCopiesThatCannotBeFreed(t *testing.T) {
+	s := school(t, 12, whole.Spec{})
+	holders := s.lecture(s.courses[0], 1)[0].Holders()
+	s.retireAll(s.courses[0])
+	s.Run(time.Minute)
+	s.Machines[0].Process.WriteOffAsAdvised(idsOf(holders[:1])) // so it objects
+	s.Run(month + time.Minute)
+	holders[1].Process.Drain()
+	if s.Run(mendTime); !holders[1].Process.Drained() {
+		t.Error("it has not ended")
+	}
+}
+
 func TestAnUploadWithADeadStampHasAWaitOfItsOwn(t *testing.T) {
 	s := school(t, 8, whole.Spec{})
 	c := s.courses[0]

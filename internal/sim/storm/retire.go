@@ -266,9 +266,10 @@ func (s *storm) checkFreedAnswers() (complaint error) {
 		if !b.WasFreed() || len(b.Holders()) > 0 || b.TakenDown() || !b.MayGo() {
 			continue
 		}
+		isKnown := func(m *whole.Machine) bool { _, known := m.Process.Storage.Index.Get(b.Key); return known }
 		if !slices.ContainsFunc(s.Keepers(), isMarked) {
-			s.Tell("%v was freed, and seems lost", b)
-			s.counts["freeing: a freed blob seems lost"]++
+			s.Tell("%v was freed, and no keeper has that on record", b)
+			s.counts[fmt.Sprint("freeing: the record of a freed blob was lost, and an older one is left: ", slices.ContainsFunc(s.Keepers(), isKnown))]++
 			continue
 		}
 		waiting++

@@ -195,7 +195,7 @@ func (s *Service) isRecordedFreed(key blob.Key) bool {
 // Spares reports whether repair is to leave a blob and its record alone, since it is freed or is about to be.
 // It is given all the copies that repair counts. While one is out of reach nothing is freed, so the blob is repaired.
 func (s *Service) Spares(key blob.Key, copies []placement.Copy) bool {
-	if s.wait.Number == 0 {
+	if s.wait.Number == 0 || s.Role.Draining { // a drain must not wait for a holder that is down, or that objects
 		return false
 	}
 	if s.isRecordedFreed(key) {
