@@ -140,6 +140,7 @@
 - [A snapshot that the kernel reported passed for a pause](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A restart forgot that a volume was missing](a-restart-forgets-a-missing-volume.md)
+- [A restart forgot that a lab was away (mended)](a-restart-forgot-that-a-lab-was-away.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
 - [A restore of every disk undid orders](a-restore-of-every-disk-undid-orders.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
@@ -421,6 +422,7 @@
 - [rclone still synced from an edition in doubt](rclone-synced-from-an-edition-in-doubt.md)
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
 - [Reads by name and LFS batches were refused after 12 seconds](reads-by-name-and-lfs-answered-late.md)
+- [Records at the edge of a holder's view were never brought (mended)](records-at-the-edge-of-the-view-were-not-brought.md)
 - [Records named only the dead](records-named-only-the-dead.md)
 - [A redirect turned a write into a read, which passed for success](redirect-passes-for-a-write.md)
 - [What a refused put left was counted as lost](refused-puts-count-as-lost.md)

@@ -52,6 +52,7 @@
 - [Dropping the names of arcs that a keeper has left](forgetting.md)
 - [Founding once, and naming the gone](founding.md)
 - [Fourth copies while labs are dying](fourth-copies-while-labs-die.md)
+- [Freeing: the keepers' side](freeing.md)
 - [The front door: who may call the API](front-door.md)
 - [Keeping four copies when the holders are full](full-stores.md)
 - [A get turns to an ordered list of sources](get-sources.md)

@@ -63,4 +63,4 @@ The world with cuts has 58,712 states. **It has neither the rule on restored dis
 
 ## What was run
 
-FIGURES
+The figures follow.
