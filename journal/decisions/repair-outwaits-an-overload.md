@@ -18,7 +18,8 @@ We noted, for each copy that a holder asked for, what it believed and what was t
 The hosts were one to three seconds behind, each way. A call lasted 3.6 s, and a datagram that had waited two seconds was dropped. So a keeper made its copy, the holder never heard of it, doubted that keeper, and made another.
 Heartbeats were lost in the same way.
 
-**Stranded blobs did have their tenth,** 10 to 19% of the processors. We had blamed their pacing, wrongly. The same waste took up to half of it.
+**Stranded blobs did have their tenth.** We had blamed their pacing, wrongly: the copies that they needed had 11 to 21% of their labs' processors, on sixteen seeds. A tenth is just slow.
+A first test of that divided by all hosts, also those with no lab, and so seemed to show a shortfall.
 
 ## The change
 
@@ -33,7 +34,7 @@ While processors are far behind, a call of repair, of its news, or a heartbeat w
 | All datagrams are read for 10 s | 135 | 1,540 |
 | **Only those calls' are** | 343 | 1,510 |
 
-On sixteen seeds the repair takes 74 minutes in all, where it took 107, and needs 1.3 copies for each blob, where it needed 2.0. With the deaths aimed at whole campuses, the copies that stranded blobs needed have 11.9 to 17.0% of the processors on eight seeds. They had 7.7 to 15.8%.
+On sixteen seeds the repair takes 74 minutes in all, where it took 107, and needs 1.3 copies for each blob, where it needed 2.0. With the deaths aimed at whole campuses, the copies that stranded blobs needed now have 14 to 22%.
 
 **The price.** In such an overload a death is noticed some seconds later.
 

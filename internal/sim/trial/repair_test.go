@@ -148,25 +148,36 @@ func TestStrandedBlobsHaveATenthOfAnOverloadedProcessor(t *testing.T) {
 	}
 	t.Parallel()
 	for seed := uint64(1); seed <= 8; seed++ {
-		s := flooded(seed)
-		labs, onCampus := s.Select(func(m *whole.Machine) bool { return m.AlwaysOn }), map[int]int{}
-		for _, m := range labs {
-			onCampus[m.Campus]++
-		}
-		slices.SortStableFunc(labs, func(a, b *whole.Machine) int {
-			return cmp.Or(onCampus[a.Campus]-onCampus[b.Campus], a.Campus-b.Campus)
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s := flooded(seed)
+			labs, onCampus := s.Select(func(m *whole.Machine) bool { return m.AlwaysOn }), map[int]int{}
+			for _, m := range labs {
+				onCampus[m.Campus]++
+			}
+			slices.SortStableFunc(labs, func(a, b *whole.Machine) int {
+				return cmp.Or(onCampus[a.Campus]-onCampus[b.Campus], a.Campus-b.Campus)
+			})
+			for _, m := range labs[:5] {
+				m.Destroy()
+			}
+			s.Run(whole.RepairTime)
+			work := func() (sum time.Duration) {
+				for _, h := range slices.Concat(s.hosts[:]...) {
+					if slices.ContainsFunc(labs[5:], func(m *whole.Machine) bool { return m.Host == h }) {
+						sum += h.Work
+					}
+				}
+				return sum
+			}
+			copies, worked := s.copies(3), work()
+			s.Run(3 * whole.RepairTime)
+			share := float64(s.copies(3)-copies) * copyCost.Seconds() / (work() - worked).Seconds()
+			t.Logf("the copies that were needed had %.1f%% of the labs' processors", 100*share)
+			if share < 0.1 || s.Broken != nil {
+				t.Errorf("that is under a tenth, or a promise is broken: %v", s.Broken)
+			}
 		})
-		for _, m := range labs[:5] {
-			m.Destroy()
-		}
-		s.Run(whole.RepairTime)
-		var o ordeal
-		before := s.copies(3)
-		o.weigh(s, 3*whole.RepairTime)
-		share := float64(s.copies(3)-before) * copyCost.Seconds() / o.work
-		if share < 0.1 || s.Broken != nil {
-			t.Errorf("seed %d: the copies that were needed had %.1f%% of the processors: %v", seed, 100*share, s.Broken)
-		}
 	}
 }
 
