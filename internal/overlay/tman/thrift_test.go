@@ -87,3 +87,32 @@ func TestANodeThatIsShortOfRoomAsksASilentMemberLessOften(t *testing.T) {
 		t.Errorf("it was asked %d times, and %v were given up", r.asked[dead], r.silent)
 	}
 }
+
+// summaries notes the peers that are sent a summary.
+type summaries struct {
+	*rig
+	summarised map[int]bool
+}
+
+func (s summaries) Send(now peer.Time, to peer.Contact, message []byte) int {
+	const headerSize = 16 // at most
+	if len(message) > headerSize {
+		s.summarised[int(to.ID>>placeBits)] = true
+	}
+	return s.rig.Send(now, to, message)
+}
+
+func TestABacklogIsMetWithoutAskingEachPeerForMore(t *testing.T) {
+	s := summaries{newRig(1010, 990), map[int]bool{}}
+	s.port.Sender, s.Backlog = s, 2
+	outer := []int{1020, 1030, 1040, 960, 970, 980}
+	for _, place := range outer {
+		s.offer(place, place, 0)
+	}
+	s.live = full
+	s.run(time.Second)
+	brief := slices.DeleteFunc(outer, func(place int) bool { return s.summarised[place] })
+	if len(s.members) != len(full) || len(brief) == 0 || len(brief) == len(outer) {
+		t.Errorf("it has %d members, and sent no summary to %v", len(s.members), brief)
+	}
+}

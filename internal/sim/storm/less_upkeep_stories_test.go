@@ -51,9 +51,15 @@ func TestALeaderServesLittleOfItsNewcomersRecords(t *testing.T) {
 		s.Record(catalogue, records)
 		s.Run(10 * time.Second)
 		spent := s.watchKinds(kindOf(whole.Records, rpc.List))
-		first := s.Machines[0].Process.Storage.Role.Ranges()[0].Keepers[0].ID
-		leader := s.Pick(func(m *whole.Machine) bool { return m.ID == first })
-		newcomers := s.enrol(3, whole.Spec{AlwaysOn: true})
+		all := s.Machines[0].Process.Storage.Role.Ranges()[0]
+		leader := s.Pick(func(m *whole.Machine) bool { return m.ID == all.Keepers[0].ID })
+		var newcomers []*whole.Machine
+		for len(newcomers) < 3 {
+			if m := s.Add(whole.Spec{AlwaysOn: true}, leader); all.Anchor.DistanceTo(m.ID) > all.Anchor.DistanceTo(leader.ID) {
+				m.Start()
+				newcomers = append(newcomers, m)
+			}
+		}
 		s.Run(time.Minute)
 		for _, m := range newcomers {
 			if m.Lacks(catalogue) > 0 {
