@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"math"
 	"slices"
 
 	"driftwood/internal/peer"
@@ -19,10 +20,8 @@ var places = [...]ring.ID{0, 0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372f
 // Which of two comes first depends on those two alone, so a reader that passes over a silent home agrees with those who have struck it.
 func (r *Roster) Homes(position ring.ID) []peer.Info {
 	homes := make([]peer.Info, 0, homesOf[lab]+homesOf[standIn])
-	for p, limit := range homesOf {
-		for _, c := range nearest(r.list.byPost[p], position, limit) {
-			homes = append(homes, r.describe(c.word()))
-		}
+	for _, c := range append(nearest(r.list.byPost[lab], position, homesOf[lab]), nearestStandIns(r.list.byPost[standIn], position)...) {
+		homes = append(homes, r.describe(c.word()))
 	}
 	return homes
 }
@@ -60,6 +59,24 @@ func nearest(entries []entry, position ring.ID, limit int) []candidate {
 			best = admit(best, candidate{after, target.DistanceTo(after.ID)}, limit)
 			best = admit(best, candidate{before, before.ID.DistanceTo(target)}, limit)
 		}
+	}
+	return best
+}
+
+// nearestStandIns is nearest for the laptops with the lowest ids. On a large campus those lie close together, and the two at the ends
+// would be nearest to almost every key. So a low id counts without its first digits.
+func nearestStandIns(entries []entry, position ring.ID) []candidate {
+	const low, droppedBits = 1 << 61, 16
+	best := make([]candidate, 0, homesOf[standIn]+1)
+	for i := range entries {
+		seat, c := entries[i].ID, candidate{&entries[i], math.MaxUint64}
+		if seat < low {
+			seat <<= droppedBits
+		}
+		for _, place := range places {
+			c.distance = min(c.distance, position.DistanceTo(seat+place), (seat + place).DistanceTo(position))
+		}
+		best = admit(best, c, homesOf[standIn])
 	}
 	return best
 }

@@ -264,3 +264,22 @@ func TestEightLabsAreNotTheParentsOfAWholeCampus(t *testing.T) {
 		t.Errorf("one node has %d followers", most)
 	}
 }
+
+func TestNoStandInHasFourTimesItsShareOfKeysHoweverManyLaptopsItWasPickedFrom(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, laptops := range []uint64{standIns, 200, 400, 700, 2000, 12_000} {
+		const each = 200
+		r, keys, most := withLabs(t, 0, dice), map[ring.ID]int{}, 0
+		for range standIns {
+			r.list.set(word{peer.Contact{ID: ring.ID(dice.Uint64() / laptops * standIns), Addr: someAddr}, standIn}, agreed)
+		}
+		for range standIns * each {
+			home := r.Homes(ring.ID(dice.Uint64()))[0].ID
+			keys[home]++
+			most = max(most, keys[home])
+		}
+		if t.Logf("among %d laptops, the busiest has %.2f times the mean", laptops, float64(most)/each); most > 4*each {
+			t.Fail()
+		}
+	}
+}
