@@ -269,7 +269,7 @@ func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.D
 		return 9 * time.Second / patience
 	case e.isSlow(now, c):
 		return slowWait
-	case rules[c.kind].vital && e.Peers.Swamped(now):
+	case rules[c.kind].vital && c.near == 0 && e.Peers.Swamped(now):
 		return swampedWait
 	case c.near > 0 && c.unanswered == 1 && c.heard: // it waits for another campus
 		return min(max(c.near/2, 2*(now-c.began)), 2*firstWait)

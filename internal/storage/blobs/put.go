@@ -108,7 +108,11 @@ func (s *Service) PutFor(now peer.Time, key blob.Key, size int64, note bool, cla
 	}
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
 	p.due = now + lastCall + p.timeAt(crawlRate)
-	s.awaitTurn(now, turnRequest{forPut: true}, p.takeTurn)
+	if s.Peers.Swamped(now) { // the door refuses it sooner than a lab could
+		p.knock(now)
+	} else {
+		s.awaitTurn(now, turnRequest{forPut: true}, p.takeTurn)
+	}
 }
 
 // takeTurn refuses a put at once in a flood, so that it ties up none of its client's connections.
