@@ -132,7 +132,7 @@ func (v *View) shuffleWithOldest(now peer.Time) {
 func (v *View) shuffleWith(now peer.Time, partner sample) {
 	var offer []gossip.Descriptor
 	if v.port.Standing == gossip.Member {
-		offer = v.pick(shuffleSize-1, partner.ID)
+		offer = v.pick(now, shuffleSize-1, partner.ID)
 	}
 	v.partner, v.sent = partner.ID, idsOf(offer)
 	v.port.Send(now, partner.Contact, gossip.Shuffle, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, offer) })
@@ -190,10 +190,12 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		v.refer(now, m)
 		return
 	}
-	offer := v.fillUp(now, v.pick(shuffleSize, m.From.ID))
+	offer := v.fillUp(now, v.pick(now, shuffleSize, m.From.ID))
 	v.reply(now, m, offer)
 	if m.Standing == gossip.Member {
-		received = slices.Insert(received, 0, gossip.Descriptor{Info: m.From, Heard: now})
+		if !m.Crowded || !m.Young || len(v.samples) < shuffleSize { // one of a boom's first nodes is known well enough
+			received = slices.Insert(received, 0, gossip.Descriptor{Info: m.From, Heard: now})
+		}
 		v.merge(now, received, m.From.ID, idsOf(offer))
 	}
 }
@@ -219,7 +221,7 @@ func (v *View) reply(now peer.Time, m *gossip.Message, offer []gossip.Descriptor
 
 // refer names a few samples to a newcomer.
 func (v *View) refer(now peer.Time, m *gossip.Message) {
-	v.reply(now, m, v.pick(referralSize, m.From.ID))
+	v.reply(now, m, v.pick(now, referralSize, m.From.ID))
 	v.NoteNamed(now, referralSize)
 }
 
@@ -273,12 +275,15 @@ func (v *View) trim(sent []ring.ID) {
 	}
 }
 
-// pick draws up to n samples at random.
-func (v *View) pick(n int, except ring.ID) []gossip.Descriptor {
+// pick draws up to n samples at random. In a boom it takes the freshest: samples are then copied into empty views far faster
+// than they are swapped, and a fair draw would put the first few nodes into every view of the fleet.
+func (v *View) pick(now peer.Time, n int, except ring.ID) []gossip.Descriptor {
+	v.port.Rand.Shuffle(len(v.samples), func(i, j int) { v.samples[i], v.samples[j] = v.samples[j], v.samples[i] })
+	if v.port.Boom.Lasts(now) {
+		slices.SortStableFunc(v.samples, func(a, b sample) int { return cmp.Compare(b.Heard, a.Heard) })
+	}
 	picked := make([]gossip.Descriptor, 0, n)
 	for i := 0; i < len(v.samples) && len(picked) < n; i++ {
-		j := i + v.port.Rand.IntN(len(v.samples)-i)
-		v.samples[i], v.samples[j] = v.samples[j], v.samples[i]
 		if v.samples[i].ID != except {
 			picked = append(picked, v.samples[i].Descriptor)
 		}
