@@ -45,6 +45,7 @@ type Table struct {
 func New(now peer.Time, port *gossip.Port, host tman.Host) *Table {
 	t := &Table{port: port, host: host, Fingers: tman.NewFingers(now, fingerShape, port, host)}
 	port.Fingered = peer.Allowance{Rate: 1.5 * fingerShape.Calm / port.Round.Seconds(), Burst: 10} // half again its fair share
+	port.Visited = peer.Allowance{Rate: 0.5, Burst: 2 * side}                                      // all its neighbours
 	t.Unplace(now)
 	return t
 }

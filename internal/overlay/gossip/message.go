@@ -75,7 +75,7 @@ type Header struct {
 	Standing Standing
 	Role     peer.Role
 
-	Crowded    bool // it wants no more nodes to have it as a finger
+	Crowded    bool // it wants no more nodes to have it as a finger, or as a step on their way
 	Young      bool // its process has started within the last minute
 	Restarting bool // and within StartUp, and not for the first time
 

@@ -48,6 +48,8 @@ type Port struct {
 
 	// Fingered is the finger requests that the node takes gladly. Without it the first nodes of a fleet become everybody's fingers.
 	Fingered peer.Allowance
+	// Visited is the calls of strangers that it takes gladly in its first minutes. Without it those nodes are on every newcomer's way.
+	Visited  peer.Allowance
 	Credit   Credit
 	Boom     Boom
 	Loss     Loss
@@ -131,7 +133,7 @@ func (p *Port) Reply(now peer.Time, request *Message, body []byte) {
 func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wire.Writer)) int {
 	header.Standing, header.Role, header.Advertised = p.Standing, p.Self.Role, p.Advertise
 	header.SentTo = AddrHash(to.Addr, header.Stamp)
-	header.Crowded = !p.Fingered.Allows(now) || p.short(now, upkeep.Puts)
+	header.Crowded = !p.Fingered.Allows(now) || !p.Visited.Allows(now) || p.short(now, upkeep.Puts)
 	header.Young, header.Restarting = now-p.Started < time.Minute, p.Restarting(now)
 	if p.SetAside {
 		header.Standing = Clone
@@ -168,6 +170,9 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 	m.Refused = !m.Answers() && p.Ceiling != nil && !p.Ceiling.FitsAnswer(now, upkeep.Ring, maxExchange)
 	if m.Refused {
 		m.Refused = !p.Ceiling.GrantAnswer(now, upkeep.Ring, 2*from.Cost)
+	}
+	if shookHands := from.Cost > len(message)+upkeep.Handshake/4; shookHands && !m.Answers() && p.Arriving(now) {
+		p.Visited.Spend(now, 1)
 	}
 	p.Count(now, m.Kind, from.Cost)
 	if m.Kind.isReply() {

@@ -22,6 +22,7 @@ type Entry struct {
 	accused  bool // a notice has named it
 	silent   bool // it has missed several requests, while other peers have answered theirs
 	answered bool // it has replied to an exchange, so it knows us and has told us its best
+	crowded  bool // by its latest word
 	lent     bool // it is not to be offered as a finger until it has said again that it is not crowded
 }
 

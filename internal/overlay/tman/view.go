@@ -146,7 +146,7 @@ func (v *View) wants(info *peer.Info) bool {
 
 // Heard takes a peer's word about itself, from any message, over all that others have said.
 func (v *View) Heard(now peer.Time, m *gossip.Message) {
-	heard := Entry{Descriptor: gossip.Descriptor{Info: m.From, Heard: now}, lent: m.Crowded, answered: m.Kind == v.Kind+1}
+	heard := Entry{Descriptor: gossip.Descriptor{Info: m.From, Heard: now}, crowded: m.Crowded, lent: m.Crowded, answered: m.Kind == v.Kind+1}
 	for _, t := range [...]Table{v.members, v.hearsay} {
 		if e := t.Find(v.port.Self.ID, heard.ID); e != nil && e.tries > 0 && heard.Campus != v.port.Self.Campus {
 			// A peer that misses requests is often heard by one of its own first, and must count all the same.
