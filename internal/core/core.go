@@ -88,6 +88,7 @@ func New(now peer.Time, config Config) *Node {
 	n.addOverlay(now, self, config.Overlay)
 	if config.Storage != nil {
 		n.addStorage(self, *config.Storage)
+		n.Storage.Recall(now, config.Overlay.Remembered)
 	}
 	return n
 }

@@ -293,6 +293,9 @@ func (n *Node) Tick(now peer.Time) {
 // Deadline implements peer.Layer.
 func (n *Node) Deadline() peer.Time { return n.env.Alarms.Next() }
 
+// Recall tells the node of the members that its last process knew.
+func (n *Node) Recall(now peer.Time, members []peer.Info) { n.directory.Recall(now, members) }
+
 // Young tells the node that a member has just started, perhaps on an old disk.
 func (n *Node) Young(id ring.ID) { n.partners.Young(id) }
 

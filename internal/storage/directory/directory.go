@@ -29,6 +29,9 @@ type Directory struct {
 	told        []toldRange // the latest last
 	stretches   []stretch   // the latest last
 	board       []notice    // the latest last
+
+	recalled      []peer.Info
+	recalledUntil peer.Time
 }
 
 const (

@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"net/netip"
 	"testing"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -83,5 +85,17 @@ func TestAnOwnerThatHasNoListYetIsPassedOver(t *testing.T) {
 	d.Locate(0, asked, func(_ peer.Time, located Located) { found = located })
 	if len(found.Keepers) != peer.WindowSize {
 		t.Errorf("it found %d keepers", len(found.Keepers))
+	}
+}
+
+func TestRememberedAddressesServeOnlyWhileTheViewForms(t *testing.T) {
+	holder := peer.Info{Contact: peer.Contact{ID: 7, Addr: netip.MustParseAddrPort("192.0.2.1:1")}}
+	d := &Directory{Env: &env.Env{Overlay: overlay{}}}
+	d.Recall(time.Hour, []peer.Info{holder})
+	if addr, gone := d.Address(time.Hour+time.Second, holder.ID); addr != holder.Addr || !gone {
+		t.Errorf("at first it is at %v, and gone is %v", addr, gone)
+	}
+	if addr, _ := d.Address(time.Hour+time.Minute, holder.ID); addr.IsValid() {
+		t.Errorf("a minute later it is at %v", addr)
 	}
 }

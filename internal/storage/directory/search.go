@@ -69,7 +69,16 @@ func (d *Directory) Address(now peer.Time, id ring.ID) (addr netip.AddrPort, gon
 	if w := d.whereabouts[id]; !inView && w != nil && now-w.seenAt < lastAddressLife {
 		return w.addr, !w.found
 	}
+	if i := slices.IndexFunc(d.recalled, func(k peer.Info) bool { return k.ID == id }); !inView && i >= 0 && now < d.recalledUntil {
+		return d.recalled[i].Addr, true
+	}
 	return keeper.Addr, false
+}
+
+// Recall takes the members that the last process knew. Their addresses stand in for the view while that forms,
+// or after a restart of all labs each reader would look its holders up.
+func (d *Directory) Recall(now peer.Time, members []peer.Info) {
+	d.recalled, d.recalledUntil = members, now+budget.Settle
 }
 
 // NoteAddress spares a search for a member that has just been heard.
