@@ -444,3 +444,20 @@ func TestAMemberThatANoticeNamesIsAskedBeforeNearerOnesInDoubt(t *testing.T) {
 		t.Errorf("it asks %v", next.ID)
 	}
 }
+
+func TestANewcomerIsLedRoundACrowdedPeer(t *testing.T) {
+	const newcomer, nearest = 5000, 1040
+	r := newRig(full...)
+	var w wire.Writer
+	writeArc(&w, ring.Whole)
+	writeArc(&w, ring.Arc{})
+	for _, isCrowded := range []bool{false, true} {
+		word := r.message(nearest, gossip.RingReply, nil)
+		word.Crowded = isCrowded
+		r.Heard(r.now, word)
+		offers := r.answer(r.now, r.message(newcomer, gossip.Ring, w), []Table{r.members})
+		if isOffered := slices.ContainsFunc(offers, func(d gossip.Descriptor) bool { return d.ID == info(nearest).ID }); isOffered == isCrowded {
+			t.Errorf("crowded: %v, offered: %v", isCrowded, isOffered)
+		}
+	}
+}

@@ -117,3 +117,24 @@ func TestAHomeDoesNotRepeatASearchThatHasJustFailed(t *testing.T) {
 	heal()
 	h.read(h.students[2]) // while the home still remembers
 }
+
+func TestAQuorumReadInACutLooksNobodyUp(t *testing.T) {
+	s := story(t, shape{Size: 60, Campuses: 6, AlwaysOn: 1})
+	s.Run(30 * time.Second)
+	s.Sever(func(from, to *whole.Machine) bool { return from.Campus%2 != to.Campus%2 })
+	s.Run(8 * time.Second)
+	lookupBytes := func(m *whole.Machine) uint64 {
+		traffic := m.Process.Overlay.Traffic()
+		return traffic.Lookups - traffic.UpkeepLookups
+	}
+	const readers, aLookup = 10, 500
+	var spent uint64
+	for _, m := range s.Machines[:readers] {
+		before := lookupBytes(m)
+		_ = s.answerOf(m.Get, s.NewBlob(0)) // the world judges it
+		spent += lookupBytes(m) - before
+	}
+	if spent > readers*aLookup {
+		t.Errorf("each spends %d bytes on lookups", spent/readers)
+	}
+}
