@@ -50,10 +50,10 @@ func mapFile(file *os.File, size int, keep bool) ([]byte, error) {
 		clear(mapped)
 	}
 	// The first write to each page counts as a change of the file, so all of those are made before it is sealed.
-	err = unix.Madvise(mapped, unix.MADV_POPULATE_WRITE)
-	seal, sealErr := sealOf(file)
-	if err != nil || sealErr != nil {
-		return nil, errors.Join(err, sealErr, unix.Munmap(mapped))
+	copy(mapped, bytes.Clone(mapped))
+	seal, err := sealOf(file)
+	if err != nil {
+		return nil, errors.Join(err, unix.Munmap(mapped))
 	}
 	copy(mapped, seal)
 	return mapped, nil
