@@ -45,6 +45,7 @@
 - [A signed order is final, and one order names a list](final-orders-and-lists.md)
 - [Only the start of a change waits for the budget](finishing.md)
 - [A new node's first get and put](first-calls.md)
+- [The first nodes of a boom](first-nodes-of-a-boom.md)
 - [Tests that failed by luck](flakes.md)
 - [Following a course](following-a-course.md)
 - [A follow gives way to whoever waits, and may keep part of a course](follows-yield.md)
@@ -73,6 +74,7 @@
 - [Labs that close at night](labs-that-close.md)
 - [Half a million blobs, on real processes](large-catalogue.md)
 - [A large file is hashed as it arrives, and crosses the network once](large-downloads.md)
+- [Who sends what in a split and a restart](less-said-in-a-failure.md)
 - [Less to say](less-to-say.md)
 - [Promises and tests get their old limits back](limits-put-back.md)
 - [Keeping a history small](lines.md)
@@ -130,6 +132,7 @@
 - [A seek has the link to itself, and playing still reads ahead](seeks-and-read-ahead.md)
 - [Where a seek's time goes on a slow link](seeks-on-slow-links.md)
 - [Doubts that no lost disk explains](service.md)
+- [A lab's sessions outlive its process](sessions-outlive-a-restart.md)
 - [Loss without a queue: shallow buffers, and homes that begin together](shallow-buffers-and-bells.md)
 - [Reading it as a newcomer](shape.md)
 - [Keeping a campus's shared uplink full](shared-uplinks.md)

@@ -2,6 +2,8 @@
 
 **The problem.** Among 60,000 real nodes the fleet made 2.5 handshakes for each get. Answering hellos took 22% of a lab's processor time, and 42% after every lab had restarted ([measured](../runs/where-the-time-goes.md), at 51aabf68).
 
+Later a lab came to [keep its sessions across a restart](sessions-outlive-a-restart.md), which leaves the tickets below nothing to gain there.
+
 ## Which calls cause them
 
 Simulated once: `rehearse large-campuses`, 2,400 nodes with 120, 60 and 60 labs, with [a count at each new call](few-handshakes-census.patch). The code is of ee360c5e's time, before extra work had a budget.

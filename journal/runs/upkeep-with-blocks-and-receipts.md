@@ -20,13 +20,13 @@ Once [taken records were brought again](../bugs/brought-records-died-with-their-
 
 **The reboot is still far over.** It comes a minute after the heal, so holders still have records to publish and copies to tell of, and have lost their lists of those.
 The mean lab spends 1,840 on holders, 1,130 on lookups, 990 on the keepers' view, 940 on the ring, 860 on lists and 470 mostly on offers of records. Of all that, 2,500 opens sessions.
-The busiest spends 3,040 on lookups and 1,600 on offers. Who begins those lookups was not traced.
+The busiest spends 3,040 on lookups and 1,600 on offers. Those lookups are [holders' searches for their partners](../decisions/less-said-in-a-failure.md).
 
 **On real processes,** measured once each on a busy machine:
 
 - 36 labs, half of them v0.3.1, took 1,500 puts, a reboot of all and a vouch. 404s were back at once, and every blob was read and had four copies.
 - Forty labs with no blobs kept the limit through a lost campus, a split, a heal and a restart of all, by the kernel's count.
-- With 20 clones of one lab's image, every answer was right, but the busiest of 23 other labs took **2,600 to 6,100** in five spans of 15 s. That was not traced.
+- With 20 clones of one lab's image, every answer was right, but the busiest of 23 other labs took **2,600 to 6,100** in five spans of 15 s. In a later run it took 2,700 to 5,300, and 4,730 in the worst four. Two thirds were that one lab's pulls of records and its configurations, and the overlay was calm.
 
 **Storms.** Of 300 fresh ones before blocks, one was late. Of 300 with blocks, five were: three with a blocked leader, and two whose traffic did not die down. None broke a promise of safety.
 One of the three passes since fcd6ca80, and the other two were not played again.

@@ -18,7 +18,7 @@
 ## Targets that are missed
 
 - **Busy uplinks.** `peak.py` exits 0 in one run of three. What remains is order: nodes share an uplink evenly, so a get with one holder in reach suffers most. Stranded copies get a twentieth of a busy uplink, and not their tenth.
-- **Busy processors.** P16 is broken in a split and a restart, a flood of puts costs three gets in ten, and a restart takes three times the calm's datagrams, most of them the ring's. [The runs](a-restart-and-two-floods.md).
+- **Busy processors.** P16 is broken in a split and a restart, a flood of puts costs three gets in ten, and [a split and a restart](../decisions/less-said-in-a-failure.md) take over twice the calm's datagrams. [The runs](a-restart-and-two-floods.md).
 - **Stranded blobs** can get less than their tenth of an overloaded processor.
 - **Upkeep** with full stores, above all as every lab reboots, and beside clones. [The runs](upkeep-with-blocks-and-receipts.md). Handshakes in a calm are no fewer.
 - **Lectures.** Seeks miss at 1 and 4 Mbit/s. A student at home goes straight to the holders only where it knows the keepers, which is rare in a large fleet.

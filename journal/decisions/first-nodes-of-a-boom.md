@@ -1,0 +1,44 @@
+# The first nodes of a boom
+
+**The problem.** When thousands start within seconds, the first few nodes pass 5,000 B/s, and the more the larger the fleet. **They still do.** The changes below take off 14 to 21%.
+
+All figures are simulated, in B/s over the first minute, on one seed unless two are given. [The patch](first-nodes-of-a-boom.patch) has every option behind a switch, and [the census](less-said-in-a-failure-census.patch) books each node's bytes by kind and by time.
+
+## Where the bytes go
+
+The worst node of `first-day` with 3,000 nodes took 7,873. All of the worst 25 were keepers, and no other node took over 4,320.
+
+| | B/s |
+|---|---|
+| 107 strangers on their way to their places, of whom one in seven was a true neighbour | 1,520 |
+| 561 taps, since it was in everybody's samples | 710 |
+| Orders, which each of those strangers compares with it two or three times | 630 |
+| As a keeper: the view, lists for others, and reports | 2,200 |
+
+Over a third is spent in the first two seconds. A join address with 300 newcomers a minute, as in the lab, adds 840 for their enquiries.
+
+## The options
+
+| Option | The worst node among 3,000 | Among 9,000: the worst; the mean of the worst ten | |
+|---|---|---|---|
+| As it was | 7,873 | 10,793; 8,910 | |
+| **A boom's shuffles pass on the freshest samples** | 6,581 | 8,987; 7,980 | Chosen |
+| **And a node that 24 strangers have just called is named to no newcomer as a step** | 6,235 | 9,208; 7,460 | Chosen |
+| And it refuses routine taps | 6,623 | | No gain, and the ring took 7 s for 2.5 |
+| The same after three strangers | 12,932 | | Nobody got fingers, all took the fleet for small, and 300 labs kept at once |
+| The two chosen, and newcomers ask the way by taps, and call only their neighbours | 6,012 | 10,095; 7,650 | Ring handshakes halve, but the account gives the room to other work |
+| Keepers are neither steps nor samples | 7,551 | | No gain |
+| The two chosen, that, and keepers meet no far neighbour | 5,898 | | The ring took 5.5 s for 2.5 |
+| The population is judged by the nearest neighbours for the whole boom | | | No gain on two seeds |
+
+The fleet of 9,000 starts as the lab's does, on 200 hosts with four join addresses each. Its ring was right 7 s after the last start, before and after. With 3,000 started so, the worst node went from 9,148 to 7,898.
+
+**We had expected the walk by taps to decide it.** But a node grants routine work until it has spent 105 KB, whatever is still to come, so a saving in the first seconds is spent at once.
+
+## What is left
+
+The load still grows with the fleet's logarithm: a node meets new neighbours at each doubling, and all doublings fall into one minute. And the same few machines are the join addresses, the first keepers and the rosters' roots.
+
+- **The first draw makes 50 to 110 keepers, where it aims at 24,** since it goes by estimates from when the ring was small. Each then meets a full view.
+- **Nodes that do not yet see a large fleet ask a keeper for its list,** 20 to 30 at each of the first ones.
+- The next thing to try is for the first keepers to be drawn some seconds later, among labs that are no join address. Only the founder would keep until then.
