@@ -49,7 +49,7 @@ func mapFile(file *os.File, size int, keep bool) ([]byte, error) {
 	if !keep || !bytes.HasPrefix(mapped, expected) {
 		clear(mapped)
 	}
-	// The first write to each page counts as a change of the file, so all of those are made before it is sealed.
+	// The first write to each page may count as a change of the file, so all of those are made before it is sealed.
 	copy(mapped, bytes.Clone(mapped))
 	seal, err := sealOf(file)
 	if err != nil {
