@@ -92,10 +92,10 @@ func TestRememberedAddressesServeOnlyWhileTheViewForms(t *testing.T) {
 	holder := peer.Info{Contact: peer.Contact{ID: 7, Addr: netip.MustParseAddrPort("192.0.2.1:1")}}
 	d := &Directory{Env: &env.Env{Overlay: overlay{}}}
 	d.Recall(time.Hour, []peer.Info{holder})
-	if addr, gone := d.Address(time.Hour+time.Second, holder.ID); addr != holder.Addr || !gone {
+	if addr, gone := d.AddressForReader(time.Hour+time.Second, holder.ID); addr != holder.Addr || !gone {
 		t.Errorf("at first it is at %v, and gone is %v", addr, gone)
 	}
-	if addr, _ := d.Address(time.Hour+time.Minute, holder.ID); addr.IsValid() {
+	if addr, _ := d.AddressForReader(time.Hour+time.Minute, holder.ID); addr.IsValid() {
 		t.Errorf("a minute later it is at %v", addr)
 	}
 }

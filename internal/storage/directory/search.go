@@ -69,10 +69,18 @@ func (d *Directory) Address(now peer.Time, id ring.ID) (addr netip.AddrPort, gon
 	if w := d.whereabouts[id]; !inView && w != nil && now-w.seenAt < lastAddressLife {
 		return w.addr, !w.found
 	}
-	if i := slices.IndexFunc(d.recalled, func(k peer.Info) bool { return k.ID == id }); !inView && i >= 0 && now < d.recalledUntil {
+	return keeper.Addr, false
+}
+
+// AddressForReader is Address, or else the one that Recall has given.
+func (d *Directory) AddressForReader(now peer.Time, id ring.ID) (addr netip.AddrPort, gone bool) {
+	if addr, gone = d.Address(now, id); addr.IsValid() || now >= d.recalledUntil {
+		return addr, gone
+	}
+	if i := slices.IndexFunc(d.recalled, func(k peer.Info) bool { return k.ID == id }); i >= 0 {
 		return d.recalled[i].Addr, true
 	}
-	return keeper.Addr, false
+	return addr, gone
 }
 
 // Recall takes the members that the last process knew. Their addresses stand in for the view while that forms,

@@ -161,7 +161,7 @@ func (n *Fetcher) complete(now peer.Time, key blob.Key, a Answer) Answer {
 // Holders turns a record into referrals, with the addresses that this node knows.
 func (n *Fetcher) Holders(now peer.Time, record keyindex.Record) (list []Referral) {
 	for _, id := range record.Holders() {
-		addr, gone := n.Directory.Address(now, id)
+		addr, gone := n.Directory.AddressForReader(now, id)
 		_, inView := n.Directory.InView(id)
 		list = append(list, Referral{Contact: peer.Contact{ID: id, Addr: addr}, Gone: gone, GivenUp: n.Index.IsGivenUp(id) && !inView})
 	}
