@@ -100,6 +100,7 @@ func New(now peer.Time, config Config) *Overlay {
 	})
 	o.reach = reach.New(now, &o.port, wiring)
 	o.clones = clones.New(now, &o.port, wiring)
+	o.port.Thronged = o.isThronged
 	o.recall(now, config.Remembered)
 	if o.seeds.none() {
 		o.table.Ring.Found()

@@ -42,6 +42,9 @@ type Port struct {
 	Peers     *rpc.Peers
 	Ceiling   *upkeep.Ceiling
 
+	// Thronged, if set, reports whether a large boom goes on.
+	Thronged func(peer.Time) bool
+
 	// Card ends every reply of the keepers' view, and each request to a peer of which TakesCard holds.
 	Card      peer.Card
 	TakesCard func(ring.ID) bool
@@ -77,6 +80,9 @@ func (p *Port) Restarting(now peer.Time) bool { return p.RanBefore && now-p.Star
 
 // Arriving reports whether the node is in the first minutes of its first run, when its whole neighbourhood may be new and still changing.
 func (p *Port) Arriving(now peer.Time) bool { return !p.RanBefore && now-p.Started < arrival }
+
+// IsThronged is Thronged, or false.
+func (p *Port) IsThronged(now peer.Time) bool { return p.Thronged != nil && p.Thronged(now) }
 
 // Patience is how long gossip waits for a reply from a campus.
 func (p *Port) Patience(campus peer.Campus) time.Duration {
@@ -133,7 +139,7 @@ func (p *Port) Reply(now peer.Time, request *Message, body []byte) {
 func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wire.Writer)) int {
 	header.Standing, header.Role, header.Advertised = p.Standing, p.Self.Role, p.Advertise
 	header.SentTo = AddrHash(to.Addr, header.Stamp)
-	header.Crowded = !p.Fingered.Allows(now) || !p.Visited.Allows(now) || p.short(now, upkeep.Puts)
+	header.Crowded = !p.Fingered.Allows(now) || !p.Visited.Allows(now) && p.IsThronged(now) || p.short(now, upkeep.Puts)
 	header.Young, header.Restarting = now-p.Started < time.Minute, p.Restarting(now)
 	if p.SetAside {
 		header.Standing = Clone

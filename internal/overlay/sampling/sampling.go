@@ -193,7 +193,7 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 	offer := v.fillUp(now, v.pick(now, shuffleSize, m.From.ID))
 	v.reply(now, m, offer)
 	if m.Standing == gossip.Member {
-		if !m.Crowded || !m.Young || len(v.samples) < shuffleSize { // one of a boom's first nodes is known well enough
+		if !m.Crowded || len(v.samples) < shuffleSize || !v.port.IsThronged(now) { // one of a boom's first nodes is known well enough
 			received = slices.Insert(received, 0, gossip.Descriptor{Info: m.From, Heard: now})
 		}
 		v.merge(now, received, m.From.ID, idsOf(offer))
@@ -275,15 +275,19 @@ func (v *View) trim(sent []ring.ID) {
 	}
 }
 
-// pick draws up to n samples at random. In a boom it takes the freshest: samples are then copied into empty views far faster
+// pick draws up to n samples at random. In a large boom it takes the freshest: samples are then copied into empty views far faster
 // than they are swapped, and a fair draw would put the first few nodes into every view of the fleet.
 func (v *View) pick(now peer.Time, n int, except ring.ID) []gossip.Descriptor {
-	v.port.Rand.Shuffle(len(v.samples), func(i, j int) { v.samples[i], v.samples[j] = v.samples[j], v.samples[i] })
-	if v.port.Boom.Lasts(now) {
+	isThronged := v.port.IsThronged(now)
+	if isThronged {
 		slices.SortStableFunc(v.samples, func(a, b sample) int { return cmp.Compare(b.Heard, a.Heard) })
 	}
 	picked := make([]gossip.Descriptor, 0, n)
 	for i := 0; i < len(v.samples) && len(picked) < n; i++ {
+		if !isThronged {
+			j := i + v.port.Rand.IntN(len(v.samples)-i)
+			v.samples[i], v.samples[j] = v.samples[j], v.samples[i]
+		}
 		if v.samples[i].ID != except {
 			picked = append(picked, v.samples[i].Descriptor)
 		}

@@ -85,7 +85,8 @@ func (n *Nearest) answer(now peer.Time, m *gossip.Message, known []Table) []goss
 		}
 	}
 	if n.Kind == gossip.Ring && !n.arc.Contains(m.From.ID) { // any peer will do as a step on its way
-		roomy := slices.DeleteFunc(slices.Clone(lacking), func(e *Entry) bool { return e.crowded || n.port.Ceiling.WasShort(now, e.ID) })
+		isThronged := n.port.IsThronged(now)
+		roomy := slices.DeleteFunc(slices.Clone(lacking), func(e *Entry) bool { return e.crowded && isThronged || n.port.Ceiling.WasShort(now, e.ID) })
 		if len(roomy) > len(lacking)/3 {
 			lacking = roomy
 		}

@@ -448,6 +448,7 @@ func TestAMemberThatANoticeNamesIsAskedBeforeNearerOnesInDoubt(t *testing.T) {
 func TestANewcomerIsLedRoundACrowdedPeer(t *testing.T) {
 	const newcomer, nearest = 5000, 1040
 	r := newRig(full...)
+	r.port.Thronged = func(peer.Time) bool { return true }
 	var w wire.Writer
 	writeArc(&w, ring.Whole)
 	writeArc(&w, ring.Arc{})
