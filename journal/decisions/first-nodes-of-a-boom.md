@@ -1,6 +1,6 @@
 # The first nodes of a boom
 
-**The problem.** When thousands start within seconds, the first few nodes pass 5,000 B/s, and the more the larger the fleet. **They still do.** The changes below take off 14 to 21%.
+**The problem.** When thousands start within seconds, the first few nodes pass 5,000 B/s, and the more the larger the fleet. **They still do.** The changes below take off 6 to 16%.
 
 All figures are simulated, in B/s over the first minute, on one seed unless two are given. [The patch](first-nodes-of-a-boom.patch) has every option behind a switch, and [the census](less-said-in-a-failure-census.patch) books each node's bytes by kind and by time.
 
@@ -31,7 +31,15 @@ Over a third is spent in the first two seconds. A join address with 300 newcomer
 | The two chosen, that, and keepers meet no far neighbour | 5,898 | | The ring took 5.5 s for 2.5 |
 | The population is judged by the nearest neighbours for the whole boom | | | No gain on two seeds |
 
-The fleet of 9,000 starts as the lab's does, on 200 hosts with four join addresses each. Its ring was right 7 s after the last start, before and after. With 3,000 started so, the worst node went from 9,148 to 7,898.
+The fleet of 9,000 starts as the lab's does, on 200 hosts with four join addresses each. Its ring was right 7 s after the last start, before and after.
+
+**As merged, both changes apply only once a node takes the fleet for large,** so that small fleets behave just as before. That gives some of the gain back:
+
+| The worst node | Before | As merged |
+|---|---|---|
+| `first-day` with 3,000, on two seeds | 7,873; 7,259 | 6,630; 6,811 |
+| … the ring is right, seconds after the last start | 2; 4.5 | 3.5; 4 |
+| 3,000 that start as the lab's do | 9,148 | 8,337 |
 
 **We had expected the walk by taps to decide it.** But a node grants routine work until it has spent 105 KB, whatever is still to come, so a saving in the first seconds is spent at once.
 
