@@ -6,6 +6,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -302,7 +303,7 @@ func TestASealedExamOpensByItsLecturerOrOnACampusThatIsCutOffByItsCode(t *testin
 	s.expect(s.ada, "/files/exam"+paper, 403, "sealed")
 	s.expect(s.ada, "/files/exam~"+first.Code+paper, 403, "not the code")
 	early := client.Restriction{Sealed: new(false), FilesOf: exam.Key, NotBefore: time.Now().Add(24 * time.Hour).Unix()}
-	if _, err := lecturer.Client.PrepareRestriction(t.Context(), "exam", early); client.StatusOf(err) != http.StatusServiceUnavailable {
+	if _, err := lecturer.Client.PrepareRestriction(t.Context(), "exam", early); !errors.Is(err, client.ErrRetryLater) {
 		t.Errorf("a command whose clock is a day ahead gets %v", err)
 	}
 	fail(t, s.Program, exitRefused, "owner", "course", "open", "exam@"+lecturer.ID, "--api", s.ada.API)

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Times open and restricted courses in turn, on four labs and a student on loopback. Each run has fresh bytes, and checks what it reads.
-# Usage: restricted-beside-open.sh PROGRAM RUNS. It prints: step, kind, milliseconds.
+# Usage: restricted-beside-open.sh PROGRAM RUNS. ONLY=open leaves the others out. It prints: step, kind, milliseconds.
 set -eu
 dw=$(realpath "$1") runs=$2 port=${PORT:-27400} work=$(mktemp -d)
 trap 'kill $(jobs -p); wait; rm -rf "$work"' EXIT
@@ -17,7 +17,7 @@ done
 lecturer=127.0.0.1:$((port + 10)) student=127.0.0.1:$((port + 14))
 until "$dw" health --api $lecturer >/dev/null 2>&1; do sleep 1; done
 sleep 10
-"$dw" course reader-key --api $student >class 2>/dev/null || only=open # an older program
+"$dw" course reader-key --api $student >class 2>/dev/null || ONLY=open # an older program
 timed() {
 	local step=$1 began=${EPOCHREALTIME/./}
 	shift
@@ -28,7 +28,7 @@ seeks() { for at in $(seq 20000001 11000000 130000000); do curl -sf -r "$at-$((a
 for run in $(seq "$runs"); do
 	kinds="open restricted"
 	((run % 2)) || kinds="restricted open"
-	for kind in ${only:-$kinds}; do
+	for kind in ${ONLY:-$kinds}; do
 		flags=() name=$kind-$run
 		[ "$kind" = open ] || flags=(--readers class)
 		rm -rf tiny many large copy

@@ -20,15 +20,13 @@ const (
 	encryptedLine = 200
 )
 
-// encrypt changes a body in place, if the publication is encrypted.
-func (p *publication) encrypt(body []byte) (secret manifest.Secret, plainSum blob.Key) {
+// secretFor returns nothing unless the publication is encrypted.
+func (p *publication) secretFor(body []byte) (secret manifest.Secret, plainSum blob.Key) {
 	if p.options.Secret == nil {
 		return "", blob.Key{}
 	}
 	plainSum = blob.KeyOf(body)
-	secret = manifest.SecretFor(p.options.Secret, plainSum)
-	secret.Crypt(body, 0)
-	return secret, plainSum
+	return manifest.SecretFor(p.options.Secret, plainSum), plainSum
 }
 
 // index adds the folder of all ciphertexts so far. From then on nothing is encrypted.

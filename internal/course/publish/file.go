@@ -74,13 +74,9 @@ func (p *publication) cut(r io.Reader) (manifest.Entry, error) {
 			return manifest.Entry{}, err
 		}
 		body := bytes.Clone(chunk.Data)
-		plain := body
-		if p.options.Secret != nil { // which changes the body in place
-			plain = bytes.Clone(body)
-		}
-		hashing.Go(func() error { return parts.add(body) })
+		parts.begin(&hashing, body)
 		hashing.Go(func() error {
-			_, err := sum.Write(plain)
+			_, err := sum.Write(body)
 			return err
 		})
 	}
@@ -107,6 +103,40 @@ type partsWriter struct {
 	p           *publication
 	listLength  int
 	lists, tail manifest.List
+	held        *plainPart // whose turn to be encrypted is next
+}
+
+type plainPart struct {
+	body   []byte
+	secret manifest.Secret
+}
+
+// begin starts the work on a part, and leaves its bytes as they are until that has ended. So one that is to be encrypted gets
+// only its secret now, beside the encrypting of the one before. Neither then takes longer than to find the next cut.
+func (w *partsWriter) begin(work *errgroup.Group, body []byte) {
+	if w.p.options.Secret == nil {
+		work.Go(func() error { return w.add(body) })
+		return
+	}
+	before, next := w.held, &plainPart{body: body}
+	w.held = next
+	work.Go(func() error { return w.addEncrypted(before) })
+	work.Go(func() error {
+		next.secret, _ = w.p.secretFor(body)
+		return nil
+	})
+}
+
+func (w *partsWriter) addEncrypted(part *plainPart) error {
+	if part == nil {
+		return nil
+	}
+	part.secret.Crypt(part.body, 0)
+	if err := w.add(part.body); err != nil {
+		return err
+	}
+	w.tail[len(w.tail)-1].Secret = part.secret
+	return nil
 }
 
 func (w *partsWriter) add(body []byte) error {
@@ -117,14 +147,16 @@ func (w *partsWriter) add(body []byte) error {
 		}
 		w.lists, w.tail = append(w.lists, manifest.Part{Key: list.Key, Secret: list.Secret, Size: w.tail.Size(), IsList: true}), nil
 	}
-	secret, _ := w.p.encrypt(body)
 	key, proof := blob.Digest(body)
 	_, err := w.p.addHashed(key, body, int64(len(body)))
-	w.tail = append(w.tail, manifest.Part{Key: key, Size: int64(len(body)), Proof: proof, Secret: secret})
+	w.tail = append(w.tail, manifest.Part{Key: key, Size: int64(len(body)), Proof: proof})
 	return err
 }
 
 func (w *partsWriter) finish(sum blob.Key) (manifest.Entry, error) {
+	if err := w.addEncrypted(w.held); err != nil {
+		return manifest.Entry{}, err
+	}
 	isOpen := w.p.options.Secret == nil // or else its sum is told to nobody
 	if isOpen {
 		if err := course.CheckKey(w.p.ctx, w.p.store, sum); err != nil { // it is no blob's key, so no put would notice

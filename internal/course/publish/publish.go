@@ -130,7 +130,8 @@ func (p *publication) learn(key blob.Key, s standing) {
 
 // add hands over a blob, and sends the one before it. It returns that as a file of one blob.
 func (p *publication) add(body []byte, content int64) (manifest.Entry, error) {
-	secret, sum := p.encrypt(body)
+	secret, sum := p.secretFor(body)
+	secret.Crypt(body, 0)
 	key, err := p.addHashed(blob.KeyOf(body), body, content)
 	return manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: cmp.Or(sum, key), Size: int64(len(body)), Secret: secret, IsOneBlob: secret != ""}, err
 }
