@@ -159,7 +159,7 @@ func TestAnEditionInDoubtDoesNotSayThatANameIsAnothers(t *testing.T) {
 			json.NewEncoder(w).Encode(client.Edition{Publisher: "the lecturer", Key: client.KeyOf(nil), InDoubt: inDoubt})
 		}))
 		defer node.Close()
-		_, _, err := publishCommand{Name: "algebra"}.ownEdition(t.Context(), client.New(node.URL), "the assistant")
+		_, _, err := publishCommand{Name: "algebra"}.ownEdition(t.Context(), func() (client.Edition, error) { return client.New(node.URL).Course(t.Context(), "algebra") }, "the assistant")
 		if errors.Is(err, client.ErrConflict) == inDoubt {
 			t.Errorf("in doubt %v: %v", inDoubt, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -112,11 +113,12 @@ func (c publishCommand) Run(ctx context.Context) error {
 var errUploadFreed = fmt.Errorf("the upload took so long that it must be published again: %w", client.ErrFreed)
 
 func (c publishCommand) publish(ctx context.Context, status client.Status, what material, readers client.Restriction) error {
-	earlier, claim, err := c.ownEdition(ctx, c.client(), status.ID)
+	newest := sync.OnceValues(func() (client.Edition, error) { return c.client().Course(ctx, c.Name) })
+	earlier, claim, err := c.ownEdition(ctx, newest, status.ID)
 	if err != nil {
 		return err
 	}
-	r, err := c.restrictIfNeeded(ctx, readers)
+	r, err := c.restrictIfNeeded(ctx, newest, readers)
 	if err != nil {
 		return err
 	}
@@ -134,7 +136,7 @@ func (c publishCommand) publish(ctx context.Context, status client.Status, what 
 }
 
 // restrictIfNeeded finds out whether the course is restricted before a byte is sent, since plaintext could not be taken back.
-func (c publishCommand) restrictIfNeeded(ctx context.Context, to client.Restriction) (restricting, error) {
+func (c publishCommand) restrictIfNeeded(ctx context.Context, newest func() (client.Edition, error), to client.Restriction) (restricting, error) {
 	if c.Name == "" {
 		return restricting{}, nil
 	}
@@ -142,7 +144,7 @@ func (c publishCommand) restrictIfNeeded(ctx context.Context, to client.Restrict
 		to.Sealed = &c.Sealed
 	}
 	isAsked := to.Readers != nil || c.Sealed
-	edition, err := c.client().Course(ctx, c.Name)
+	edition, err := newest()
 	seemsOpen := err == nil && !edition.Restricted
 	if !isAsked && (seemsOpen && edition.Confirmed || errors.Is(err, client.ErrNotFound)) {
 		return restricting{}, nil
@@ -223,7 +225,7 @@ func (c publishCommand) report(done publication, publicURL string) error {
 }
 
 // ownEdition returns the course's present key, if it has one, and the tag for its next edition. It refuses another's name before a byte is sent.
-func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, self string) (_ []blob.Key, claim string, _ error) {
+func (c publishCommand) ownEdition(ctx context.Context, newest func() (client.Edition, error), self string) (_ []blob.Key, claim string, _ error) {
 	if c.Name == "" {
 		return nil, "", nil
 	}
@@ -234,10 +236,10 @@ func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, sel
 	if !name.Qualified {
 		name.Publisher, _ = ring.ParseID(self)
 	}
-	edition, err := node.Course(ctx, c.Name)
+	edition, err := newest()
 	switch {
 	case err != nil: // it may be new or withdrawn, or its record lost: the node will decide
-		next, _ := node.NextTag(ctx, c.Name)
+		next, _ := c.client().NextTag(ctx, c.Name)
 		return nil, cmp.Or(next.Tag, tag.Claim{Course: name.Course(), Stamp: tag.After(0)}.String()), nil
 	case !edition.InDoubt && edition.Publisher != self && edition.SharedWith != self:
 		return nil, "", fmt.Errorf("%w by the node %s: publish through that node, have it share the course with this one, choose another name, or use --name %s@%s",

@@ -39,6 +39,20 @@ The price of one `Library` is that it must remember nothing decrypted under a ke
 - *A sealed exam can use the course's secret.* Then equal keys would show that this year's paper is last year's. Hence the salt.
 - *Refusing to name an open tree is enough.* By then the plaintext is on four disks. So `publish` and the page's uploads ask first, and in doubt fail where signing would.
 
+## What was run
+
+- **On real processes:** `cmd/driftwood/restricted_test.go` asks every gateway as a reader, a stranger, a visitor and another login, online and offline, and searches all disks for a marker. `gateway/ui/restricted_test.go` has Chromium sign in at a real provider, play and seek, be removed, and open an exam both ways. The guide runs as it is written.
+- **In one process:** 5,000 readers open an edition and a removed one does not. No 5,000 nodes were run, and no node with its clock set ahead: a reader has no key to open a seal with, and reads no clock.
+- **Seventeen checks were taken out one at a time.** A test failed for sixteen. The seventeenth showed a test that took success for a 503. It was mended, and then failed too.
+- **By hand, once:** a student whose campus had only a following lab left, with the other four labs killed, opened an exam by its code in 32 ms.
+- **Beside v0.3.1, by hand, once:** it followed and checked a restricted course, and signed no successor. But **this version's command sent plaintext through a v0.3.1 node,** which only calls such an edition unconfirmed. The command now looks at the edition itself. v0.3.1's own command still sends before it is refused.
+- **Class lists:** of 101 variants of three lists, as spreadsheets and editors save them, 93 gave the same readers and six were rightly refused. Two rows of headings were refused, and a fence of backticks was taken for a name. Both are mended.
+
+[The timings](../../docs/performance.md#restricted-courses) are of 6a026468. Reading costs nothing that they resolve, but for 15 ms at a course's first read. Against the commit before encryption, open courses moved by about 5% or less, or got faster, but for `publish` of one small file (105 to 116 ms) and a first read (35 to 40 ms, in ranges that overlap). Other changes lie between those commits too.
+Two changes came after, and neither was timed on a quiet machine. `publish` had looked the name up twice, and now does so once. And a part's secret is found while the one before is encrypted, since a next edition took 29% longer. On two shared cores it then took 1.7 and 1.9 s, against 1.7 and 1.8 for an open one.
+
+**Not traced:** in all three series the fourth publication of 384 MiB, which was an open one, took 6.3 to 6.6 s and not 1.6. The commit before was given only two, so it may do the same. It did not show on three labs with 300 MB, nor in 80 s of small publications.
+
 ## What is left
 
 - The page cannot publish to a restricted course, or change its readers.

@@ -31,6 +31,7 @@
 - **Twice the best load** among 3,000, `flood` as it is written, and `split-on-busy-processors`.
 - **Full weight with tags and blocks.** [The last runs](full-weight-in-turn.md) were before both. One run of `spinning.py flood` on three shared cores missed its limit, where three on quiet cores held.
 - **Door keys and logins** above ten nodes, and with a university's own provider.
+- **[Restricted courses](../decisions/restricted-courses.md)** on slow links, and an exam that 5,000 nodes wait for. A large `publish` that took five seconds too long there is not traced. **[The first start](../decisions/a-first-start.md)** has met no real desktop or systemd.
 - **Windows and macOS.** Debian's Wine starts no program that this Go builds.
 - **P13 broke once in `full`,** with a fifth copy before any fault. It is not traced.
 
