@@ -436,7 +436,8 @@ func TestARestrictedCourseIsRetiredAndBroughtBackForItsPresentReaders(t *testing
 	classOf := func(reader *localnet.Node) string {
 		return filepath.Join(coursetest.Tree{"class": []byte(d.run(reader, 0, "", "course", "reader-key"))}.Write(t), "class")
 	}
-	former, present := d.Nodes()[1], d.Nodes()[2]
+	labs := slices.DeleteFunc(d.Nodes(), func(n *localnet.Node) bool { return n == d.lecturer }) // who reads every edition
+	former, present := labs[1], labs[2]
 	tree := coursetest.Tree{"lecture": coursetest.Random(1, 9e6), "notes": []byte("notes")}
 	first := strings.TrimSpace(d.run(d.lecturer, 0, "", "publish", treeOf(t, "draft"), "--name", "exam", "--readers", classOf(former)))
 	d.run(d.lecturer, 0, "", "publish", tree.Write(t), "--name", "exam")
