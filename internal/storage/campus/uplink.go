@@ -15,6 +15,8 @@ type Transport interface {
 	Use() (in, out uplink.Use)
 	// Allow holds that to a share.
 	Allow(uplink.Share)
+	// Among says how many labs share the uplink.
+	Among(labs int)
 }
 
 // labAt is the lab that is the home of a position. Each lab is that of its own id.
@@ -26,9 +28,13 @@ func (c *Campus) labAt(position ring.ID) (peer.Contact, bool) {
 	return homes[0].Contact, homes[0].Stable
 }
 
-// noteCrossing is for a get's body that is about to cross, either way.
-func (c *Campus) noteCrossing(now peer.Time) {
-	if c.Transport != nil && c.wired() && c.lab.Wake(now) {
+// noteCrossing is for a body that is about to cross. Repair makes no claims, which would cost more than a trickle of copies does.
+func (c *Campus) noteCrossing(now peer.Time, isRepair bool) {
+	switch {
+	case c.Transport == nil:
+	case isRepair:
+		c.Transport.Among(len(c.Overlay.Labs()))
+	case c.wired() && c.lab.Wake(now):
 		c.claim(now)
 	}
 }

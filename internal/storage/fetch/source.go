@@ -32,8 +32,8 @@ type Fetcher struct {
 	Parts
 	// Lent, if set, is told of each node that has been offered a body on its pass.
 	Lent func(now peer.Time, key blob.Key, to ring.ID)
-	// Crossing, if set, is told of each offer to or from another campus for which a client waits, unless its body is small.
-	Crossing func(peer.Time)
+	// Crossing, if set, is told of each offer to or from another campus, unless its body is small or is for that one's repair.
+	Crossing func(now peer.Time, isRepair bool)
 	// IsAway, if the host sets it, reports whether a copy that the inventory lacks is only out of reach for now.
 	IsAway func(blob.Key) bool
 	// Forwards, if the host sets it, reports whether a body is fetched in the order in which it is read, and not as a chain.
@@ -60,7 +60,7 @@ func New(parts Parts) *Fetcher {
 			n.Answer(now, from, q.Question, func(now peer.Time, a Answer) {
 				if a.Has && !q.forRepair {
 					n.Peers.Processor.Serve(now, traffic.Body(a.Offer.Size))
-					n.noteOffer(now, from.Campus, a.Offer)
+					n.noteOffer(now, from.Campus, a.Offer, false)
 				}
 				respond(now, a)
 			})
@@ -70,9 +70,9 @@ func New(parts Parts) *Fetcher {
 	return n
 }
 
-func (n *Fetcher) noteOffer(now peer.Time, campus peer.Campus, offer env.Offer) {
+func (n *Fetcher) noteOffer(now peer.Time, campus peer.Campus, offer env.Offer, isRepair bool) {
 	if n.Crossing != nil && campus != n.Self.Campus && offer.Size > blob.PieceSize {
-		n.Crossing(now)
+		n.Crossing(now, isRepair)
 	}
 }
 

@@ -148,9 +148,8 @@ func (f *Fetch) take(now peer.Time, source env.Source) {
 	if slices.Contains(f.liars, source.ID) || slices.ContainsFunc(f.offers, same) || slices.ContainsFunc(f.sources, same) {
 		return
 	}
-	if f.FirstOffer = cmp.Or(f.FirstOffer, now); !f.purpose.IsRepair() {
-		f.n.noteOffer(now, source.Campus, source.Offer)
-	}
+	f.FirstOffer = cmp.Or(f.FirstOffer, now)
+	f.n.noteOffer(now, source.Campus, source.Offer, f.purpose.IsRepair())
 	f.offers = append(f.offers, candidate{Source: source, afar: !source.Near, queued: f.late && f.metQueue(source), spare: f.Hedge != nil})
 }
 

@@ -163,6 +163,11 @@ func (t *Transport) Allow(share uplink.Share) {
 	t.uploads.do(func(now peer.Time) { t.server.Allow(now, share[uplink.Out]) })
 }
 
+// Among says how many labs share the uplink.
+func (t *Transport) Among(labs int) {
+	t.downloads.do(func(peer.Time) { t.reader.Among(labs) })
+}
+
 // Stats returns the present figures.
 func (t *Transport) Stats() (s Stats) {
 	t.uploads.do(func(now peer.Time) { s.Sent, s.Uplink = t.server.BytesSent(), t.server.Rate(now) })

@@ -36,7 +36,12 @@ func (p *Pacer) Spend(now peer.Time, n int, rate float64) {
 	if now-p.paidUntil > idleAfter {
 		p.paidUntil = now - firstBurst
 	}
-	p.paidUntil = max(p.paidUntil, now-catchUp) + time.Duration(float64(n)/rate*float64(time.Second))
+	p.Draw(now, n, rate, catchUp)
+}
+
+// Draw is Spend for one who may save up for some time.
+func (p *Pacer) Draw(now peer.Time, n int, rate float64, saves time.Duration) {
+	p.paidUntil = max(p.paidUntil, now-saves) + time.Duration(float64(n)/rate*float64(time.Second))
 }
 
 // A tally counts the datagrams of one stretch of time.

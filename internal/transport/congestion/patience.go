@@ -22,8 +22,6 @@ const (
 	lastFlows, lastGrowth = 4, 0.75
 	// It is a busy hour for busyMemory after a queue that is not the window's own has stood for busyAfter, or has held up a get of slowGet.
 	busyAfter, slowGet, busyMemory = 150 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second
-	// Copies that can wait then have strandedShare of what they carried alone, and leastSpared of the peak if they never were alone.
-	leastSpared = 0.02
 	// leastAtRisk is 2 Mbit/s. A source learns that it must make room for a blob at risk only from the losses that it reports.
 	leastAtRisk = 200
 )
@@ -62,12 +60,12 @@ func (w *Window) Squeezed() bool {
 }
 
 // Spared is the rate of copies that can wait, or zero if they may have all that is idle. The gaps of a busy hour are too short for that:
-// a get would find each one taken, and spend its first round trips on winning it back.
-func (w *Window) Spared(now peer.Time) float64 {
+// a get would find each one taken, and spend its first round trips on winning it back. They then have strandedShare of the link, among so many labs.
+func (w *Window) Spared(now peer.Time, labs int) float64 {
 	if now >= w.busyUntil {
 		return 0
 	}
-	return max(strandedShare*w.idleRate, leastSpared*w.capacity.peak)
+	return strandedShare * max(w.idleRate, w.capacity.peak/float64(labs))
 }
 
 func (w *Window) noteBusyHour() {

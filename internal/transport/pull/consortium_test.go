@@ -73,6 +73,7 @@ func (c consortium) build(n *network) (members []*member) {
 		for range c.labs {
 			m.labs = append(m.labs, m.add(lab))
 			m.labs[len(m.labs)-1].gossips = true
+			m.labs[len(m.labs)-1].reader.Among(c.labs)
 		}
 		if !c.apart {
 			m.usher = m.labs[0]

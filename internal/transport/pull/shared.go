@@ -35,6 +35,9 @@ func (f *Fetch) asksAfar() bool {
 // Allow sets the rate at which it may ask for more of that.
 func (r *Reader) Allow(now peer.Time, rate float64) { r.far.Share.Set(now, rate) }
 
+// Among says how many labs the campus has.
+func (r *Reader) Among(labs int) { r.spare.labs = labs }
+
 // Use tells what has gone out to other campuses since the last time.
 func (s *Server) Use(now peer.Time) uplink.Use {
 	if s.beyond == nil {

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"time"
 
 	"driftwood/internal/peer"
@@ -13,6 +14,10 @@ const (
 	spareShare, probeTime, probeEvery = 0.5, 250 * time.Millisecond, 4 * time.Second
 	// A probe goes on while it gains probeGain, and ends once it meets fullQueue near the peak.
 	probeGain, fullQueue = 1.125, 4500 * time.Microsecond
+	// At a busy hour they give way to each run of gets, and make up for as much as busySaves afterwards.
+	busySaves = time.Second
+	// usualLabs stands in for the number that share the uplink.
+	usualLabs = 5
 )
 
 // spare keeps spare copies from filling a link that the machine's user may want. Only a full link shows how much half of it is,
@@ -21,6 +26,7 @@ const (
 type spare struct {
 	congestion.Pacer
 	busy     congestion.Pacer
+	labs     int // on the campus, or zero if that is unknown
 	probedAt peer.Time
 	best     float64 // that a probe has carried
 }
@@ -32,8 +38,8 @@ func (s *spare) allows(now peer.Time, f *Fetch) bool {
 
 // take pays for n chunks that come through a window, under the operator's limit.
 func (s *spare) take(now peer.Time, class traffic.Class, n int, w *congestion.Window, limit float64) {
-	if rate := w.Spared(now); rate > 0 && canWait(class) {
-		s.busy.Spend(now, n, rate)
+	if rate := w.Spared(now, cmp.Or(s.labs, usualLabs)); rate > 0 && canWait(class) {
+		s.busy.Draw(now, n, rate, busySaves)
 	}
 	if class != traffic.Background {
 		return
