@@ -29,7 +29,7 @@ type Lab struct {
 	activeAt, lookedAt peer.Time
 	askAt              peer.Time // when it claims though nothing presses
 	heardUntil         peer.Time // the usher is there
-	limited            bool      // and has last given a share
+	share              Share     // its last
 	held               time.Duration
 	freeUntil          peer.Time // see longestHold
 }
@@ -51,7 +51,7 @@ func (l *Lab) Look(now peer.Time, in, out Use) (c Claim, send bool, next peer.Ti
 		return c, false, peer.Never
 	}
 	l.noteHold(now, c)
-	pressed := now < l.heardUntil && (l.limited || in.queues() || out.queues())
+	pressed := now < l.heardUntil && (l.share != Share{} || in.queues() || out.queues())
 	if send = pressed || now >= l.askAt; send {
 		l.askAt = now + askEvery
 	}
@@ -75,12 +75,15 @@ func (l *Lab) noteHold(now peer.Time, c Claim) {
 
 // Hear takes the usher's answer, and returns the share to keep to.
 func (l *Lab) Hear(now peer.Time, s Share) Share {
-	l.heardUntil, l.limited = now+2*askEvery, s != Share{}
+	l.heardUntil, l.share = now+2*askEvery, s
 	if now < l.freeUntil {
 		return Share{}
 	}
 	return s
 }
+
+// HasShare reports whether the usher's last word was that the way in is full.
+func (l *Lab) HasShare() bool { return l.share[In] > 0 }
 
 // A Limit holds one direction of a lab's bodies to its share, and keeps count of their Use. The zero Limit holds nothing back.
 type Limit struct {

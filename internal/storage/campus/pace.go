@@ -51,9 +51,10 @@ func (v *Visit) watch(now peer.Time) {
 
 // WaitsForUplink reports whether a late get is held up beyond this node's own link, which was fast before and has no queue now.
 // One that reads from a neighbour which has the whole body is not, though a link with fair queueing passes its calls promptly.
+// A lab that has a share of the uplink needs no such signs.
 func (v *Visit) WaitsForUplink() bool {
 	hasCrossed := v.stage == onCampus && v.home.ID != v.Self.ID && !v.fetch.Relayed()
-	return v.pace.linkIsClear && !hasCrossed && v.fetch.MayWaitForUplink()
+	return v.pace.linkIsClear && !hasCrossed && v.fetch.MayWaitForUplink() || v.lab.HasShare() && v.fetch.FromAfar()
 }
 
 // soundLink times a few calls to a machine of the campus, shortly before a late get's client is due its answer.

@@ -39,8 +39,8 @@ func (n *Fetcher) fills(bytes int64, in time.Duration) bool {
 	return float64(bytes+blob.PieceSize) >= min(goodRate, float64(n.reach)*2/3)*in.Seconds()
 }
 
-// MayWaitForUplink reports whether the body comes from another campus to a node whose own link had goodRate shortly before the get.
-func (f *Fetch) MayWaitForUplink() bool { return f.Since < f.n.fastUntil && f.FromAfar() }
+// MayWaitForUplink reports whether the body comes from another campus, or through a relay, to a node whose own link had goodRate shortly before the get.
+func (f *Fetch) MayWaitForUplink() bool { return f.Since < f.n.fastUntil && (f.FromAfar() || f.Relayed()) }
 
 // noteWhole takes a client's body that has come.
 func (f *Fetch) noteWhole(now peer.Time) {
