@@ -107,15 +107,20 @@ func (l *Limit) Set(now peer.Time, rate float64) {
 // ReadyAt is when more may be moved.
 func (l *Limit) ReadyAt() peer.Time { return min(l.paidUntil, l.lapsesAt) }
 
-// Binds reports whether the lab has a share.
-func (l *Limit) Binds(now peer.Time) bool { return l.rate > 0 && now < l.lapsesAt }
+// Rate is the lab's share, or zero if it has none.
+func (l *Limit) Rate(now peer.Time) float64 {
+	if now >= l.lapsesAt {
+		return 0
+	}
+	return l.rate
+}
 
 // Lately reports whether it has had one within askEvery, and so is likely to be given the next.
 func (l *Limit) Lately(now peer.Time) bool { return l.rate > 0 && now < l.lapsesAt+askEvery }
 
 // Take pays for n datagrams.
 func (l *Limit) Take(now peer.Time, n int) {
-	if l.Moved += n; l.Binds(now) {
+	if l.Moved += n; l.Rate(now) > 0 {
 		cost := time.Duration(float64(n) / l.rate * float64(time.Second))
 		l.paidUntil, l.used = max(l.paidUntil, now-burstTime)+cost, l.used+cost
 	}

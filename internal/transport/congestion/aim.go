@@ -24,6 +24,8 @@ const (
 	// It is due no more than mostOverUsual times what it has been getting, and nothing at a loss of dueLoss.
 	leastDue, mostDue, lateAge = 0.1, 0.9, 3 * time.Second
 	mostOverUsual, dueLoss     = 3, 0.1
+	// It is also due the share that its campus's usher has given it, for the other labs keep out of that. Nothing is due of it at shareLoss.
+	shareLoss = 0.3
 	// A wary window is due waryShare of that. With none some homes of a bell are left behind, and with all forty flood their uplink.
 	waryShare = 0.5
 )
@@ -89,5 +91,6 @@ func (w *Window) due() float64 {
 	if w.wary() {
 		due *= waryShare
 	}
-	return due * max(1-w.loss/dueLoss, 0)
+	share := min(w.Share.Rate(w.heardAt), w.capacity.peak)
+	return max(due*(1-w.loss/dueLoss), share*(1-w.loss/shareLoss), 0)
 }

@@ -38,7 +38,7 @@ func (s *Server) outletFor(now peer.Time, g *grant) *outlet {
 // every gap between others' asks.
 func (o *outlet) take(now peer.Time, class traffic.Class, datagrams int) {
 	const share, lately = 1.0 / 16, 20 * time.Millisecond
-	if !o.share.Binds(now) { // the usher knows the rate better
+	if o.share.Rate(now) == 0 { // the usher knows the rate better
 		o.Take(now, datagrams)
 	}
 	o.share.Take(now, datagrams)
