@@ -123,9 +123,9 @@ func (w *Window) TakesBursts() bool { return w.cutAt < w.wokeAt && !w.brim.shall
 // Level is that of the latest datagrams.
 func (w *Window) Level() Level { return w.brim.level }
 
-// HasRoom reports whether more may be asked for now.
+// HasRoom reports whether the link could carry more now. Behind a bloated queue it cannot, whatever CUBIC allows.
 func (w *Window) HasRoom(now peer.Time) bool {
-	return w.Ready(now) && w.mayShare(now) && (w.demand.Load < w.size || float64(w.demand.Flying) < w.fair.size)
+	return w.Ready(now) && w.mayShare(now) && w.Queue(now) < bloatedQueue && (w.demand.Load < w.size || float64(w.demand.Flying) < w.fair.size)
 }
 
 func (w *Window) mayShare(now peer.Time) bool { return w.Share.ReadyAt() <= now }
