@@ -53,6 +53,10 @@ type witness struct {
 
 func (w *witness) rate() float64 { return w.arrived / w.seconds }
 
+func (w *witness) overflowed() bool {
+	return tally{arrived: int(w.arrived), lost: int(w.lost)}.overflowed()
+}
+
 // NewLink takes over a gauge.
 func NewLink(gauge *Gauge) *Link { return &Link{Gauge: gauge} }
 
@@ -136,7 +140,7 @@ func (l *Link) Report(now peer.Time, id ring.ID, near bool, arrived, lost int, q
 		l.verdict = claim{} // the link has proved it wrong
 	}
 	complains := near && (queue > 2*gaugeQueue || lost > 0)
-	if complains && g.troubled && other.current(now) && now < g.leastUntil {
+	if complains && (g.troubled || w.overflowed() && other.overflowed()) && other.current(now) && now < g.leastUntil {
 		l.doubtGuess(now)
 	}
 	l.noteShown(claim{id, min(w.rate(), g.peak)})
@@ -166,8 +170,7 @@ func (l *Link) noteShown(c claim) {
 // One whose own link is slow is not: it sees its queue grow, has a small part of the traffic, and never had more.
 func (l *Link) Overrun(hog ring.ID) bool {
 	w := l.latest[0]
-	overflowed := tally{arrived: int(w.arrived), lost: int(w.lost)}.overflowed()
-	if overflowed && (w.deepest < 4*gaugeQueue || 4*w.rate() > l.lastRate) {
+	if w.overflowed() && (w.deepest < 4*gaugeQueue || 4*w.rate() > l.lastRate) {
 		return true
 	}
 	if w.lossQueue > 2*gaugeQueue && 4*w.rate() > l.lastRate && 2*w.rate() < l.shownWithout(hog) {

@@ -25,6 +25,7 @@ func TestNoHomeOfABellIsLeftFarBehind(t *testing.T) {
 		for range 11 {
 			homes = append(homes, site.add(lab))
 		}
+		site.usher = homes[0]
 		var transfers []*transfer
 		began := n.now
 		for _, file := range opened {
