@@ -55,6 +55,9 @@ func (m *meter) Queue(now peer.Time) time.Duration {
 // Queues reports whether that is more than is allowed.
 func (m *meter) Queues(now peer.Time) bool { return m.Queue(now) > allowedQueue }
 
+// Lossy reports whether more is being lost than on a usual radio.
+func (m *meter) Lossy() bool { return m.loss > dueLoss }
+
 // Standing is that queue if two sources bear it out, so that it is probably on all paths.
 func (m *meter) Standing(now peer.Time) time.Duration {
 	if !m.agreed {

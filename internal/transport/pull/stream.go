@@ -344,9 +344,10 @@ func (s *stream) pull(now peer.Time, scratch []byte, done bool) []byte {
 }
 
 // ageRuns counts a pull toward its asks' repeats. A source drops a pull that was overtaken, so pulls that
-// may overtake each other count as one.
+// may overtake each other count as one. So do two on a lossy path, where asks that never came would pass for an overflow.
 func (s *stream) ageRuns(now peer.Time) {
-	if together := s.repeated[0] + s.repeated[1]; now-s.agedAt < s.reordering.allowance(now) && together <= maxRuns/repeats {
+	asOne := now-s.agedAt < s.reordering.allowance(now) || s.pulls%2 == 0 && s.window.Lossy()
+	if together := s.repeated[0] + s.repeated[1]; asOne && together <= maxRuns/repeats {
 		s.repeated[1] = together
 	} else {
 		s.runs, s.agedAt = s.runs[s.repeated[repeats-1]:], now
