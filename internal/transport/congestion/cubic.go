@@ -53,11 +53,12 @@ func (w *Window) compete(now peer.Time, p *Path) {
 		from = min(from, w.fair.size)
 	}
 	w.fair.cut(now, from, 1-(1-pacedBeta)/max(w.flows(), 1)) // only one of its flows has had the loss
+	doubts := w.long && w.blind && now-w.wokeAt > longTime && now > w.rivalUntil // a long run of gets may have found its floors in a rival's queue
 	switch size := w.fair.size * p.weight(); {
 	case w.shallow && size < leastShallow*w.capacity.peak:
 		w.brim.forget()
 		w.size, w.usual, w.growth, w.rivalUntil, w.shallow = w.capacity.peak, w.capacity.peak, 1, 0, false
-	case download && w.demand.clients() && w.usual < rivalShare*w.capacity.peak:
+	case (download || doubts) && w.demand.clients() && w.usual < rivalShare*w.capacity.peak:
 		w.cut(now, size, w.sampled) // which lets the queue run down, and shows the true floors
 		w.rivalUntil = now + rivalTime
 	}

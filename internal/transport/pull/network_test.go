@@ -250,7 +250,10 @@ func (h *node) receive(datagram []byte) {
 // nap leaves the socket alone for as long as the reader allows, and until the next timer, as package datagram does while a body streams.
 func (h *node) nap() {
 	if h.napping = h.heard; h.napping {
-		h.heard, h.wakesAt = false, h.now+h.reader.Rest(h.now)+time.Duration(h.random.Int64N(int64(ms)))
+		h.heard, h.wakesAt = false, h.now+h.reader.Rest(h.now)
+		if h.wakesAt > h.now {
+			h.wakesAt += time.Duration(h.random.Int64N(int64(ms)))
+		}
 		h.after(h.wakesAt-h.now, func() { h.after(0, h.nap) })
 	}
 }
