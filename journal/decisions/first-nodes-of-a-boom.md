@@ -29,6 +29,7 @@ Over a third is spent in the first two seconds. A join address with 300 newcomer
 | The two chosen, and newcomers ask the way by taps, and call only their neighbours | 6,012 | 10,095; 7,650 | Ring handshakes halve, but the account gives the room to other work |
 | Keepers are neither steps nor samples | 7,551 | | No gain |
 | The two chosen, that, and keepers meet no far neighbour | 5,898 | | The ring took 5.5 s for 2.5 |
+| A newcomer tries its other join addresses only after the boom | | | Their enquiries halve, 400 B/s, but the worst of 2,400 nodes was no better on two seeds, and two rings would merge later |
 | The population is judged by the nearest neighbours for the whole boom | | | No gain on two seeds |
 
 The fleet of 9,000 starts as the lab's does, on 200 hosts with four join addresses each. Its ring was right 7 s after the last start, before and after.
@@ -40,6 +41,9 @@ The fleet of 9,000 starts as the lab's does, on 200 hosts with four join address
 | `first-day` with 3,000, on two seeds | 7,873; 7,259 | 6,630; 6,811 |
 | … the ring is right, seconds after the last start | 2; 4.5 | 3.5; 4 |
 | 3,000 that start as the lab's do | 9,148 | 8,337 |
+| 9,000 likewise | 10,793 | 10,162 |
+
+Without that condition three stories in small fleets missed their limits on their own seeds. Two of them miss as often on other seeds without the changes.
 
 **We had expected the walk by taps to decide it.** But a node grants routine work until it has spent 105 KB, whatever is still to come, so a saving in the first seconds is spent at once.
 
@@ -47,6 +51,7 @@ The fleet of 9,000 starts as the lab's does, on 200 hosts with four join address
 
 The load still grows with the fleet's logarithm: a node meets new neighbours at each doubling, and all doublings fall into one minute. And the same few machines are the join addresses, the first keepers and the rosters' roots.
 
+- **Among 6,000 real nodes the worst took 8,701 before these changes.** The second and third to start had spent 205 and 243 KB by their fifth second, since every join address knew only them, and named them to every newcomer. Nobody takes the fleet for large by then.
 - **The first draw makes 50 to 110 keepers, where it aims at 24,** since it goes by estimates from when the ring was small. Each then meets a full view.
 - **Nodes that do not yet see a large fleet ask a keeper for its list,** 20 to 30 at each of the first ones.
 - The next thing to try is for the first keepers to be drawn some seconds later, among labs that are no join address. Only the founder would keep until then.

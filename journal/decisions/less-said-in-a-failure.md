@@ -1,6 +1,6 @@
 # Who sends what in a split and a restart
 
-**The problem.** No failure may take over twice the calm's datagrams. Among 6,000 real nodes a split took 4.3 times, a restart of all labs 4.7, a campus's return 2.3 and a heal 2.04. **The first two are still over.**
+**The problem.** No failure may take over twice the calm's datagrams. Among 6,000 real nodes a split took 4.3 times, a restart of all labs 4.7, a campus's return 2.3 and a heal 2.04. **All but the heal are still over.**
 
 We counted each datagram by its kind, each try of the ring's by its reason, and each lookup by its caller ([the patch](less-said-in-a-failure-census.patch)).
 Figures are simulated unless they say otherwise: `consortium-after-waves` with 1,000 nodes on eight campuses, cut in halves, on one seed. They are datagrams or messages for each node and second, in the worst 15 s.
@@ -37,6 +37,15 @@ Each row has the count of its own kind, from runs in which several were changed 
 | … over one second, beside a calm that is still busy with the boot | 2.5 | 1.96 |
 | A campus is lost; it returns | Not run | 1.6; 1.75 |
 | The ring is right on each side of the split, rounds | 5 | 5 |
+
+Measured once each among 6,000 real nodes. The second run has these changes but for the remembered addresses, and many to storage besides. It lost 12 to 18% of its processor time to other tenants.
+
+| Times the calm's datagrams | b0df8154 | Later |
+|---|---|---|
+| A campus returns | 2.3 | **2.09** |
+| A split | 4.3 | **3.47** |
+| It heals | 2.04 | 1.73 |
+| All labs restart | 4.7 | **2.54** |
 
 **The price.** A read in a cut no longer finds a member that has left the list, which might have completed its quorum. That is a 503 for a 404.
 Of the split's gets in reach, 99.75% were in time before, and 99.6% and 99.4% in two runs after. We traced one of those. Its misses were of blobs whose record names three holders beyond the cut, while an older copy lies far off the list, unrecorded. No code looks there, before or after.
