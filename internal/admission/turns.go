@@ -12,7 +12,7 @@ type Turn uint8
 
 const (
 	Granted Turn = iota
-	// Later says that the lab has a backlog, and cannot yet tell whether a flood is the cause. The node asks once more, and then goes on unless it is Refused.
+	// Later says that the lab has a backlog, and cannot yet tell whether a flood is the cause. The node asks twice more, and then goes on unless it is Refused.
 	Later
 	Refused
 )
@@ -34,7 +34,7 @@ const (
 	// One call in usualGap is a tenth of a core's work, so a backlog beside fewer has another cause.
 	usualGap = 125 * time.Millisecond
 	// A crowd is so many calls more than that. It is over once they have been fewer for longestCrowd.
-	crowd, longestCrowd = 4, 2 * time.Second
+	crowd, longestCrowd = 8, 2 * time.Second
 )
 
 // Ask answers one node. It is a repeat if the answer to the same call was Later.

@@ -35,8 +35,8 @@ const (
 	lastCall = timeLimit + budget.Call
 	// slowStep is when a step that should be over is doubted: the list of keepers, or the key's own partition.
 	slowStep = 700 * time.Millisecond
-	// knockGap gives a put four draws at the door.
-	knockGap = 600 * time.Millisecond
+	// A put has so many draws at the door, so far apart.
+	mostKnocks, knockGap = 4, 600 * time.Millisecond
 	// firstVoters is a full configuration's quorum and two to spare. Each costs a handshake and a sync,
 	// so the rest hear of the key by relay.
 	firstVoters = 9
@@ -67,6 +67,7 @@ type put struct {
 	stage int       // counts the steps that have succeeded
 	tries int       // of a step that has failed
 
+	knocks   int
 	admitted bool // it has passed the door
 	chained  bool // its body leaves this node once, before the other holders are asked
 	crowded  bool // as the uplink last said
@@ -126,7 +127,7 @@ func (p *put) takeTurn(now peer.Time, granted bool) {
 
 // knock waits at the door for a moment, so that a busy spell delays a put and only an overload refuses it.
 func (p *put) knock(now peer.Time) {
-	switch {
+	switch p.knocks++; {
 	case p.Door.Admit(now, admission.Put):
 		p.admitted = true
 		if p.puts++; now < p.wary.until {
@@ -134,7 +135,7 @@ func (p *put) knock(now peer.Time) {
 		} else {
 			p.joinLine(now)
 		}
-	case now+knockGap-p.began < budget.Call && !p.Door.Overloaded(now):
+	case p.knocks < mostKnocks && !p.Door.Overloaded(now):
 		p.Alarms.SetUnless(now+knockGap, p.isOver, p.knock)
 	default:
 		p.finish(now, admission.ErrOverloaded)

@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/admission"
@@ -19,6 +20,8 @@ const (
 	turnLasts = 100 * time.Millisecond
 	// With wellInformed puts under way, a node hears enough from keepers to go by its door alone.
 	wellInformed = 8
+	// mostAsks span the second in which a lab finds out that it has a crowd.
+	mostAsks = 3
 	// turnPatience is what a dead lab costs one call. By then a lab that is only late has had the door shut.
 	turnPatience = time.Second
 )
@@ -61,14 +64,19 @@ func (s *Service) serveTurn(now peer.Time, from peer.Identity, m turnRequest, re
 
 // awaitTurn calls done once, perhaps at once.
 func (s *Service) awaitTurn(now peer.Time, m turnRequest, done func(now peer.Time, granted bool)) {
-	s.askTurn(now, m, func(now peer.Time, turn admission.Turn) {
-		if turn != admission.Later || m.isRepeat {
-			done(now, turn != admission.Refused)
-			return
-		}
-		m.isRepeat = true
-		s.Alarms.Set(now+knockGap, func(now peer.Time) { s.awaitTurn(now, m, done) })
-	})
+	asks := 0
+	var ask func(peer.Time)
+	ask = func(now peer.Time) {
+		m.isRepeat, asks = asks > 0, asks+1
+		s.askTurn(now, m, func(now peer.Time, turn admission.Turn) {
+			if turn == admission.Later && asks < mostAsks {
+				s.Alarms.Set(now+knockGap, ask)
+			} else {
+				done(now, turn != admission.Refused)
+			}
+		})
+	}
+	ask(now)
 }
 
 // askTurn takes silence for a grant, unless processors lag, since no call may depend on one lab.
@@ -81,7 +89,7 @@ func (s *Service) askTurn(now peer.Time, m turnRequest, done func(peer.Time, adm
 	if t.waiting = append(t.waiting, done); len(t.waiting) > 1 {
 		return
 	}
-	switch lab, found := s.labForTurns(now); {
+	switch lab, found := s.labForTurns(now, m.forPut); {
 	case !found:
 		t.settle(now, admission.Granted)
 	case lab.ID == s.Self.ID:
@@ -111,13 +119,18 @@ func (t *turns) settle(now peer.Time, turn admission.Turn) {
 }
 
 // labForTurns is this node if it is a lab, and else the home of its own id, which spreads a campus's nodes over its labs.
-func (s *Service) labForTurns(now peer.Time) (peer.Contact, bool) {
+// On a campus with no lab a put asks one of those in its view. A proof is not worth that round trip.
+func (s *Service) labForTurns(now peer.Time, forPut bool) (peer.Contact, bool) {
 	if s.Overlay.Self().Stable {
 		return s.Self.Contact, true
 	}
-	homes := s.Overlay.Homes(s.Self.ID)
-	if len(homes) == 0 || !homes[0].Stable || homes[0].ID == s.silentLab.id && now < s.silentLab.until {
+	labs := s.Overlay.Homes(s.Self.ID)
+	if forPut && (len(labs) == 0 || !labs[0].Stable) {
+		labs = slices.DeleteFunc(slices.Clone(s.Overlay.Keepers().List), func(k peer.Info) bool { return !k.Stable })
+		labs = labs[s.Self.ID%ring.ID(max(1, len(labs))):]
+	}
+	if len(labs) == 0 || !labs[0].Stable || labs[0].ID == s.silentLab.id && now < s.silentLab.until {
 		return peer.Contact{}, false
 	}
-	return homes[0].Contact, true
+	return labs[0].Contact, true
 }
