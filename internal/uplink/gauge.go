@@ -15,11 +15,14 @@ const (
 	// once all have met fullQueue for fullSteps in a row at over fullShare of the peak, and then for busyTime, which outlasts the lulls of a busy hour.
 	fullQueue, fullSteps, fullShare, busyTime = 6 * time.Millisecond, 4, 0.7, 10 * time.Second
 	// The peak is the best rate in the last one or two stretches of peakLife. A rate that was carried is proof, and a short queue may well
-	// be at the other ends. So only steps in which all have met longQueue count towards that.
+	// be at the other ends. So only steps in which all have met longQueue count towards that, and not those that the pace has held down.
 	peakLife, longQueue = 750 * time.Millisecond, 15 * time.Millisecond
 	// While the pace binds and meets no queue it rises by firstProbe, and twice as much after each probeDoubling. At twice the peak, the link is not full.
 	firstProbe, probeDoubling = 0.02, 150 * time.Millisecond
 )
+
+// A queue that outlasts mostFull steps is TCP's or an overload's, and to hold back would only be to give way.
+const mostFull = 60
 
 // Under leastPeak, which is 10 Mbit/s, no order has a usual get in time.
 const leastPeak = 1000
@@ -27,10 +30,13 @@ const leastPeak = 1000
 // gains are the pace over the peak. What leaves is paced just under the link's rate, so that readers meet no queue there.
 var gains = [directions]float64{In: 1, Out: 0.95}
 
+// drainGain lowers that further while they do meet one, in case the peak is too high.
+const drainGain = 0.93
+
 // A gauge finds out whether one direction of the uplink is full, and at what rate.
 type gauge struct {
-	began  peer.Time // the present step
-	recent [steps]Use
+	began  peer.Time      // the present step
+	recent [steps + 1]Use // claims are still coming in for the last
 	this   Use
 
 	full      int       // steps in a row
@@ -47,7 +53,11 @@ func (g *gauge) note(now peer.Time, span time.Duration, u Use) {
 		g.endStep()
 	}
 	if span <= 2*step { // or it tells of a time that is over
-		g.this.Moved, g.this.Arrived = g.this.Moved+u.Moved, g.this.Arrived+u.Arrived
+		// Whole claims would put up to one more in some steps' time, and the peak would be that much too high.
+		early := 1 - min(float64(now-g.began)/float64(span+1), 1)
+		moved, arrived := int(early*float64(u.Moved)), int(early*float64(u.Arrived))
+		g.recent[steps].add(moved, arrived)
+		g.this.add(u.Moved-moved, u.Arrived-arrived)
 		g.this.Held = g.this.Held || u.Held
 		g.this.Meet(u.Queue, u.Witnesses.list()...)
 	}
@@ -56,7 +66,7 @@ func (g *gauge) note(now peer.Time, span time.Duration, u Use) {
 func (g *gauge) endStep() {
 	ended := g.this
 	copy(g.recent[:], g.recent[1:])
-	g.recent[steps-1], g.this = ended, Use{}
+	g.recent[steps], g.this = ended, Use{}
 	if ended.queues() {
 		g.full, g.clear = g.full+1, 0
 		g.witnesses.add(ended.Witnesses.list()...)
@@ -74,7 +84,7 @@ func (g *gauge) endStep() {
 	if g.probe() > 1 {
 		g.busyUntil, g.clear = 0, 0
 	}
-	g.notePeak(ended.Witnesses.agree() && ended.Queue >= longQueue)
+	g.notePeak(ended.Witnesses.agree() && ended.Queue >= longQueue && !ended.Held)
 }
 
 func (g *gauge) notePeak(ages bool) {
@@ -91,7 +101,7 @@ func (g *gauge) peak() float64 { return max(g.peaks[0], g.peaks[1]) }
 
 func (g *gauge) rate() float64 {
 	var moved, arrived int
-	for _, u := range g.recent {
+	for _, u := range g.recent[:steps] {
 		moved, arrived = moved+u.Moved, arrived+u.Arrived
 	}
 	return float64(min(moved, arrived)) / (steps * step).Seconds()
@@ -104,8 +114,11 @@ func (g *gauge) probe() float64 {
 // pace is zero if the link is not full.
 func (g *gauge) pace(now peer.Time, direction int) float64 {
 	peak := g.peak()
-	if now >= g.busyUntil || peak < leastPeak {
+	if now >= g.busyUntil || peak < leastPeak || g.full > mostFull {
 		return 0
+	}
+	if g.full > 0 && direction == Out {
+		peak *= drainGain
 	}
 	return peak * (gains[direction] + g.probe())
 }

@@ -61,6 +61,8 @@ func (u *Use) Meet(queue time.Duration, campuses ...peer.Campus) {
 	u.Witnesses.add(campuses...)
 }
 
+func (u *Use) add(moved, arrived int) { u.Moved, u.Arrived = u.Moved+moved, u.Arrived+arrived }
+
 func (u *Use) isActive() bool { return u.Witnesses.count > 0 || u.Age > 0 }
 
 // queues reports whether all its bodies have met a queue that no lone transfer builds.

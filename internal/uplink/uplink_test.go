@@ -69,7 +69,8 @@ func TestAShortQueueFarBelowWhatTheLinkHasCarriedIsSomebodyElses(t *testing.T) {
 	if shares := b.play(10*time.Second, useOf(link, 10*ms, 1, 2)); shares[0] != 0 {
 		t.Errorf("the share is %v", shares[0])
 	}
-	if shares := b.play(3*time.Second, useOf(link, 40*ms, 1, 2)); !isNear(shares[0], link) {
+	b.play(step*2, useOf(link, 0, 1))
+	if shares := b.play(2*time.Second, useOf(link, 40*ms, 1, 2)); !isNear(shares[0], link) {
 		t.Errorf("once the link has become narrow, the share is %v", shares[0])
 	}
 }
@@ -167,4 +168,21 @@ func FuzzClaims(f *testing.F) {
 		}
 		new(Share).Read(wire.NewReader(message))
 	})
+}
+
+// The queue is TCP's, and runs down now and then. The lab sends all that it may.
+func TestThePaceDoesNotSpiralDownInAQueueOfOthers(t *testing.T) {
+	b, rate := new(bench), float64(link)
+	for ; b.now < time.Minute; b.now += ClaimEvery {
+		u := useOf(rate, 40*ms, 1, 2)
+		if u.Held = rate < link; b.now%(2*time.Second) < step {
+			u.Queue = 0
+		}
+		if share := b.Serve(b.now, 1, Claim{ClaimEvery, [directions]Use{Out: u}})[Out]; share > 0 {
+			rate = min(share, link)
+		}
+	}
+	if rate < link*3/4 || rate >= link {
+		t.Errorf("the share is %.0f", rate)
+	}
 }
