@@ -8,9 +8,10 @@ import (
 	"driftwood/internal/sim/whole"
 )
 
-// The hosts are a third busy with gets. The fill leaves them a seventh idle, and the flood is four times what they can take.
+// The hosts are a third busy with gets. The fill leaves each about a sixth idle, and the flood is four times what they can take.
 func TestAFloodOfPutsCostsGetsNothingAndAFillIsNotRefused(t *testing.T) {
-	const fill, flood, length, coresEach = 0.25, 1.5, 20 * time.Second, 0.004
+	const fill, flood, length = 0.25, 1.5, 20 * time.Second
+	const coresEach, moreForALab = 0.0017, 0.023
 	if testing.Short() {
 		t.Skip("it simulates minutes")
 	}
@@ -19,8 +20,10 @@ func TestAFloodOfPutsCostsGetsNothingAndAFillIsNotRefused(t *testing.T) {
 	f.begin("cold start")
 	s := f.strain()
 	s.calm((*strained).processors, false)
-	for _, hosts := range s.hosts {
-		hosts[0].Cores = coresEach * float64(len(s.Select(func(m *whole.Machine) bool { return m.Host == hosts[0] })))
+	for _, m := range s.Machines {
+		if m.Host.Cores += coresEach; m.AlwaysOn {
+			m.Host.Cores += moreForALab
+		}
 	}
 	for _, load := range []struct{ perNode, leastTaken float64 }{{fill, 99}, {flood, 100 * 0.8 * fill / flood}} {
 		var taken tally
