@@ -54,7 +54,10 @@ The publisher's stamps are safe with no wait at all. The wait and the consent gu
 | An independent test | **A file of a standing edition was freed** after three holders were restored from before a retirement, and the fourth was emptied. | [`restored.go`](../../internal/storage/freeing/restored.go). To make all of a restored lab's copies permanent would have cost a thousandth of the catalogue each time. |
 | The same | A record that named the holders of a later put was marked without their being asked. | They are asked, if the record has reached the caller. |
 
-**Not mended.** An undo that is given on one campus, while that is cut off, does not stop the others. I tried waiting while a campus is dark. One campus alone does not count as dark, and a silent lab is given up after an hour anyway.
+**Not mended.** If those new holders are off as well, the old ones still mark the record, and gets say *freed* until a new one is back. [A patch](freeing-asks-a-recorder.patch) asks a keeper for its record, and waits for the labs that it names.
+It passed the story and failed on real processes, probably because repair replaces that record first. To ask for every blob halved the pace (simulated).
+
+**Nor this.** An undo that is given on one campus, while that is cut off, does not stop the others. I tried waiting while a campus is dark. One campus alone does not count as dark, and a silent lab is given up after an hour anyway.
 
 ## The model
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -201,6 +202,26 @@ func TestADrainDoesNotWaitForCopiesThatCannotBeFreed(t *testing.T) {
 	holders[1].Process.Drain()
 	if s.Run(mendTime); !holders[1].Process.Drained() {
 		t.Error("it has not ended")
+	}
+}
+
+func TestHoldersThatMissedALaterPutDoNotMarkItsBlobAsFreed(t *testing.T) {
+	known.Issue(t, `a get says: the blob was freed`)
+	s := school(t, 24, whole.Spec{})
+	b := s.lecture(s.courses[0], 1)[0]
+	s.retireAll(s.courses[0])
+	s.Run(month - 5*time.Second)
+	first := b.Holders()
+	each(first, kill)
+	s.Run(time.Minute)
+	s.demand(PutsWork, s.answerOf(s.Pick((*whole.Machine).Running).Put, b))
+	s.Run(90 * time.Second)
+	each(slices.DeleteFunc(b.Holders(), func(m *whole.Machine) bool { return !m.Running() }), kill)
+	s.Run(time.Minute)
+	each(first, start)
+	s.Run(2 * time.Minute)
+	if err := s.answerOf(s.Pick((*whole.Machine).Running).Get, b); errors.Is(err, env.ErrFreed) {
+		t.Errorf("a get says: %v", err)
 	}
 }
 
