@@ -285,6 +285,22 @@ func TestARestoreFromBeforeARetirementFreesNothingThatStays(t *testing.T) {
 	}
 }
 
+func TestARestoreFromBeforeARevertFreesNothingThatStays(t *testing.T) {
+	s := school(t, 12, whole.Spec{})
+	c := s.courses[0]
+	reverted := s.lecture(c, 1)
+	s.retireAll(c)
+	s.Run(month - 10*time.Second)
+	holders, images := reverted[0].Holders(), map[*whole.Machine]whole.Image{}
+	each(holders, func(m *whole.Machine) { images[m] = m.Backup() })
+	s.publish(s.Machines[0], c, reverted, false)
+	s.Run(month)
+	each(holders, kill, func(m *whole.Machine) { m.RollBack(images[m]) }, start)
+	s.mustKeep(reverted, month*3/4)
+	s.Pick(func(m *whole.Machine) bool { return !slices.Contains(holders, m) }).Process.WriteOffAsAdvised(idsOf(holders))
+	s.mustKeep(reverted, 2*month)
+}
+
 func TestABlobThatIsPutAgainBeyondACutIsNeitherAbsentNorFreedAgain(t *testing.T) {
 	s := school(t, 16, whole.Spec{})
 	b := s.lecture(s.courses[0], 1)

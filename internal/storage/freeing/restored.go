@@ -21,9 +21,11 @@ const (
 	mendTime = time.Hour
 )
 
-// mayBeRestored reports whether this node has rebooted, and has only just heard of what ends a copy's tags.
+// mayBeRestored reports whether this node has rebooted, and has only just started or heard of what ends a copy's tags.
+// A backup from within the wait has the release, and lacks a revert. That gets less time, or a lab that is off each night would free nothing.
 func (s *Service) mayBeRestored(key blob.Key, f fate) bool {
-	return f.isDead && s.Index.HasRebooted() && f.age < min(s.wait.Length, noticeTime) && !s.isRecordedFreed(key)
+	isEarly := f.age < min(s.wait.Length, noticeTime) || s.beatAt-s.startedAt < min(s.wait.Length, mendTime)
+	return f.isDead && s.Index.HasRebooted() && isEarly && !s.isRecordedFreed(key)
 }
 
 // wasRestored reports whether this node was written off after the release that ends a copy's tags. A later release needs no doubt,
