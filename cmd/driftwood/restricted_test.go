@@ -340,3 +340,36 @@ func TestATimeOfDayIsTheNextSuchAndAPastDateIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A page may read every edition under its own name. So it could read any course that its publisher had named there, with a reader's keys.
+func TestARestrictedEditionOpensUnderNoOtherCoursesName(t *testing.T) {
+	t.Parallel()
+	s := openSeminar(t)
+	s.tree = coursetest.Tree{"notes.txt": []byte(secretWord)}
+	algebra := s.publish(s.labs[0], "algebra", "--readers", s.list(s.ada))
+	s.expect(s.ada, "/files/algebra/notes.txt", 200, secretWord)
+	other, err := s.labs[1].Client.SetCourse(t.Context(), "other", algebra.Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	code := s.at(s.labs[0], "course", "code", "algebra")
+	for _, ref := range []string{"other", "other~" + code, fmt.Sprintf("other/@editions/edition-%d-%.12s", other.Number, other.Key)} {
+		s.expect(s.ada, "/files/"+ref+"/notes.txt", 403, "another course")
+	}
+	s.expect(s.ada, "/files/"+algebra.Key+"/notes.txt", 200, secretWord)
+}
+
+func TestAnExamWhoseOpeningWasWithdrawnStaysSealedWhenItIsCorrected(t *testing.T) {
+	t.Parallel()
+	s := openSeminar(t)
+	lecturer := s.labs[0]
+	s.tree = coursetest.Tree{"paper.txt": []byte("opened by mistake")}
+	s.publish(lecturer, "exam", "--readers", s.list(s.ada), "--sealed")
+	s.at(lecturer, "course", "open", "exam")
+	s.at(lecturer, "course", "withdraw", "exam", "--edition", "2")
+	s.expect(s.ada, "/files/exam/paper.txt", 403, "sealed")
+	s.tree["paper.txt"] = []byte("a new paper")
+	s.expect(s.ada, "/files/"+s.publish(lecturer, "exam").Key+"/paper.txt", 403, "sealed")
+	s.at(lecturer, "course", "open", "exam")
+	s.readsAll(s.ada, "exam")
+}

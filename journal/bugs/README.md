@@ -17,6 +17,7 @@
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
 - [A comparison forgot which copies were still to be told of](a-comparison-forgot-what-was-to-be-told.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
+- [A correction opened a sealed exam](a-correction-opened-a-sealed-exam.md)
 - [A crowd of guests fed on itself (open)](a-crowd-of-guests-fed-on-itself.md)
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)
 - [A cut-off campus could not open by name what its lab followed](a-cut-off-campus-cannot-name-what-it-follows.md)
@@ -112,6 +113,7 @@
 - [A founder that ran as the service passed for a copy](a-packaged-founder-passed-for-a-copy.md)
 - [A padded number withdrew another edition](a-padded-number-withdrew-another-edition.md)
 - [A page made the browser call other sites without consent (open in Firefox)](a-page-called-other-sites-without-consent.md)
+- [Another course's page could read a restricted course](a-page-could-read-a-restricted-course.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
 - [A pause dropped a course from the catalogue](a-pause-dropped-a-course-from-the-catalogue.md)
 - [A pinned link fetched another edition](a-pinned-link-fetched-another-edition.md)

@@ -41,7 +41,24 @@ func (e Envelope) open(ctx context.Context, name string, key ed25519.PrivateKey)
 	if err == nil && (top.Key != e.Top().Key || top.Secret == "") {
 		err = manifest.Malformed("the opener %q is of another tree", name)
 	}
+	if asked := CourseAsked(ctx); asked != "" && !strings.EqualFold(says.Course, asked) {
+		return Opened{}, errOtherCourse
+	}
 	return Opened{says.Course, top}, err
+}
+
+type courseKey struct{}
+
+// UnderName has only that course's own editions open. Anybody who may publish can name any envelope, and a page may read
+// every edition under its own name. So without this, its scripts could read another course with their reader's keys.
+func UnderName(ctx context.Context, course names.Name) context.Context {
+	return context.WithValue(ctx, courseKey{}, course.String())
+}
+
+// CourseAsked returns the full name that UnderName was given, or "".
+func CourseAsked(ctx context.Context) string {
+	asked, _ := ctx.Value(courseKey{}).(string)
+	return asked
 }
 
 // A Refusal is client.ErrForbidden, in words for one who is not let in.
@@ -50,7 +67,10 @@ type Refusal string
 func (r Refusal) Error() string { return string(r) }
 func (r Refusal) Unwrap() error { return client.ErrForbidden }
 
-const errSealed Refusal = "this is sealed until its lecturer opens it: try again then, or use the code that an invigilator gives you"
+const (
+	errSealed      Refusal = "this is sealed until its lecturer opens it: try again then, or use the code that an invigilator gives you"
+	errOtherCourse Refusal = "this is a restricted edition of another course, and opens only under that one's name"
+)
 
 // Unlock is the course.Unlock of a member. A key that may be in an opener which cannot be had is not refused.
 func Unlock(self member.Credential) course.Unlock {

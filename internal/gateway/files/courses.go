@@ -21,6 +21,7 @@ import (
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/memo"
 	"driftwood/internal/course/names"
+	"driftwood/internal/course/restrict"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
 	"driftwood/internal/room"
@@ -140,7 +141,7 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	found, err := c.findUnder(ctx, edition.Key, path)
+	found, err := c.findIn(ctx, edition.Edition, path)
 	if errors.Is(err, client.ErrNotFound) && !edition.Confirmed {
 		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, edition.Number, path)
 	}
@@ -194,9 +195,13 @@ func (c *Courses) findInEdition(ctx context.Context, look lookup, ref, id, path 
 		}
 		edition = names.Resolved{Edition: earlier, Terms: edition.Terms}
 	}
-	found, err := c.findUnder(ctx, edition.Key, path)
+	found, err := c.findIn(ctx, edition.Edition, path)
 	found.Edition, found.asked, found.held = &edition, name, true
 	return found, err
+}
+
+func (c *Courses) findIn(ctx context.Context, edition names.Edition, path string) (Found, error) {
+	return c.findUnder(restrict.UnderName(ctx, edition.Name), edition.Key, path)
 }
 
 func (c *Courses) findUnder(ctx context.Context, key blob.Key, path string) (found Found, err error) {

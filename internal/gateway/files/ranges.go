@@ -114,7 +114,7 @@ func (c *Courses) hasChanged(ctx context.Context, file Found) (bool, error) {
 			if same[i] = c.hasTreeOf(ctx, edition.Key, file); same[i] {
 				return nil
 			}
-			other, err := c.findUnder(ctx, edition.Key, file.path)
+			other, err := c.findIn(ctx, edition, file.path)
 			if errors.Is(err, course.ErrNoSuchPath) {
 				same[i] = true
 				return nil

@@ -35,6 +35,8 @@ type standing struct {
 	// latest is the envelope that was made last. After a revert that is not the newest edition's, whose readers may have been removed since.
 	latest restrict.Envelope
 	unread error // why its readers may not be the present ones
+	// isResealed says that latest is not sealed, but that the course has gone back from it to an edition which is.
+	isResealed bool
 }
 
 func (g *Gateway) standingOf(r *http.Request) (s standing, _ error) {
@@ -52,12 +54,25 @@ func (g *Gateway) standingOf(r *http.Request) (s standing, _ error) {
 	if err != nil {
 		return s, err
 	}
-	if s.latest, s.unread = g.envelope(r.Context(), names.MadeLast(editions)); s.unread != nil && !s.IsWithdrawal() {
+	madeLast := names.MadeLast(editions)
+	if s.latest, s.unread = g.envelope(r.Context(), madeLast); s.unread != nil && !s.IsWithdrawal() {
 		s.latest, _ = g.envelope(r.Context(), s.Key) // which still shows whether the course is sealed
 	} else if s.unread == nil && (s.isLost || !isComplete) {
 		s.unread = fmt.Errorf("%w: a later edition may be out of reach, and have other readers", client.ErrRetryLater)
 	}
-	return s, nil
+	if madeLast != s.Key && !s.IsWithdrawal() && !s.latest.IsSealed() {
+		s.isResealed, err = g.isSealed(r.Context(), s.Key)
+	}
+	return s, err
+}
+
+// isSealed fails if an edition may only be late. One that is lost, or is not encrypted, is not sealed.
+func (g *Gateway) isSealed(ctx context.Context, key blob.Key) (bool, error) {
+	envelope, err := g.envelope(ctx, key)
+	if client.MayPass(err) {
+		return false, fmt.Errorf("cannot tell whether the course is sealed: %w", err)
+	}
+	return err == nil && envelope.IsSealed(), nil
 }
 
 var errOpenEdition = api.Errorf(client.ErrInvalid, "that edition is not encrypted: publish its files again, with --readers")
@@ -138,10 +153,11 @@ func (s standing) nextRoster(ctx context.Context, self member.Credential, asked 
 		roster.Publishers = map[ring.ID]member.ReaderKey{}
 	}
 	roster.Publishers[self.ID] = member.ReaderKeyOf(self.MachineKey())
-	if asked.Sealed != nil && *asked.Sealed && !roster.Sealed {
+	isSealed := *cmp.Or(asked.Sealed, new(roster.Sealed || s.isResealed))
+	if isSealed && !roster.Sealed {
 		roster.Salt = []byte(rand.Text())
 	}
-	roster.Sealed = *cmp.Or(asked.Sealed, &roster.Sealed)
+	roster.Sealed = isSealed
 	return roster, nil
 }
 

@@ -56,6 +56,7 @@ type reader struct {
 type unlocking struct {
 	edition blob.Key
 	code    names.Code // empty for the node's own user
+	course  string     // empty if it was asked for by key
 }
 
 // New has the courses' library open restricted editions.
@@ -89,13 +90,14 @@ func (g *Gateway) unlockForCaller(ctx context.Context, library *course.Library, 
 	case !login.IsOwn(ctx):
 		return manifest.Entry{}, errOtherUser
 	}
-	if top, ok := self.unlocked.Get(unlocking{edition.Key, code}); ok {
+	asked := unlocking{edition.Key, code, restrict.CourseAsked(ctx)}
+	if top, ok := self.unlocked.Get(asked); ok {
 		return top, nil
 	}
 	go getTop(context.WithoutCancel(ctx), library, edition)
 	top, err := unlock(ctx, library, edition)
 	if err == nil {
-		self.unlocked.Put(unlocking{edition.Key, code}, top, 1)
+		self.unlocked.Put(asked, top, 1)
 	}
 	return top, err
 }
