@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"driftwood/client"
@@ -36,7 +38,20 @@ func (c courseOpenCommand) Run(ctx context.Context) error {
 		}
 		to.NotBefore = at.Unix()
 	}
-	return c.reissue(ctx, c.Name, to)
+	for {
+		err := c.reissue(ctx, c.Name, to)
+		if !isTooEarly(err) {
+			return err
+		}
+		if err := c.await(ctx, time.Now().Add(time.Second)); err != nil {
+			return err
+		}
+	}
+}
+
+// isTooEarly reports whether the other machines' clocks are behind this one's. That may last longer than --retry, and must not leave the exam shut.
+func isTooEarly(err error) bool {
+	return errors.Is(err, client.ErrRetryLater) && strings.HasSuffix(err.Error(), "too early")
 }
 
 // await goes by the wall clock, since a timer does not count the time that a laptop sleeps. The node checks that clock against its peers'.

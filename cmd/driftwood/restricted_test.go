@@ -373,3 +373,25 @@ func TestAnExamWhoseOpeningWasWithdrawnStaysSealedWhenItIsCorrected(t *testing.T
 	s.at(lecturer, "course", "open", "exam")
 	s.readsAll(s.ada, "exam")
 }
+
+func TestAClockThatIsFarAheadOnlyDelaysAnOpening(t *testing.T) {
+	t.Parallel()
+	s := openSeminar(t)
+	s.tree = coursetest.Tree{"paper.txt": []byte(secretWord)}
+	s.publish(s.labs[0], "exam", "--readers", s.list(s.ada), "--sealed")
+	isAheadUntil := time.Now().Add(8 * time.Second) // and so for longer than --retry
+	ahead := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", s.labs[0].API, ""
+		if strings.HasSuffix(r.In.URL.Path, "/restriction") && time.Now().Before(isAheadUntil) {
+			early, _ := json.Marshal(client.Restriction{NotBefore: time.Now().Add(time.Hour).Unix()})
+			r.Out.Body, r.Out.ContentLength = io.NopCloser(bytes.NewReader(early)), int64(len(early))
+		}
+	}})
+	defer ahead.Close()
+	at := time.Now().Add(3 * time.Second).Format(time.RFC3339)
+	opened := decode[client.Edition](t, succeed(t, s.Program, "", "course", "open", "exam", "--json", "--at", at, "--retry", "2s", "--api", ahead.Listener.Addr().String()))
+	if opened.Time.Before(isAheadUntil.Truncate(time.Second)) {
+		t.Errorf("it was opened at %v, before %v", opened.Time, isAheadUntil)
+	}
+	s.readsAll(s.ada, "exam")
+}

@@ -41,6 +41,7 @@
 - [A drain missed files that went with the journal](a-drain-misses-files-that-went-with-the-journal.md)
 - [A drip outlasted its fault](a-drip-outlasted-its-fault.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
+- [A fast clock left an exam shut](a-fast-clock-left-an-exam-shut.md)
 - [A fetch could run 32 MB ahead of its disk](a-fetch-ran-far-ahead-of-its-disk.md)
 - [A fetched folder that had become a file stayed](a-fetched-folder-became-a-file.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
