@@ -78,3 +78,22 @@ Laptops resign at once, not between sessions. Otherwise the order in which a fle
 
 - *A nudge gives 1.4*, said the design's model. Ours gave 1.66 on equal disks, until repair looked beyond the list.
 - *Two chance absences at the same hour pass for a habit, and that must be dear.* Ignoring habits of under five hours saved a tenth of the little that moves at night, so we left it.
+
+## A fourth copy that no get could find
+
+Among [6,000 real nodes](../runs/six-thousand.md) one get in 280 of a split was told that no holder could be reached, though a copy lay on its side. In the simulator we printed where that copy was.
+In 375 misses of 390 it was off the preference list, nearly always the fourth of a record that named the put's three. Its holder mends the record once it has missed the others, which takes 10 to 25 s.
+
+| Option | Verdict |
+|---|---|
+| Replace the record whenever a copy goes off the list | Not built. Over half of all puts would be recorded twice, and the second time as upkeep: up to 11 KB/s a lab in the scenario's fill (reckoned, with no batches). |
+| Have the get ask the whole view | Not built. That is more work in trouble. |
+| **Leave the list only for a store of twice its median weight** | Chosen. That is one which is 4% emptier, or twice as large. It costs no message. |
+
+| Simulated, one seed each | Before | After |
+|---|---|---|
+| A split's first 30 s among 400 nodes with 120 labs: gets in reach and in time | 97.90% | 99.85% |
+| 600 equal disks lose a campus: the fullest over the mean, at worst | 1.23 | 1.30 |
+| The same with unequal disks | 1.36 | 1.34 |
+
+**It gains most where stores are alike and evenly filled,** as they are in that scenario. A fourth copy that does leave the list, and those that older programs placed, are still hidden for a cut's first seconds.

@@ -195,15 +195,32 @@ func mostAsleepOnOneCampus(copies []Copy) (most int) {
 
 // Widen returns the keepers to choose a blob's next copy among. Until enough copies are on its preference list,
 // where a get looks first, that is the list. Then those in view are added, for a list alone cannot even out the disks.
+//
+// The key's record does not name a put's fourth copy, so off the list no get finds that until its holder has missed the other three.
+// It therefore leaves the list only for a store that has clearly more room than most there.
 func Widen(list, view []peer.Info, copies []Copy) []peer.Info {
-	listed := 0
+	listed, lasting := 0, 0
 	for _, c := range copies {
-		listed += count(c.State >= Asleep && Includes(list, c.ID))
+		isListed := c.State >= Asleep && Includes(list, c.ID)
+		listed, lasting = listed+count(isListed), lasting+count(isListed && StaysOn(c.Role))
 	}
 	if listed < listedCopies {
 		return list
 	}
-	return slices.Concat(list, slices.DeleteFunc(slices.Clone(view), func(k peer.Info) bool { return Includes(list, k.ID) }))
+	leastWeight := 0
+	if lasting >= SafeCopies {
+		leastWeight = int(medianWeight(list)) + stepsPerDoubling
+	}
+	return slices.Concat(list, slices.DeleteFunc(slices.Clone(view), func(k peer.Info) bool { return int(k.Weight) < leastWeight || Includes(list, k.ID) }))
+}
+
+func medianWeight(keepers []peer.Info) uint8 {
+	weights := make([]uint8, len(keepers))
+	for i, k := range keepers {
+		weights[i] = k.Weight
+	}
+	slices.Sort(weights)
+	return weights[len(weights)/2]
 }
 
 // Targets ranks the keepers at which one more copy would meet a need.

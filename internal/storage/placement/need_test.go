@@ -164,6 +164,21 @@ func TestCopiesLeaveThePreferenceListOnlyOnceTwoAreOnIt(t *testing.T) {
 	}
 }
 
+func TestAFourthCopyLeavesThePreferenceListOnlyForMoreRoomOrForTheNight(t *testing.T) {
+	keepers := labs(60, 6)
+	list, view := keepers[:24], keepers[10:]
+	keepers[40].Weight += stepsPerDoubling
+	keepers[41].Weight += stepsPerDoubling - 1
+	copies := []Copy{{keepers[0], Live}, {keepers[1], Live}, {keepers[2], Live}}
+	if got := Widen(list, view, copies); !slices.Equal(got, append(slices.Clone(list), keepers[40])) {
+		t.Errorf("there are %d keepers to choose from, want the list and the one with twice its weight", len(got))
+	}
+	copies[2].Nightly = true
+	if got := Widen(list, view, copies); !slices.Equal(got, keepers) {
+		t.Errorf("with a holder that is off at night, there are %d", len(got))
+	}
+}
+
 func TestHoldersAgreeOnAPrimaryThatIsInReach(t *testing.T) {
 	chosen := map[ring.ID]bool{}
 	for n := range 50 {
