@@ -88,12 +88,16 @@ In 375 misses of 390 it was off the preference list, nearly always the fourth of
 |---|---|
 | Replace the record whenever a copy goes off the list | Not built. Over half of all puts would be recorded twice, and the second time as upkeep: up to 11 KB/s a lab in the scenario's fill (reckoned, with no batches). |
 | Have the get ask the whole view | Not built. That is more work in trouble. |
-| **Leave the list only for a store of twice its median weight** | Chosen. That is one which is 4% emptier, or twice as large. It costs no message. |
+| **Leave the list only for a store with twice the weight of most on it** | Chosen. That is one which is 4% emptier, or twice as large. It costs no message. |
 
-| Simulated, one seed each | Before | After |
+In a split's first 30 s among 400 simulated nodes with 120 equal labs, the gets in reach and in time rose from 97.90% to 99.85% (one seed). We first compared with the list's median, which did little for unequal disks.
+These are 600 simulated disks, 40% full, that lose a campus, on one seed. The first figure is for equal disks, and the second for unequal ones.
+
+| Twice the weight of | Fourth copies off the list, % | The fullest over the mean, at worst |
 |---|---|---|
-| A split's first 30 s among 400 nodes with 120 labs: gets in reach and in time | 97.90% | 99.85% |
-| 600 equal disks lose a campus: the fullest over the mean, at worst | 1.23 | 1.30 |
-| The same with unequal disks | 1.36 | 1.34 |
+| No condition | 95; 95 | 1.21; 1.31 |
+| Half of the list | 15; 60 | 1.25; 1.27 |
+| **Four fifths of it** | 9; 19 | 1.27; 1.38 |
+| All of it | 3; 7 | 1.29; 1.42 |
 
-**It gains most where stores are alike and evenly filled,** as they are in that scenario. A fourth copy that does leave the list, and those that older programs placed, are still hidden for a cut's first seconds.
+A fourth copy that does leave the list, and those that older programs placed, are still hidden for a cut's first seconds. The trials' full stores keep the old placement, which costs more upkeep.

@@ -39,7 +39,11 @@ func TestFullStoresAreAsPutsAndRepairLeaveThem(t *testing.T) {
 	t.Parallel()
 	play := func(f *fleet) {
 		f.blobSize = 1000
-		f.prepare = func(m *whole.Machine) { m.StoreSize = []int64{1 << 38, 1 << 38, 1 << 40}[f.Rand.IntN(3)] } // or no copy would leave its list
+		f.prepare = func(m *whole.Machine) { // among equal disks no copy would leave its list
+			if m.StoreSize = 1 << 40; f.Rand.IntN(10) == 0 {
+				m.StoreSize = 1 << 44
+			}
+		}
 		f.assemble()
 		f.Run(time.Minute)
 		putCopies, putRecorded := f.offTheList(f.stored)

@@ -209,18 +209,19 @@ func Widen(list, view []peer.Info, copies []Copy) []peer.Info {
 	}
 	leastWeight := 0
 	if lasting >= SafeCopies {
-		leastWeight = int(medianWeight(list)) + stepsPerDoubling
+		leastWeight = int(highWeight(list)) + stepsPerDoubling
 	}
 	return slices.Concat(list, slices.DeleteFunc(slices.Clone(view), func(k peer.Info) bool { return int(k.Weight) < leastWeight || Includes(list, k.ID) }))
 }
 
-func medianWeight(keepers []peer.Info) uint8 {
+// highWeight is the weight that only a fifth of the keepers pass.
+func highWeight(keepers []peer.Info) uint8 {
 	weights := make([]uint8, len(keepers))
 	for i, k := range keepers {
 		weights[i] = k.Weight
 	}
 	slices.Sort(weights)
-	return weights[len(weights)/2]
+	return weights[(len(weights)-1)*4/5]
 }
 
 // Targets ranks the keepers at which one more copy would meet a need.

@@ -173,6 +173,12 @@ func TestAFourthCopyLeavesThePreferenceListOnlyForMoreRoomOrForTheNight(t *testi
 	if got := Widen(list, view, copies); !slices.Equal(got, append(slices.Clone(list), keepers[40])) {
 		t.Errorf("there are %d keepers to choose from, want the list and the one with twice its weight", len(got))
 	}
+	for i := range 6 {
+		list[i].Weight = keepers[40].Weight
+	}
+	if got := Widen(list, view, copies); !slices.Equal(got, list) {
+		t.Errorf("where a quarter of the list has as much room, there are %d", len(got))
+	}
 	copies[2].Nightly = true
 	if got := Widen(list, view, copies); !slices.Equal(got, keepers) {
 		t.Errorf("with a holder that is off at night, there are %d", len(got))
