@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/traffic"
 )
 
@@ -55,6 +56,9 @@ func slowestBeside(wait, rtt time.Duration) time.Duration {
 }
 
 func TestSourcesThatWaitForTheirDisksLeaveTheLinkToThoseThatAreSending(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "b0df8154", Missed: 4, Of: 40, Symptom: `the slowest take [12]\.\d+s`, Never: `the slowest take 1h`}) {
+		return
+	}
 	t.Parallel()
 	for _, rtt := range []time.Duration{ms / 5, 30 * ms} {
 		t.Run(fmt.Sprint(rtt), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/traffic"
 )
 
@@ -107,6 +108,9 @@ func TestQueuesOnOtherCampusesDoNotSlowALabForItsOwn(t *testing.T) {
 }
 
 func TestALongDownloadGoesOnWhenItsRouteBecomesLonger(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "b0df8154", Missed: 1, Of: 40, Symptom: `got 33554432 of 33554432 bytes in 5\.`}) {
+		return
+	}
 	t.Parallel()
 	const size = 32 << 20
 	n := newNetwork(1)
