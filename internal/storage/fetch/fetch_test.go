@@ -19,6 +19,7 @@ import (
 // host notes who is given each transfer, and sends nothing.
 type host struct {
 	env.Bodies
+	env.Overlay
 	sources  []ring.ID // of the latest transfer
 	received int64
 	done     func(peer.Time, env.Fetched)
@@ -30,6 +31,7 @@ func (h *host) Fetch(_ blob.Key, _ int64, _ env.Purpose, first env.Source, done 
 }
 
 func (h *host) Add(s env.Source)                         { h.sources = append(h.sources, s.ID) }
+func (h *host) Self() peer.Info                          { return peer.Info{} }
 func (h *host) Trails() bool                             { return false }
 func (h *host) Cancel()                                  {}
 func (h *host) Send(peer.Time, peer.Contact, []byte) int { return 0 }
@@ -40,7 +42,7 @@ const here, far peer.Campus = 0, 1
 
 func newFetcher() (*Fetcher, *host) {
 	h, e := new(host), &env.Env{Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers)}
-	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Peers: e.Peers, Ceiling: new(upkeep.Ceiling)})
+	e.Bodies, e.Overlay, e.Calls = h, h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Peers: e.Peers, Ceiling: new(upkeep.Ceiling)})
 	return &Fetcher{Parts: Parts{Env: e}, strikes: map[ring.ID]strike{}}, h
 }
 
@@ -278,5 +280,39 @@ func TestAfterASlowGetFromAfarTheNextAsksTwoLabsAtOnce(t *testing.T) {
 	}
 	if forOthers = true; widthAt(time.Second) != len(labs) {
 		t.Error("a home does not ask them all")
+	}
+}
+
+// Its own bytes wait for a lost piece, or for the laptop's other gets.
+func TestAGetIsNotBehindWhileItsLaptopsLinkIsFull(t *testing.T) {
+	const link = 25e6 / 8
+	for rate, want := range map[int64]bool{link: false, link / 2: true} {
+		n, _ := newFetcher()
+		var carried int64
+		n.Carried, n.reach = func() int64 { return carried }, link
+		f, now := n.New(blob.Key{}, env.ForClient), peer.Time(1)
+		offer(f, now, 1, here)
+		f.Advance(now)
+		carried = rate / 5
+		if n.Alarms.Ring(now + stepTime); f.IsBehind() != want {
+			t.Errorf("at %d bytes a second it is behind: %v", rate, f.IsBehind())
+		}
+	}
+}
+
+func TestHoldersWinNoRaceByTakingTheLinkFromOtherGets(t *testing.T) {
+	const link = 25e6 / 8
+	n, h := newFetcher()
+	f, now := n.New(blob.Key{}, env.ForClient), peer.Time(1)
+	f.Done, f.Hedge = func(peer.Time, error) {}, func(peer.Time) {}
+	f.Borrow(now, env.Source{Contact: peer.Contact{ID: 1}, Offer: env.Offer{Size: 1 << 20}}, false)
+	f.take(now, env.Source{Contact: peer.Contact{ID: 2}, Offer: env.Offer{Size: 1 << 20}, Campus: far})
+	f.intake = link
+	var judged, won bool
+	f.Race(now, func(_ peer.Time, result bool) { judged, won = true, result })
+	now += stepTime
+	h.done(now, env.Fetched{Shares: []env.Share{{ID: 2, Bytes: link / 5}}})
+	if n.Alarms.Ring(now); !judged || won {
+		t.Errorf("it is judged: %v, and won: %v", judged, won)
 	}
 }

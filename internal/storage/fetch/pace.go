@@ -39,8 +39,19 @@ func (n *Fetcher) fills(bytes int64, in time.Duration) bool {
 	return float64(bytes+blob.PieceSize) >= min(goodRate, float64(n.reach)*2/3)*in.Seconds()
 }
 
+// carriedForClients counts what the link has brought since it had carried so much. That is steadier than the proven bytes, which come in runs.
+// A lab's would include repair.
+func (n *Fetcher) carriedForClients(since int64) int64 {
+	if n.Carried == nil || n.Overlay.Self().Stable {
+		return 0
+	}
+	return n.Carried() - since
+}
+
 // MayWaitForUplink reports whether the body comes from another campus, or through a relay, to a node whose own link had goodRate shortly before the get.
-func (f *Fetch) MayWaitForUplink() bool { return f.Since < f.n.fastUntil && (f.FromAfar() || f.Relayed()) }
+func (f *Fetch) MayWaitForUplink() bool {
+	return f.Since < f.n.fastUntil && (f.FromAfar() || f.Relayed())
+}
 
 // noteWhole takes a client's body that has come.
 func (f *Fetch) noteWhole(now peer.Time) {
@@ -83,7 +94,7 @@ func (f *Fetch) watch(since peer.Time) {
 		intake := int64(float64(n.intake-before) / step)
 		gains := float64(n.intake-before-2*blob.PieceSize) > 2*float64(f.intake)*step
 		f.pace = pace{
-			slow: isLate, behind: isLate && !n.fills(n.intake-before, now-since), wasBehind: f.behind && !gains,
+			slow: isLate, behind: isLate && !n.fills(max(n.intake-before, n.carriedForClients(carried)), now-since), wasBehind: f.behind && !gains,
 			crawling: rate < crawlRate, intake: intake, intakeBefore: f.intake, rate: rate, rateBefore: f.rate, measuredAt: now,
 		}
 		if f.noteCarried(now, n.carried()-carried, now-since); f.IsStreaming(now) {

@@ -28,11 +28,14 @@ func (f *Fetch) HasFarToGo() bool { return f.Size-f.Received() > 3*raceLead }
 
 // Race has the holders whose offers are held back send beside the borrowed sources, and tells whether that has raised the rate.
 // It cannot if the limit is this node's own link or its campus's, and later gets then take that rate for all that there is.
-// A body that ends during the race is too short to show the link's rate, so there the holders need only have outrun this transfer.
+// A small body that ends during the race is too short to show the link's rate, so there the holders need only have outrun this transfer.
 // The holders go on until DropHolders.
 func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
 	t, had, rate := f.transfer, f.Received(), max(f.intake, f.intakeBefore, crawlRate)
 	ownRate := max(f.rate, f.rateBefore, crawlRate)
+	if f.Size > smallBody { // it may only have been waiting its turn, and the holders would then outrun it at the cost of the node's other gets
+		ownRate = float64(rate)
+	}
 	others, until := f.OthersReceived(), began+raceTime
 	leastTime := stepTime / 3 // before which no holder's bytes can have made a difference
 	if f.Relayed() {
@@ -47,7 +50,9 @@ func (f *Fetch) Race(began peer.Time, done func(now peer.Time, won bool)) {
 		switch {
 		case won:
 		case f.Over():
-			won = float64(f.fromHolders) > raceGain*ownRate*(now-began).Seconds()
+			if won = float64(f.fromHolders) > raceGain*ownRate*(now-began).Seconds(); !won && f.Size > smallBody && now-began >= stepTime {
+				f.n.reach = rate
+			}
 		case f.transfer != t:
 		case now < until:
 			f.n.Alarms.Set(now+raceStep, judge)
