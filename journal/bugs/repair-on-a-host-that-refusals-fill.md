@@ -46,3 +46,5 @@ When four were left, one holder had 234 in line. Half of all the copies that are
 | And under lag the second holder waits for as long as the first makes any progress | 110 |
 
 Neither was kept. Ending that waste would halve these times at best.
+
+The waste, and with it the stalls, was [traced and mended later](../decisions/repair-outwaits-an-overload.md).

@@ -114,3 +114,4 @@ In one run of ten minutes all 11,705 gets were in time, all 2,341 puts were take
 
 On seed 3 of `TestRepairHasItsShareAndItsOrderInAnOverload` the five deaths now leave labs on only two campuses, and 367 stranded blobs still have one copy after ten minutes of overload. Twenty more seeds pass, with blocks and without.
 With the deaths aimed at the smallest campuses, the code without blocks misses too, on 2 seeds of 8. Stranded blobs take only what clients leave, and that overload leaves nothing. For a while the test allowed that on one seed of its eight. That excuse is gone, since the rule gives such blobs a tenth: it is an open bug, which the test's present seeds do not meet.
+[A later trace](repair-outwaits-an-overload.md) showed that they do have their tenth, which is that slow.

@@ -34,7 +34,7 @@ While processors are far behind, a call of repair, of its news, or a heartbeat w
 | All datagrams are read for 10 s | 135 | 1,540 |
 | **Only those calls' are** | 343 | 1,510 |
 
-On sixteen seeds the repair takes 74 minutes in all, where it took 107, and needs 1.3 copies for each blob, where it needed 2.0. With the deaths aimed at whole campuses, the copies that stranded blobs needed now have 14 to 22%.
+On sixteen seeds the repair takes 74 minutes in all, where it took 107, and needs 1.3 copies for each blob, where it needed 2.0. No minute is without a gain, there or on sixteen more seeds. With the deaths aimed at whole campuses, the copies that stranded blobs needed now have 14 to 22%.
 
 **The price.** In such an overload a death is noticed some seconds later.
 

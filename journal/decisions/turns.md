@@ -32,12 +32,17 @@ Those runs showed three faults, which the final design mends.
 
 - **Silence granted the turn after 250 ms.** One run served every get for ten seconds, until a pause of the host had all labs taken for dead, and then collapsed. A turn is now waited for a second, is answered however stale, and is refused on silence if processors lag.
 - **A refused put drew again for 1.8 s,** and so filled its client's 4,096 connections. Nearly all the misses of the two quiet runs were gets that the client could not send. A refusal is now final.
-- **A backlog alone refused,** so a host that was merely busy lost some of its fill. A lab now refuses only if it is also asked over eight times a second. Until it can tell, it has a call wait 0.6 s, once.
+- **A backlog alone refused,** so a host that was merely busy lost some of its fill. A lab now refuses only if it is also asked over eight times a second. Until it can tell, it has a call wait 0.6 s, twice at most.
 
-With the final design, 130 real nodes on two cores had every get in time under 260 puts a second, with a p99 of 224 ms (once). In the simulator 200 nodes have 100% of their gets in time, and 94.5% without turns. Both take a quarter of the flood, and over 99% of the fill.
+Two more showed on other seeds in the simulator.
+
+- **A campus with no lab asked nobody.** With a fifth of the nodes on such campuses, 97% of the gets were in time. Their puts now ask a lab of the keepers' view. With the first lab of that view, which is the same for all in a small fleet, up to a fifth of the fill was refused, so each node picks one by its id.
+- **A lab with twenty nodes took a fill's bursts for a crowd.** A crowd is now eight calls ahead, and was four.
+
+With the final design 200 simulated nodes have every get in time on six seeds, and 95.6 to 97.9% without turns on three. They take a fifth of the flood, where they took three tenths, and 99.9% of the fill or more. [Real runs](../runs/floods-and-full-weight-with-tags.md) agree.
 
 ## The price
 
-A put or a 404 that comes alone takes one more round trip on its campus. If its lab is dead or runs v0.3.1, one such call in a minute waits a second.
+A put or a 404 that comes alone takes one more round trip on its campus, and a put from a campus with no lab one to another. If its lab is dead or runs v0.3.1, one such call in a minute waits a second.
 A lab with over 32 nodes that all fill at 0.25 puts a second counts as crowded, and refuses some of them once its messages wait over 10 ms.
 Nodes that each keep eight puts under way, and labs that each put alone, ask nobody, and are held only by the door.

@@ -35,6 +35,7 @@
 - [The fixes to publishing, fetching, orders, names and upgrades, checked independently](everyday-fixes-checked.md)
 - [The final check](final-check.md)
 - [First reads among 6,000 simulated nodes, and a hall of 500](first-reads-6000.md)
+- [Floods, busy hosts and full weight, with tags and blocks](floods-and-full-weight-with-tags.md)
 - [Cuts and spinning disks at full weight, beside v0.3.1](full-weight-in-turn.md)
 - [A thousand nodes at full weight](full-weight.md)
 - [Lecture halls on real processes](halls.md)

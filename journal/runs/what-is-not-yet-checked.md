@@ -18,8 +18,7 @@
 ## Targets that are missed
 
 - **Busy uplinks.** `peak.py` exits 0 in one run of three. What remains is order: nodes share an uplink evenly, so a get with one holder in reach suffers most. Stranded copies get a twentieth of a busy uplink, and not their tenth.
-- **Busy processors.** P16 is broken in a split and a restart, a flood of puts costs three gets in ten, and [a split and a restart](../decisions/less-said-in-a-failure.md) take over twice the calm's datagrams. [The runs](a-restart-and-two-floods.md).
-- **Stranded blobs** can get less than their tenth of an overloaded processor.
+- **Busy processors.** P16 is broken in [a restart](floods-and-full-weight-with-tags.md#busy-hosts), and [a split and a restart](../decisions/less-said-in-a-failure.md) take over twice the calm's datagrams. [The runs](a-restart-and-two-floods.md).
 - **Upkeep** with full stores, above all as every lab reboots, and beside clones. [The runs](upkeep-with-blocks-and-receipts.md). Handshakes in a calm are no fewer.
 - **Lectures.** Seeks miss at 1 and 4 Mbit/s. A student at home goes straight to the holders only where it knows the keepers, which is rare in a large fleet.
 
@@ -29,7 +28,7 @@
 - **A thousand storms** on one tree, and `make soak`.
 - **6,000 nodes,** simulated or real. Nothing has run above 2,400 since 51aabf68.
 - **Twice the best load** among 3,000, `flood` as it is written, and `split-on-busy-processors`.
-- **Full weight with tags and blocks.** [The last runs](full-weight-in-turn.md) were before both. One run of `spinning.py flood` on three shared cores missed its limit, where three on quiet cores held.
+- **Full weight in turn with v0.3.1, on quiet cores,** since tags and blocks. [Single runs](floods-and-full-weight-with-tags.md#full-weight) missed the limit on upkeep twice, by up to 5%.
 - **Door keys and logins** above ten nodes, and with a university's own provider.
 - **[Restricted courses](../decisions/restricted-courses.md)** on slow links, and an exam that 5,000 nodes wait for. A large `publish` that took five seconds too long there is not traced. **[The first start](../decisions/a-first-start.md)** has met no real desktop or systemd.
 - **Windows and macOS.** Debian's Wine starts no program that this Go builds.
@@ -45,5 +44,4 @@
 | `TestTinyGetsStayInTimeBesideProofs` | Its baseline is from after the blocks. On 13 seeds, 5 missed before them and 7 after. |
 | A durable copy's first read with no network | It still waits six seconds, and has lost its marked test. |
 | `TestWatchingCostsAListingEveryTenMinutes…` | It fails about one run in 150, since its limit leaves out the hourly look at titles. |
-| The scrub | Its cycle on a busy disk has no test. |
 | Changes after 13ab0fc3 | Nobody but their authors has read them. |

@@ -12,7 +12,7 @@ import (
 	"driftwood/internal/wire"
 )
 
-// A put or a proof calls a dozen keepers or two, most of them strangers. Before that its node asks a lab of its own campus for a turn
+// A put or a proof calls a dozen keepers or two, most of them strangers. Before that its node asks a nearby lab for a turn
 // (admission.Turns). It always asks the same one, so a refusal costs two datagrams and no handshake.
 
 const (
