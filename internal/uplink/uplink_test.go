@@ -66,10 +66,12 @@ func TestAShortQueueFarBelowWhatTheLinkHasCarriedIsSomebodyElses(t *testing.T) {
 	b := new(bench)
 	b.play(time.Second, useOf(10*link, 0, 1))
 	b.now += time.Minute
-	if shares := b.play(10*time.Second, useOf(link, 10*ms, 1, 2)); shares[0] != 0 {
-		t.Errorf("the share is %v", shares[0])
+	for range 5 { // a queue that never ran down would end all shares anyway
+		if shares := b.play(2*time.Second, useOf(link, 10*ms, 1, 2)); shares[0] != 0 {
+			t.Errorf("the share is %v", shares[0])
+		}
+		b.play(step*2, useOf(link, 0, 1))
 	}
-	b.play(step*2, useOf(link, 0, 1))
 	if shares := b.play(2*time.Second, useOf(link, 40*ms, 1, 2)); !isNear(shares[0], link) {
 		t.Errorf("once the link has become narrow, the share is %v", shares[0])
 	}
