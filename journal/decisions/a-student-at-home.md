@@ -106,7 +106,7 @@ These ran on a quiet machine at 8e8bc6f4, which also has other changes to transf
 | An exam's last student over the floor | 1.20 | 1.16 to 1.21 | 1.3 |
 | Its crossings | 1.21 to 1.32 | **1.51 to 1.61** | |
 
-Three things are open, and none was traced:
+Three things were open then. [Later runs](../runs/lectures-in-turn.md) still have the first.
 
 - **The exam crosses more than it did.** It was 1.50 to 1.54 at the earlier runs too.
 - **The slowest of 16 seeks took 3.85 s at 1 Mbit/s, and 3.39 s at 4,** against targets of 2.85 and 2.27. The earlier run's worst at 4 Mbit/s was 1.87 s. Starts held, at 4.94 and 2.72 s, and nothing stalled.

@@ -55,3 +55,5 @@ The first three are simulated, with three sources at 1 Mbit/s. Figures are the m
 - **A shorter queue.** It would save 0.15 s, and lose the link to any TCP download in the same home (reckoned).
 - **Proofs for files of up to 4 MiB.** Such a file still comes whole, so at 1 Mbit/s a clip waits for up to 35 s, and at 4 Mbit/s for 9 (reckoned). That is under a minute of a lecture, or eight of speech, so it matters for clips and not for lectures.
   A manifest around it would end the rule that a small file's key is its sum, which the manual promises and takedowns rely on, and v0.3.1 could no longer read it. A proof in its folder's entry would shut v0.3.1 out of the whole folder.
+
+[The runs in turn with v0.3.1](../runs/lectures-in-turn.md) have the outcome.

@@ -134,8 +134,6 @@ A consortium whose laptops upgrade slowly keeps its lecturers on v0.3.1 until th
 
 ## What is left
 
-- **A start takes about ten round trips before its first byte:** the name, a folder at each level, the manifest, and two for the part. That is the miss at 4 and 20 Mbit/s. Reading a folder's manifests ahead would remove about four.
-- **A real player's worst seeks on slow links miss the target.** They were not traced. A cancelled transfer still drains for 0.2 to 0.5 s at 1 Mbit/s.
-- **A file of up to 4 MiB has no manifest, and so no proof.** Its folder's entry could carry one.
-- **Going straight to the holders was not built.** It would save the home's fetch of a cold part, 0.15 to 0.25 s, and cost a lookup and a handshake (reckoned). A class at home would also load three holders, and not forty campuses.
+- **Starts and seeks** have since been [shortened](a-student-at-home.md) and [traced](seeks-on-slow-links.md).
+- **A file of up to 4 MiB has no manifest, and so no proof.** [That stays so](seeks-on-slow-links.md#not-built).
 - A lab that fetches for its campus still moves a whole part for a small range.

@@ -44,6 +44,7 @@
 - [Three independent tests of 67a7643f, three of its fixes, and their leads](independent-tests-of-67a7643f.md)
 - [Three independent tests of eae2c03a, and their leads](independent-tests-of-eae2c03a.md)
 - [Three independent tests of 83ccac27, and their leads](independent-tests-of-v0.3.0.md)
+- [Lectures, pages and an exam, in turn with v0.3.1](lectures-in-turn.md)
 - [The consortium's cases after listings moved to `@editions/`](listings-at-editions.md)
 - [The public port and S3, measured](public-and-s3.md)
 - [Publish and fetch, before and after the second reading and the receipts](publish-and-fetch-before-and-after.md)

@@ -9,8 +9,8 @@
 |---|---|---|---|
 | A new keeper's pull of 1.6 million records, since one leader serves a block | 29 s | 55 s | [Blocks](../decisions/blocks-of-keepers.md) |
 | Storms that end with traffic at the leader, apparently from searches for locations (seeds 263 and 62000105) | | 11 to 13 KB/s | The same |
-| An exam's crossings of the uplinks, untraced | 1.2 to 1.3 | 1.5 to 1.6 | [Performance](../../docs/performance.md) |
-| The worst seek at 4 Mbit/s, untraced | 1.9 s, before the window last changed | 3.4 s | The same |
+| An exam's crossings of the uplinks, untraced | 1.3 | 1.4 to 1.8 | [Lectures in turn](lectures-in-turn.md) |
+| `fetch` of 2,000 files over its floor, perhaps only for want of cores | 1.3 to 1.4, at 8e8bc6f4 | 1.8 to 3.2 | The same |
 | Small puts a second, with tags, in ranges that overlap. A later series showed no loss | 1,896 | 1,681 | [Tags](../decisions/tags-on-copies.md) |
 | First reads at 1% loss: p90; p99, untraced | 367; 733 ms | 398; 793 ms | [The main job](the-main-job-in-turn.md), which has ten more figures that are over 5% worse |
 | Seeds of 40 on which a chain of fresh laptops is late | 0 | 6 | [Uplinks](../decisions/uplinks-at-the-peak.md) |
@@ -20,7 +20,7 @@
 - **Busy uplinks.** `peak.py` exits 0 in one run of three. What remains is order: nodes share an uplink evenly, so a get with one holder in reach suffers most. Stranded copies get a twentieth of a busy uplink, and not their tenth.
 - **Busy processors.** P16 is broken in [a restart](floods-and-full-weight-with-tags.md#busy-hosts), and [a split and a restart](../decisions/less-said-in-a-failure.md) take over twice the calm's datagrams. [The runs](a-restart-and-two-floods.md).
 - **Upkeep** with full stores, above all as every lab reboots, and beside clones. [The runs](upkeep-with-blocks-and-receipts.md). Handshakes in a calm are no fewer.
-- **Lectures.** Seeks miss at 1 and 4 Mbit/s. A student at home goes straight to the holders only where it knows the keepers, which is rare in a large fleet.
+- **Lectures.** A node's first start in a course missed among 128 labs, and has not been timed there since two fixes, or in a larger fleet. A class with no lab crosses 1.6 times.
 
 ## Runs
 
@@ -31,7 +31,7 @@
 - **Full weight in turn with v0.3.1, on quiet cores,** since tags and blocks. [Single runs](floods-and-full-weight-with-tags.md#full-weight) missed the limit on upkeep twice, by up to 5%.
 - **Door keys and logins** above ten nodes, and with a university's own provider.
 - **[Restricted courses](../decisions/restricted-courses.md)** on slow links, and an exam that 5,000 nodes wait for. A large `publish` that took five seconds too long there is not traced. **[The first start](../decisions/a-first-start.md)** has met no real desktop or systemd.
-- **Windows and macOS.** Debian's Wine starts no program that this Go builds.
+- **Windows and macOS.** No node has run on either. [Wine 10](../bugs/faults-on-windows-and-macos.md) runs the commands and most tests of files, but opens no UDP socket.
 - **P13 broke once in `full`,** with a fifth copy before any fault. It is not traced.
 
 ## Tests
@@ -42,6 +42,5 @@
 | `TestAChainOfFreshLaptopsAddsLittleToAFetch` | It is rated against 854f7b1f, and not the release. |
 | `TestABlobAtRiskHasItsShareOfALinkThatACrowdFills` | It keeps a baseline that it may no longer need. |
 | `TestTinyGetsStayInTimeBesideProofs` | Its baseline is from after the blocks. On 13 seeds, 5 missed before them and 7 after. |
-| A durable copy's first read with no network | It still waits six seconds, and has lost its marked test. |
 | `TestWatchingCostsAListingEveryTenMinutes…` | It fails about one run in 150, since its limit leaves out the hourly look at titles. |
 | Changes after 13ab0fc3 | Nobody but their authors has read them. |
