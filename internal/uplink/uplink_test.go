@@ -188,3 +188,11 @@ func TestThePaceDoesNotSpiralDownInAQueueOfOthers(t *testing.T) {
 		t.Errorf("the share is %.0f", rate)
 	}
 }
+
+func TestALinkThatNarrowsAbruptlyIsGaugedAnewWithinTwoSeconds(t *testing.T) {
+	b := new(bench)
+	b.play(time.Second, useOf(10*link, 0, 1))
+	if shares := b.play(2*time.Second, useOf(link, 40*ms, 1, 2)); !isNear(shares[0], link) {
+		t.Errorf("the share is %v", shares[0])
+	}
+}
