@@ -27,6 +27,7 @@
 - [A catalogue made of blobs and notes](catalogue.md)
 - [A refusal is cheap](cheap-refusals.md)
 - [A large course is checked as fast, file for file, as a small one](checking-a-large-course.md)
+- [What a first read wastes in a calm](checks-and-rests.md)
 - [Classes of traffic: one rule for links and processors](classes-of-traffic.md)
 - [One credential on many machines](clones.md)
 - [A course's scripts wait for the reader's consent](consent-to-scripts.md)
@@ -162,6 +163,7 @@
 - [Moving a body in the wire's own time](transport.md)
 - [Trials with full stores and large campuses](trials-with-full-stores.md)
 - [What a failing get asked for, and what bounds it now](trouble-adds-no-work.md)
+- [Turns at a full uplink](turns-at-the-uplink.md)
 - [A put asks its lab for a turn](turns.md)
 - [Digests that a member cannot match](twins.md)
 - [A rolling upgrade](upgrade.md)

@@ -98,3 +98,5 @@ These pass on their own seeds, miss on others, and **have no rate yet,** for non
 | `TestElevenFreshHomesLoseUnderATenthAtTheirTrunk`, and its twin in `TestHomesBehindOneTrunkFillItAndLoseLittle` | 1 | 1 |
 | `TestABlobAtRiskHasItsShareOfALinkHoweverManyClientsFillIt` | | 2, with 0.52 for 0.55 |
 | `TestABurstOfGetsOnASlowLinkIsServedInTurn`, `TestSourcesThatWaitForTheirDisksLeaveTheLinkToThoseThatAreSending` | | 1 each |
+
+[Turns at the uplink](turns-at-the-uplink.md) go on from here, and [these tests](checks-and-rests.md#tests-that-missed-on-other-seeds) have since been mended or rated.

@@ -68,6 +68,7 @@
 - [The main job at 90d8565a, in turn with v0.3.1](the-main-job-in-turn.md)
 - [The page on 10 files and on 100,000](the-page.md)
 - [The table of calls, for v0.3.0](the-table-of-calls.md)
+- [The peak and the calm with an usher and checks](turns-and-checks-in-turn.md)
 - [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
 - [Upkeep with blocks, receipts and the roster on disk](upkeep-with-blocks-and-receipts.md)
 - [What is not yet checked](what-is-not-yet-checked.md)

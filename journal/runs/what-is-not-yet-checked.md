@@ -9,15 +9,15 @@
 |---|---|---|---|
 | A new keeper's pull of 1.6 million records, since one leader serves a block | 29 s | 55 s | [Blocks](../decisions/blocks-of-keepers.md) |
 | Storms that end with traffic at the leader, apparently from searches for locations (seeds 263 and 62000105) | | 11 to 13 KB/s | The same |
-| An exam's crossings of the uplinks, untraced | 1.3 | 1.4 to 1.8 | [Lectures in turn](lectures-in-turn.md) |
+| An exam's crossings of the uplinks. A smaller exam now has 1.17 for 1.62, and this one was not run again | 1.2 to 1.3 | 1.5 to 1.6 | [Races](../decisions/checks-and-rests.md#an-exams-students-raced-the-holders) |
 | `fetch` of 2,000 files over its floor, perhaps only for want of cores | 1.3 to 1.4, at 8e8bc6f4 | 1.8 to 3.2 | The same |
 | Small puts a second, with tags, in ranges that overlap. A later series showed no loss | 1,896 | 1,681 | [Tags](../decisions/tags-on-copies.md) |
-| First reads at 1% loss: p90; p99, untraced | 367; 733 ms | 398; 793 ms | [The main job](the-main-job-in-turn.md), which has ten more figures that are over 5% worse |
+| First reads at 1% loss: p90; p99, before the last changes. The hall's second bell and small gets were not run again | 359; 722 ms | 379; 764 ms | [The runs](turns-and-checks-in-turn.md) |
 | Seeds of 40 on which a chain of fresh laptops is late | 0 | 6 | [Uplinks](../decisions/uplinks-at-the-peak.md) |
 
 ## Targets that are missed
 
-- **Busy uplinks.** `peak.py` exits 0 in one run of three. What remains is order: nodes share an uplink evenly, so a get with one holder in reach suffers most. Stranded copies get a twentieth of a busy uplink, and not their tenth.
+- **Busy uplinks.** `peak.py` exits 0 in [two runs of three](turns-and-checks-in-turn.md), and its third workload was not run. The usher has met no campus of over four real labs, no real TCP, and no network in mid-upgrade. The simulator of whole nodes has none.
 - **Busy processors.** P16 is broken in [a restart](floods-and-full-weight-with-tags.md#busy-hosts), and [a split and a restart](../decisions/less-said-in-a-failure.md) take over twice the calm's datagrams. [The runs](a-restart-and-two-floods.md).
 - **Upkeep** with full stores, above all as every lab reboots, and beside clones. [The runs](upkeep-with-blocks-and-receipts.md). Handshakes in a calm are no fewer.
 - **Lectures.** A node's first start in a course missed among 128 labs, and has not been timed there since two fixes, or in a larger fleet. A class with no lab crosses 1.6 times.
@@ -38,7 +38,7 @@
 
 | Test | What it owes |
 |---|---|
-| Thirteen of `pull`'s simulated tests | They miss on other seeds, and have no rate. Five did not at 854f7b1f. |
+| Two of `pull`'s simulated tests | They are rated against b0df8154, since the release lacks them. |
 | `TestAChainOfFreshLaptopsAddsLittleToAFetch` | It is rated against 854f7b1f, and not the release. |
 | `TestABlobAtRiskHasItsShareOfALinkThatACrowdFills` | It keeps a baseline that it may no longer need. |
 | `TestTinyGetsStayInTimeBesideProofs` | Its baseline is from after the blocks. On 13 seeds, 5 missed before them and 7 after. |

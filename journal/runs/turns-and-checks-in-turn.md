@@ -1,0 +1,46 @@
+# The peak and the calm with an usher and checks
+
+All is measured on real processes. [The usher](../decisions/turns-at-the-uplink.md) and [the calm's changes](../decisions/checks-and-rests.md) have their own pages.
+
+    journal/runs/halls/peak-and-calm.py SHARED ./driftwood 0-8:lossy 9-17:afternoon 18-24:split-at-peak 25-31:campus-lost-at-peak
+
+## Half-way through the work
+
+These ran at once on a 32-core VM, three times. The build had the usher, checks, the wider window for rests and a tenth for stranded copies. It lacked the gauge's later mends, the shorter rests and the mended races.
+The calm had 90 s of load and no settling, and ran in turn with 51aabf68. The VM's cores waited for their host for 102, 153 and 23 s in 51aabf68's runs, and for 243, 170 and 53 s in the others.
+
+| First reads, ms | 51aabf68 | Half-way | Medians |
+|---|---|---|---|
+| `lossy`: p50 | 139, 138, 139 | 152, 147, 142 | **+6%** |
+| p90 | 362, 359, 356 | 396, 379, 372 | **+6%** |
+| p99 | 715, 726, 722 | 786, 764, 731 | **+6%** |
+| `afternoon`: p50 | 133, 134, 137 | 149, 136, 136 | +1% |
+| p90 | 342, 349, 356 | 389, 357, 364 | +4% |
+| p99 | 706, 705, 725 | 774, 726, 744 | **+5.4%** |
+
+This build's times follow the waits for the host, and 51aabf68's do not. So it is the more sensitive to a late core. In the quietest pair it was 1 to 4.5% slower in `lossy`, and up to 3% in `afternoon`.
+
+Each cell below is the share in time and the p99 in ms, before the fault and during it. 51aabf68 was not run again: it had [83 to 89% before, and 26 to 88% during](../decisions/uplinks-at-the-peak.md).
+
+| Workload | Runs | `peak.py` exits 0 |
+|---|---|---|
+| `split-at-peak` | 99.86, 1,705; **98.97**, 2,051. 100, 1,371; 99.72, 1,587. 99.51, 1,650; 99.38, 1,750 | In two of three |
+| `campus-lost-at-peak` | 100, 1,437; 100, 1,394. 100, 1,361; 99.83, 1,596. **98.88**, 2,039; 99.26, 1,818 | In two of three |
+| `split-at-peak`, with a twentieth for stranded copies | 99.93, 1,656; 99.49, 1,863. 99.86, 1,570; **98.75**, 2,303. 99.72, 1,643; **98.69**, 2,269 | In one of three |
+| `twelve`, likewise: buffers of 20 ms | 99.75, 1,614; 99.96, 1,470 | Yes |
+| `small`, likewise: 40 Mbit/s | 100, 1,288; 100, 1,356 | Yes |
+| `uneven`, likewise | It did not end within the 150 s that it was given | Unknown |
+
+On six shared cores, earlier builds had 99.23 and 99.94% in `split-at-peak`, and 97.93 and 99.20% in `twelve`. A later one had 100 and **97.90%** in the split, on cores that were full.
+
+## A choked uplink
+
+The fleet of `campus-lost-at-peak` had its uplinks cut to 30 Mbit/s for 30 s, which is 160% load, on six shared cores. One run each, of 1,430 gets.
+
+| | Before | Once a lab with a share, and a relay's reader, give no overtime for the node's other gets |
+|---|---|---|
+| The latest answer | 18.8 s | Under 14 s |
+| Answers after 11 s | 20 | 15 |
+
+The audit allows 21.7 s there. A get whose bytes still flow has up to four seconds beyond its ten. A laptop that crosses by itself, and has not lately seen its link fast, can still wait longer.
+`policed-link-is-flooded` and `busy-links-starve-repair` held, once each.
