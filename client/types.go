@@ -31,6 +31,8 @@ type Placement struct {
 	Holders []Peer `json:"holders"`
 	// ForCourses counts those of them that keep it only for courses, which may be retired.
 	ForCourses int `json:"for_courses,omitempty"`
+	// Retired counts those of the latter that will free it when a wait is over. A revoked member's puts count in both, once they are retired.
+	Retired int `json:"retired,omitempty"`
 }
 
 // Status is what a node knows of itself and its surroundings.

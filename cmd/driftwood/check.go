@@ -20,7 +20,7 @@ type checkCommand struct {
 }
 
 func (checkCommand) Help() string {
-	return `It names each file that lacks three copies of some part, and then exits with 1. It fetches no file: the holders hash their copies. Of a course it also says what is about to be freed.
+	return `It names each file that lacks three copies of some part, or that is about to be freed, and then exits with 1. It fetches no file: the holders hash their copies. Of a course it also gives the dates of its retirements.
 
 Examples:
 
@@ -66,12 +66,14 @@ func (c checkCommand) Run(ctx context.Context) error {
 }
 
 func checkSound(report damage.Report) error {
-	isHarm := func(state damage.State) bool { return state != damage.Freed }
+	isHarm := func(state damage.State) bool { return state != damage.Freed && state != damage.Retired }
 	switch {
 	case len(report.Damaged) == 0:
 		return nil
 	case slices.ContainsFunc(slices.Collect(maps.Values(report.Damaged)), isHarm):
 		return errors.New("not all of it is sound: publishing it again mends what is lost, and `driftwood health` tells why copies are missing")
+	case slices.Contains(slices.Collect(maps.Values(report.Damaged)), damage.Retired):
+		return errors.New("some of it was retired, and is about to be freed: to keep it, revert to it or publish it again")
 	}
 	return errors.New("some of it was retired, and has been freed: publishing it again brings it back")
 }

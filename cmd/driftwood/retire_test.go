@@ -194,6 +194,9 @@ func TestALecturerRetiresEditionsAndEverybodyIsToldPlainly(t *testing.T) {
 	d.await(d.lecturer, "(?s)"+aboutToGo, "usage")
 	d.await(d.lecturer, "9.. MB is retired", "usage")
 	d.await(student, aboutToGo, "check", "algebra")
+	for _, asker := range []*localnet.Node{student, d.lab} { // of which only a publisher can ask about many blobs at once
+		d.await(asker, "to keep it.*\nabout to be freed +\\.\nabout to be freed +lecture\nabout to be freed +one\n$", "check", first)
+	}
 	d.await(student, "1 retirement is waiting", "health")
 	d.await(d.lab, aboutToGo, "authority", "courses", d.AuthorityDir())
 
@@ -424,11 +427,20 @@ func TestTheOperatorRetiresCoursesAndUndoesThat(t *testing.T) {
 	d.expectKept("vectors", "moon", "put")
 
 	d.order("", "revoke", d.lecturer.ID)
-	d.order("(?s)algebra@.*tides@|tides@.*algebra@", "retire", d.lecturer.ID)
+	d.Kill(d.lecturer)
+	leaver := d.lecturer.ID
+	d.lecturer = d.lab
+	d.setWait("30d")
+	d.order("(?s)algebra@.*tides@|tides@.*algebra@", "retire", leaver)
+	d.await(d.lab, "about to be freed", "check", keyOf("put"))
+	if _, err := course.Remote(d.lab.Client).Copies(course.OnlyLasting(t.Context()), blob.KeyOf([]byte("put"))); !errors.Is(err, client.ErrPrecondition) {
+		t.Errorf("to `git lfs prune` a put that is about to go is %v", err)
+	}
+	d.setWait("1s")
 	d.awaitFreed(keyOf("vectors"), keyOf("moon"), keyOf("put"))
 	d.expectKept("shared")
 	d.run(d.lab, exitRefused, "operator", "ls", "tides")
-	d.order("do not come back", "retire", d.lecturer.ID, "--undo")
+	d.order("do not come back", "retire", leaver, "--undo")
 }
 
 func TestARestrictedCourseIsRetiredAndBroughtBackForItsPresentReaders(t *testing.T) {

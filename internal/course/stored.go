@@ -26,7 +26,7 @@ const (
 var errFewCopies = fmt.Errorf("%w: under three copies of it are in reach: wait for repair or push it again, and meanwhile read it with `driftwood fetch SHA256`",
 	client.ErrRetryLater)
 
-var errOnlyForCourses = fmt.Errorf("%w: only a course has it, and that may be retired: push it, and meanwhile read it with `driftwood fetch SHA256`",
+var errOnlyForCourses = fmt.Errorf("%w: only a course has it, or a member who has left, so it may be freed: push it, and meanwhile read it with `driftwood fetch SHA256`",
 	client.ErrPrecondition)
 
 type lastingKey struct{}

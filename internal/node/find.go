@@ -54,6 +54,9 @@ func describeHolders(key blob.Key, holders []blobs.Holder, window []peer.Info) c
 		if h.ForCourses {
 			described.ForCourses++
 		}
+		if h.Retired {
+			described.Retired++
+		}
 	}
 	return described
 }

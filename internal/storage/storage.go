@@ -153,7 +153,7 @@ func New(c Config) *Node {
 	n.Campus = campus.New(campus.Parts{Env: e, Inventory: n.Inventory, Fetcher: fetcher, Directory: dir, Role: n.Role, Private: c.Private})
 	n.Blobs = blobs.New(blobs.Parts{
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
-		Campus: n.Campus, Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
+		Campus: n.Campus, Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook, IsDead: n.Freeing.IsDead,
 	})
 	n.Health = health.New(health.Parts{
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig, Role: n.Role,

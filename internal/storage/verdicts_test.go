@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/health"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/verdict"
 )
 
@@ -100,6 +101,21 @@ func TestABlobIsNotLostWhileAHolderThatItsRecordOmitsIsOff(t *testing.T) {
 	}
 	if _, err := b.where(firstBlob); err == nil || err == env.ErrLost {
 		t.Errorf("where says %v", err)
+	}
+}
+
+func TestAFreedBlobIsNotCalledLostWhileItsKeepersAreNoQuorum(t *testing.T) {
+	b := benchOf(8, 4)
+	key := b.restartWith(0, 1)[0]
+	old, _ := b.hosts[0].Index.Get(key)
+	b.hosts[0].journal = append(b.hosts[0].journal, keyindex.RecordsEntry(keyindex.Records{{Key: key, Location: old.Freed()}}))
+	each(b.hosts[2:], func(h *host) { h.journal = nil })
+	each(b.hosts, func(h *host) { h.start(Boot{}) })
+	for range 10 {
+		if _, err := b.where(key); err == nil || err == env.ErrLost {
+			t.Fatalf("at %v where says %v", b.now, err)
+		}
+		b.run(100 * time.Millisecond)
 	}
 }
 

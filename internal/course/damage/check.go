@@ -34,13 +34,15 @@ const (
 	OutOfReach State = "out of reach"
 	Malformed  State = "malformed"
 	Lost       State = "lost"
+	// Retired files are whole, but will be freed when a wait is over.
+	Retired State = "about to be freed"
 	// Freed files were retired, and are no loss.
 	Freed State = "retired and freed"
 	// Erased files were not taken down themselves, but shared a part with one that was.
 	Erased State = "part taken down"
 )
 
-var leastFirst = []State{"", FewCopies, OutOfReach, Malformed, Freed, Lost, Erased}
+var leastFirst = []State{"", FewCopies, Retired, OutOfReach, Malformed, Freed, Lost, Erased}
 
 // Report is what a check has found.
 type Report struct {
@@ -86,27 +88,32 @@ func Check(ctx context.Context, node *client.Client, root blob.Key, path string)
 		}
 	}
 	report.Hashed = report.Blobs - len(paths)
-	err = report.countCopies(ctx, store, paths)
+	err = report.countCopies(ctx, node, paths)
 	return report, err
 }
 
-func (r *Report) countCopies(ctx context.Context, store course.Store, paths map[blob.Key][]string) error {
+func (r *Report) countCopies(ctx context.Context, node *client.Client, paths map[blob.Key][]string) error {
 	var mu sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(atOnce)
 	for key, users := range paths {
 		calls.Go(func() error {
-			copies, err := client.Retry(ctx, patience, func() (int, error) { return store.Copies(ctx, key) })
+			found, err := client.Retry(ctx, patience, func() (client.Placement, error) { return node.Where(ctx, key.String()) })
 			if errors.Is(err, client.ErrUnreachable) {
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			copies := len(found.Holders)
 			if copies >= safeCopies {
 				r.Hashed++
 			}
+			state := stateOf(copies, err)
+			if copies > 0 && found.Retired == copies {
+				state = Retired
+			}
 			for _, path := range users {
-				r.note(path, stateOf(copies, err))
+				r.note(path, state)
 			}
 			return nil
 		})

@@ -113,7 +113,7 @@ func (s *search) giveUp(now peer.Time) {
 		s.finish(now, env.ErrFreed)
 		return
 	}
-	if !s.recorded || s.exists || slices.ContainsFunc(s.holders, isSilent) || slices.ContainsFunc(s.poll.named, func(k peer.Contact) bool { return isSilent(k.ID) }) {
+	if !s.recorded || s.exists || s.latest.IsFreed() || slices.ContainsFunc(s.holders, isSilent) || slices.ContainsFunc(s.poll.named, func(k peer.Contact) bool { return isSilent(k.ID) }) {
 		s.finish(now, s.soFar())
 		return
 	}
@@ -140,8 +140,8 @@ func (s *search) close() {
 // Holder is a node that has just read its durable copy, and found it sound.
 type Holder struct {
 	peer.Identity
-	Size       int64
-	ForCourses bool // see fetch.Answer
+	Size                int64
+	ForCourses, Retired bool // see fetch.Answer
 }
 
 // Where finds the nodes that have a sound copy of a blob: among its keepers, and those that its record names.
@@ -153,7 +153,7 @@ func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Hold
 	look := &search{Service: s, question: fetch.Question{Key: key}, counts: true}
 	look.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		if b.answer.Durable && !slices.ContainsFunc(holders, func(h Holder) bool { return h.ID == reply.From.ID }) {
-			holders, look.recorded = append(holders, Holder{reply.From, b.answer.Offer.Size, b.answer.ForCourses}), true
+			holders, look.recorded = append(holders, Holder{reply.From, b.answer.Offer.Size, b.answer.ForCourses, b.answer.Retired}), true
 		}
 		if reply.OK && !b.answer.Withheld {
 			lacking = append(lacking, reply.From.ID)

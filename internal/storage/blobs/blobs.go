@@ -36,6 +36,8 @@ type Parts struct {
 	Fetcher   *fetch.Fetcher
 	Campus    *campus.Campus
 	Directory *directory.Directory
+	// IsDead reports whether nobody wants a copy any more.
+	IsDead func(blob.Key) bool
 	// Settling reports whether a young network is still relieving its first few keepers.
 	Settling func(peer.Time) bool
 	// Outlook is this node's word on whether a partition can record a key.
@@ -174,7 +176,10 @@ func (s *Service) answerRead(now peer.Time, from peer.Identity, m read, mayOffer
 		if answer.Durable && !mayOffer {
 			answer = fetch.Answer{Withheld: true}
 		}
-		answer.ForCourses = m.counts && answer.Durable && !m.Key.IsNote() && !s.Inventory.Tags(m.Key).IsLasting()
+		if m.counts && answer.Durable && !m.Key.IsNote() {
+			answer.Retired = s.IsDead(m.Key)
+			answer.ForCourses = answer.Retired || !s.Inventory.Tags(m.Key).IsLasting()
+		}
 		b := ballot{answer: answer, leads: s.leads(name)}
 		if location, known := s.Index.Locate(m.Key); known {
 			b.records = keyindex.Records{{Key: m.Key, Location: location}}

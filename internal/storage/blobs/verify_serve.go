@@ -116,7 +116,8 @@ func (s *Service) serveRehash(now peer.Time, from peer.Identity, m rehashRequest
 		tags = tag.Nothing
 	}
 	var tagged, sound keyset.Bits
-	one := rpc.Countdown(now, 2, func(now peer.Time) { respond(now, tagged.And(sound).And(m.keys.Where(s.keeps))) })
+	stays := func(key blob.Key) bool { return s.keeps(key) && !(m.Untagged && s.IsDead(key)) } // one who looks for damage goes on to ask why not
+	one := rpc.Countdown(now, 2, func(now peer.Time) { respond(now, tagged.And(sound).And(m.keys.Where(stays))) })
 	keep := func(now peer.Time) {
 		s.Inventory.Claim(now, slices.Concat(m.keys, m.toTag), tags, func(now peer.Time, kept keyset.Bits) {
 			tagged = kept

@@ -209,12 +209,13 @@ type Answer struct {
 	Has, Durable bool
 	Withheld     bool // it has a copy, and cannot offer that just now
 	ForCourses   bool // only courses want its copy, and they may be retired. It says so only to one who counts copies
+	Retired      bool // nobody wants its copy any more. That too is only for one who counts
 	Offer        env.Offer
 	Others       Referrals // who holds it, if this node does not
 }
 
 func (m Answer) Write(w *wire.Writer) {
-	w.Flags(m.Has, m.Durable, m.Withheld, m.ForCourses)
+	w.Flags(m.Has, m.Durable, m.Withheld, m.ForCourses, m.Retired)
 	if m.Has {
 		m.Offer.Write(w)
 	}
@@ -222,7 +223,7 @@ func (m Answer) Write(w *wire.Writer) {
 }
 
 func (m *Answer) Read(r *wire.Reader) {
-	r.Flags(&m.Has, &m.Durable, &m.Withheld, &m.ForCourses)
+	r.Flags(&m.Has, &m.Durable, &m.Withheld, &m.ForCourses, &m.Retired)
 	if m.Has {
 		m.Offer.Read(r)
 	}
