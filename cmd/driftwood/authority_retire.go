@@ -51,10 +51,13 @@ func (o *operator) storedCourses(ctx context.Context, askAll bool) (census.List,
 }
 
 // give numbers an order above all of its kind that the node has. By then the node has those of the authority too.
-func (o *operator) give(ctx context.Context, numbered func(uint32) member.Order) error {
+func (o *operator) give(ctx context.Context, mayStop bool, numbered func(uint32) member.Order) error {
 	order := numbered(o.pending.LastOrder + 1)
 	if err := giveFinal(ctx, o.issuer, o.client(), member.Writ{Order: order}); err != nil {
 		return err
+	}
+	if mayStop {
+		warnIfCutOff(ctx, o.client())
 	}
 	return o.reportOrder(o.status, order)
 }
@@ -108,7 +111,7 @@ func (c authorityRetireCommand) Run(ctx context.Context) error {
 	if err := check(ctx, course); err != nil {
 		return err
 	}
-	return o.give(ctx, func(number uint32) member.Order {
+	return o.give(ctx, c.Undo, func(number uint32) member.Order {
 		return member.ClosureOrder(tag.Closure{Course: course, Number: number, Undone: c.Undo})
 	})
 }

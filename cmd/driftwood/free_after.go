@@ -85,7 +85,8 @@ func (c freeAfterCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("freeing is still off: %w", err)
 		}
 	}
-	return o.give(ctx, func(number uint32) member.Order { return member.WaitOrder(tag.Wait{Number: number, Length: wait}) })
+	was := time.Duration(o.pending.WaitSeconds) * time.Second
+	return o.give(ctx, was > 0 && (wait == 0 || wait > was), func(number uint32) member.Order { return member.WaitOrder(tag.Wait{Number: number, Length: wait}) })
 }
 
 func (c freeAfterCommand) tagEverything(ctx context.Context, o operator) error {

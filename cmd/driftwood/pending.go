@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -77,5 +78,27 @@ func remarkOnPending(out io.Writer, pending *client.Pending) {
 		fmt.Fprintln(out, "The keepers do not say what is about to be freed.")
 	} else if printPending(out, *pending) {
 		fmt.Fprintln(out, ifNotMeant)
+	}
+}
+
+// warnIfFreeingCutOff is warnIfCutOff for the orders that end a key, which void its retirements.
+func warnIfFreeingCutOff(ctx context.Context, node *client.Client) {
+	if pending := askPending(ctx, node, client.PendingQuery{})(); pending != nil && pending.WaitSeconds > 0 {
+		warnIfCutOff(ctx, node)
+	}
+}
+
+// warnIfCutOff follows an order that may be meant to stop a retirement. Lab machines that it does not reach go on counting, and enough of them can free.
+func warnIfCutOff(ctx context.Context, node *client.Client) {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	health, err := node.Health(ctx)
+	var running, down int64
+	for _, campus := range health.Campuses {
+		running, down = running+campus.Keepers, down+campus.Down
+	}
+	if err != nil || down >= running || max(health.Missed, health.Waiting.NotFound) >= 0.5 {
+		fmt.Fprintln(os.Stderr, "driftwood: warning: this node may not reach most lab machines, and the order stops no deletion there: repeat the command with --api at one of them, before the wait ends")
 	}
 }

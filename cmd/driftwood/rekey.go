@@ -73,6 +73,7 @@ func (c replaceCommand) Run(ctx context.Context) error {
 	if old.MayStore {
 		fmt.Fprintln(os.Stderr, "The old key had the right to store, and the new one has not. If `driftwood health` counts that machine as down, write it off.")
 	}
+	warnIfFreeingCutOff(ctx, c.client())
 	return c.reportOrder(status, order)
 }
 

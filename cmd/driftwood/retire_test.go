@@ -472,7 +472,8 @@ func TestASealedExamOpensAfterItsNewestEditionWasFreed(t *testing.T) {
 	classOf := func(reader *localnet.Node) string {
 		return filepath.Join(coursetest.Tree{"class": []byte(d.run(reader, 0, "", "course", "reader-key"))}.Write(t), "class")
 	}
-	former, present := d.Nodes()[1], d.Nodes()[2]
+	labs := slices.DeleteFunc(d.Nodes(), func(n *localnet.Node) bool { return n == d.lecturer }) // who reads every edition
+	former, present := labs[1], labs[2]
 	d.run(d.lecturer, 0, "", "publish", treeOf(t, "right"), "--name", "exam", "--readers", classOf(former), "--sealed")
 	d.run(d.lecturer, 0, "", "publish", coursetest.Tree{"wrong": coursetest.Random(1, 1e6)}.Write(t), "--name", "exam", "--readers", classOf(present))
 	for range 2 {
@@ -508,6 +509,23 @@ func TestAnUndoThatStopsNothingFails(t *testing.T) {
 	d.order("", "retire", algebra)
 	d.await(d.lecturer, "algebra@.* the operator retired", "usage")
 	d.order("(?s)its owner retired.*authority replace", "retire", algebra, "--undo")
+}
+
+func TestAnUndoThatReachesFewLabsSaysSo(t *testing.T) {
+	d := newDepartment(t, 4, "30d")
+	d.publish(d.lecturer, "algebra", "vectors")
+	algebra := "algebra@" + d.lecturer.ID
+	d.order("", "retire", algebra)
+	d.order("^Node", "retire", algebra, "--undo")
+	for _, other := range d.Nodes() {
+		if other.ID != d.lab.ID {
+			d.Kill(other)
+		}
+	}
+	const warning = "may not reach most lab machines"
+	d.await(d.lab, warning, "authority", "retire", d.AuthorityDir(), algebra, "--undo")
+	d.order(warning, "revoke", d.lecturer.ID)
+	d.order(warning, "free-after", "never")
 }
 
 func TestANetworkThatLostAnUndoAndAWaitIsGivenThemAgain(t *testing.T) {

@@ -79,6 +79,9 @@ func (c revokeCommand) expel(ctx context.Context, issuer *authority.Authority, s
 	if err := c.revoke(ctx, issuer, all, standings, len(ids) == 1); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(ids, func(id ring.ID) bool { return standings[id].MayPublish }) {
+		warnIfFreeingCutOff(ctx, c.client())
+	}
 	// The orders go first. They harm nobody if an id is wrong, and a restored authority lacks its later members.
 	unknown := slices.DeleteFunc(slices.Clone(ids), func(id ring.ID) bool { _, isListed := standings[id]; return isListed })
 	switch {
