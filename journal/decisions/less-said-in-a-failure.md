@@ -53,6 +53,7 @@ Of the split's gets in reach, 99.75% were in time before, and 99.6% and 99.4% in
 ## What failed
 
 - **Giving a read's search up after two misses** saved a third of its lookups, and the budget then paid for a second read.
+- **Tapping up to sixteen times less often, in place of four,** took 4.5% off a campus's return among 2,100 nodes. But a split of 2,500 then healed in 1.75 rounds for 0.75.
 - A node that had lost a notice kept a dead neighbour for over 12 s, on one seed in twenty. A node that is short of room distrusted every summary for four rounds. It now does only if that lacks several members.
 
 ## What is left
