@@ -33,6 +33,8 @@
 - **[Restricted courses](../decisions/restricted-courses.md)** on slow links, and an exam that 5,000 nodes wait for. A large `publish` that took five seconds too long there is not traced. **[The first start](../decisions/a-first-start.md)** has met no real desktop or systemd.
 - **Windows and macOS.** No node has run on either. [Wine 10](../bugs/faults-on-windows-and-macos.md) runs the commands and most tests of files, but opens no UDP socket.
 - **P13 broke once in `full`,** with a fifth copy before any fault. It is not traced.
+- **Kept sessions** have been read by nobody but their author. The overlay has not been simulated with 600,000 nodes again.
+- **[A cold start of 60,000 simulated nodes, and the lab's `churn`](../decisions/first-nodes-of-a-boom.md#two-runs-with-the-changes-at-134a4043)** pass 8,800 B/s, untraced.
 
 ## Tests
 
