@@ -5,6 +5,7 @@
 - [Every target of the campus, at full size](a-campus-at-full-size.md)
 - [An independent check of the changed tests, and of proving each block](a-check-of-the-changed-tests.md)
 - [A check of the changes to upkeep and speed](a-check-of-the-changes-to-upkeep-and-speed.md)
+- [An independent reading of restricted courses, changed tests and risky changes](a-reading-of-restricted-courses-and-risky-changes.md)
 - [A restart and two floods among 2,400 processes](a-restart-and-two-floods.md)
 - [A review of the replaced tests and the judge's excuses](a-review-of-replaced-tests-and-excuses.md)
 - [A student's and a lecturer's day: each promise, run](a-students-and-a-lecturers-day.md)

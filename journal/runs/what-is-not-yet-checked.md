@@ -45,4 +45,4 @@
 | `TestABlobAtRiskHasItsShareOfALinkThatACrowdFills` | It keeps a baseline that it may no longer need. |
 | `TestTinyGetsStayInTimeBesideProofs` | Its baseline is from after the blocks. On 13 seeds, 5 missed before them and 7 after. |
 | `TestWatchingCostsAListingEveryTenMinutes…` | It fails about one run in 150, since its limit leaves out the hourly look at titles. |
-| Changes after 13ab0fc3 | Nobody but their authors has read them. |
+| Changes after 13ab0fc3 | Only [some since b0df8154](a-reading-of-restricted-courses-and-risky-changes.md) have had an independent reading. It leaves a doubt about call-ups, and names weaker tests. |
