@@ -280,13 +280,13 @@ func keysOf(blobs []*condemned, test func(place int) bool) (keys keyset.Keys) {
 	return keys
 }
 
-// conclude deletes this node's own copies, once their records are on its disk.
+// conclude deletes this node's own copies, unless a later record has taken the mark off.
 func (r *round) conclude(now peer.Time) {
 	if r.search.round != r {
 		return
 	}
 	r.search.round = nil
-	r.keep(now, func(*condemned) bool { return true })
+	r.keep(now, func(b *condemned) bool { return r.isRecordedFreed(b.key) })
 	for _, b := range r.blobs {
 		r.free(b.key)
 		r.search.hasFreed, r.search.nextAt = true, now
