@@ -100,4 +100,5 @@ These are 600 simulated disks, 40% full, that lose a campus, on one seed. The fi
 | **Four fifths of it** | 9; 19 | 1.27; 1.38 |
 | All of it | 3; 7 | 1.29; 1.42 |
 
-A fourth copy that does leave the list, and those that older programs placed, are still hidden for a cut's first seconds. The trials' full stores keep the old placement, which costs more upkeep.
+Among 6,000 unequal disks the share off the list fell from 95% to 17%, and the fullest rose from 1.48 to 1.51 times the mean, which just misses the aim above.
+The rule holds only where the three holders stay on at night, since the fourth may otherwise have to be one that does. A fourth copy that does leave the list, and those that older programs placed, are still hidden for a cut's first seconds. The trials' full stores keep the old placement, which costs more upkeep.

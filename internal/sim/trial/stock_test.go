@@ -39,11 +39,8 @@ func TestFullStoresAreAsPutsAndRepairLeaveThem(t *testing.T) {
 	t.Parallel()
 	play := func(f *fleet) {
 		f.blobSize = 1000
-		f.prepare = func(m *whole.Machine) { // among equal disks no copy would leave its list
-			if m.StoreSize = 1 << 40; f.Rand.IntN(10) == 0 {
-				m.StoreSize = 1 << 44
-			}
-		}
+		// Labs that close at night may send a fourth copy anywhere in view, as the stocking does.
+		f.prepare = func(m *whole.Machine) { m.SetHours(f.Calendar().Add(8*time.Hour), f.Calendar().Add(-time.Hour)) }
 		f.assemble()
 		f.Run(time.Minute)
 		putCopies, putRecorded := f.offTheList(f.stored)

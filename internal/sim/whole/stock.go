@@ -90,7 +90,7 @@ func (s *stocking) withFourth(b *Blob, list, holders []peer.Info) []peer.Info {
 		copies = append(copies, placement.Copy{Info: k, State: placement.Live})
 	}
 	view := s.views[holders[placement.Primary(b.Key, copies)].ID]
-	// The fourth may be anywhere in view, as it is beside a few large disks, since copies off the list cost the most upkeep.
+	// The fourth may be anywhere in view, as it may where labs close at night, since copies off the list cost the most upkeep.
 	near := placement.Widen(list, view, copies[:min(len(copies), placement.SafeCopies-1)])
 	return append(holders, placement.Rank(b.Key, s.withRoom(b, near), holders, 1)...)
 }
