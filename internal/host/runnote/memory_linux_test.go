@@ -22,7 +22,7 @@ func swapLastByte(t *testing.T, dir string, keep bool, next byte) (found byte) {
 	m, err := OpenMemory(dir, "node", size, keep)
 	check(t, err)
 	time.Sleep(20 * time.Millisecond) // a file's times move by ticks
-	m.Bytes[size/2] = next // to a page that it has not read
+	m.Bytes[size/2] = next            // to a page that it has not read
 	found, m.Bytes[size-1] = m.Bytes[size-1], next
 	check(t, m.Close())
 	return found

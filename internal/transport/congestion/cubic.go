@@ -52,7 +52,7 @@ func (w *Window) compete(now peer.Time, p *Path) {
 	if !download {
 		from = min(from, w.fair.size)
 	}
-	w.fair.cut(now, from, 1-(1-pacedBeta)/max(w.flows(), 1)) // only one of its flows has had the loss
+	w.fair.cut(now, from, 1-(1-pacedBeta)/max(w.flows(), 1))                     // only one of its flows has had the loss
 	doubts := w.long && w.blind && now-w.wokeAt > longTime && now > w.rivalUntil // a long run of gets may have found its floors in a rival's queue
 	switch size := w.fair.size * p.weight(); {
 	case w.shallow && size < leastShallow*w.capacity.peak:
