@@ -30,3 +30,22 @@ What the nodes' counters show:
 - **The split's worst lab spends half on configurations:** 6,601 B/s, and 5,456 in the heal. No simulated trial had shown that.
 - **In a restart's first 20 s** a lab spends up to 5,800 B/s on the view, 7,300 on comparing holders and 1,100 on the roster, and makes 20 to 34 handshakes a second.
 - **Nearly every miss is a refusal as overloaded,** on hosts that are under half busy over the phase. In the split 715 more were told that no holder could be reached, though one could.
+
+## With kept sessions, turns for puts, and less to say
+
+This is a6b7f6f9 with the six commits that brought turns. Other tenants took 7 to 18% of the processors, twice as much as before. No answer was wrong, and every blob was read back.
+
+| Phase | Gets in reach and in time, % | Most datagrams, over the calm's | The worst node's upkeep, B/s |
+|---|---|---|---|
+| Boot | | | **8,701** |
+| Fill: 99.8% of puts | | | 3,534 |
+| Churn | 100 | 1.25 | 3,705 |
+| A crowd | 100 | 1.10 | 2,321 |
+| A campus is lost | 99.995 | 1.56 | 3,554 |
+| It returns | **99.89** | **2.09** | **5,997** |
+| A split | 99.62 | **3.47** | **7,588** |
+| It heals | 100 | 1.73 | **5,849** |
+| Every lab restarts | 99.63 | **2.54** | 4,659 |
+| The next minute | 100 | 1.35 | 4,581 |
+
+No get in the split was refused as overloaded any more. Nearly all its misses were 769 that found no holder, [since a fourth copy lay off the list and out of the record](../decisions/placement.md#a-fourth-copy-that-no-get-could-find).
