@@ -48,6 +48,7 @@ type condemned struct {
 	key     blob.Key
 	tags    tag.Set
 	at      keyindex.Location // by its record, when the holders were chosen
+	age     time.Duration     // of what had ended its tags then. If that is voided, a later ending must not take its place
 	holders []ring.ID
 	answers int  // of the holders, in this phase
 	agreed  int  // the keepers that have found the wait over
@@ -71,7 +72,7 @@ func (r *round) isFull() bool { return len(r.blobs) == tag.FullSets || r.bytes >
 
 func (r *round) add(key blob.Key, others []placement.Copy) {
 	record, _ := r.Index.Get(key)
-	b := &condemned{key: key, tags: r.Inventory.Tags(key), at: record.Location}
+	b := &condemned{key: key, tags: r.Inventory.Tags(key), at: record.Location, age: r.fateOf(key).age}
 	for _, c := range others {
 		b.holders = append(b.holders, c.ID)
 		if !slices.ContainsFunc(r.holders, func(h peer.Contact) bool { return h.ID == c.ID }) {
@@ -146,7 +147,7 @@ func (r *round) advance(now peer.Time) {
 // keep goes on with only the blobs that pass a test, and that are still as they were.
 func (r *round) keep(now peer.Time, passes func(*condemned) bool) {
 	r.blobs = slices.DeleteFunc(r.blobs, func(b *condemned) bool {
-		return b.isSaved || r.Inventory.Tags(b.key) != b.tags || !r.isUnwanted(now, b.key) || !passes(b)
+		return b.isSaved || r.Inventory.Tags(b.key) != b.tags || !r.isUnwanted(now, b.key) || r.fateOf(b.key).age < b.age || !passes(b)
 	})
 }
 
