@@ -30,7 +30,7 @@ Beside those, the page's *Go back* gave a restricted edition its old readers, an
 
 | Run | Result |
 |---|---|
-| Three lecturers, each the next one's assistant, publish, retire and revert files from one small pool, beside raw puts. Labs are killed, paused, cut off, switched off, wiped, rolled back or drained. Five runs of 200 to 240 s on 10 to 20 machines: one with laptops that store, and two with small stores, in one of which the quota refused most editions. | 718 editions, 535 retirements, 196 reverts and 1,759 blobs freed. No live file lacked three copies in the end. Of 9,348 lookups of live files none said absent, lost or freed. |
+| Three lecturers, each the next one's assistant, publish, retire and revert files from one small pool, beside raw puts. Labs are killed, paused, cut off, switched off, wiped, rolled back or drained. Six runs of 200 to 240 s on 8 to 20 machines, the last with all the mends: one with laptops that store, and two with small stores, in one of which the quota refused most editions. | 880 editions, 638 retirements and 237 reverts, and 1,759 blobs freed in the first five. No live file lacked three copies in the end. Of 11,210 lookups of live files none said absent, lost or freed. |
 | Files are put, named by another course or reverted to within five seconds of their deletion, on 16 labs. Two runs. | 164 of 288 tries were acknowledged, and all of those stayed. The rest were refused. |
 | 216 editions by an owner and two assistants in turn, one of whom is revoked and retired. A sealed course of 628 blobs. A name used again. A new key. Two machines of one owner that publish and retire at once. | Nothing that stood was freed. |
 | A v0.3.1 fleet grows, and is upgraded a lab at a time while courses take up its blobs. All is retired, one lab is cloned and three are drained. | All that v0.3.1 had stored stayed. |
