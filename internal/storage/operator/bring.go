@@ -109,6 +109,8 @@ func (o *Operator) bringOn(now peer.Time, w walk, tries int, done func(peer.Time
 
 // findTaker picks a keeper for the records of a span that begins at a partition, or nobody. Any will do, since it passes on what it lacked.
 // A keeper's first try is the cheapest. A laptop may reach only a few keepers, so it always asks for the whole list.
+// So does a call-up, since each leader must have its records before that ends, and a remembered span may have two leaders by now.
+// Under a standing vouch it is therefore the leaders that need the receipts.
 func (o *Operator) findTaker(now peer.Time, first partition.ID, tries int, done func(peer.Time, partition.Span, peer.Contact)) {
 	fromList := func(now peer.Time, span partition.Span, keepers []peer.Info) {
 		if len(keepers) == 0 { // its lookups may all end behind a cut
@@ -124,7 +126,7 @@ func (o *Operator) findTaker(now peer.Time, first partition.ID, tries int, done 
 		}
 	}
 	askForList := func(now peer.Time) { o.Ceiling.Bill(func() { o.Directory.Range(now, first, fromList) }) }
-	if tries > 0 || !o.Role.Current().Keeper {
+	if tries > 0 || !o.Role.Current().Keeper || o.bringing.ended < o.vitalRound || o.Index.Orders.Standing {
 		askForList(now)
 		return
 	}
