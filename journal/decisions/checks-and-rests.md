@@ -59,5 +59,6 @@ Thirteen had no rate. Tracing them found seven faults. The rates are of seeds th
 | A run of gets took TCP's full buffer for distance, and left it a quarter | Eight gets beside Cubic | 1 of 12 | 0 of 24 |
 
 The second has a price: forty homes with no usher lose 10 to 12% at their uplink on 7 seeds of 24, where none did, and 31 of 40 at v0.3.1.
-The bell's homes now have an usher, and miss on none of 40. A slowed lab's own get missed on none of 40. Three tests are rated against v0.3.1, and two that it lacks against b0df8154.
+The bell's homes now have an usher, and miss on none of 40. With no usher they missed on 4 of 24, and at v0.3.1 on none of 20.
+Gets beside last copies miss on 4 seeds of 20, once with a p99 of 6.2 s, where v0.3.1 missed on 2. That is not traced. A slowed lab's own get missed on none of 40. Three tests are rated against v0.3.1, and two that it lacks against b0df8154.
 A chain of four fresh laptops still misses by up to 9 ms on 6 seeds of 40, and at v0.3.1 on none. Each laptop's pulls wait behind what it relays (inferred).

@@ -147,7 +147,8 @@ func demandShares(t *testing.T, links ...string) {
 }
 
 func TestABlobAtRiskHasItsShareOfALinkHoweverManyClientsFillIt(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 20, Symptom: `slow \w+ with 40 clients: a third copy has 0\.(2[7-9]|[3-5]\d), and a last one 0\.[5-8]`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 20, Symptom: `slow \w+ with 40 clients: a third copy has 0\.(2[7-9]|[3-5]\d), and a last one 0\.[5-8]`,
+		Never: `limit with|with 2 clients|a third copy has (0\.([01]|2[0-6]|[6-9])|1)|a last one (0\.([0-4]|9)|1)`}) {
 		return
 	}
 	t.Parallel()

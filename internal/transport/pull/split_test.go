@@ -66,7 +66,8 @@ func (n *network) divide(rate float64, depth time.Duration, sources []*node) {
 }
 
 func TestGetsAreInTimeWhileLastCopiesFillTheirTrunk(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 20, Symptom: `\{200000000 true 0.25\}: 99 gets in 100 took up to [2-9]\.\d+s`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 20, Symptom: `\{200000000 true 0.25\}: 99 gets in 100 took up to [2-9]\.\d+s`,
+		Never: `copies had 0\.[0-3]|\{50000000 false 0.4\}: 99 gets in 100 took up to ([2-9]|\d\d)\.\d+s|took up to 1h`}) {
 		return
 	}
 	t.Parallel()

@@ -8,9 +8,22 @@ import (
 	"driftwood/internal/traffic"
 )
 
-// The bodies and their times are those of a real class. All need 1,030 ms of the trunk.
 func TestNoHomeOfABellIsLeftFarBehind(t *testing.T) {
 	t.Parallel()
+	checkStragglers(t, true)
+}
+
+// Its usher has died, or has yet to be upgraded. At 51aabf68 this missed on no seed of 20.
+func TestNoHomeOfABellIsLeftFarBehindWithNoUsher(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "b0df8154", Missed: 6, Of: 20, Symptom: `in 24 bells, [4-7] bodies took over`, Issue: true}) {
+		return
+	}
+	t.Parallel()
+	checkStragglers(t, false)
+}
+
+// The bodies and their times are those of a real class. All need 1,030 ms of the trunk.
+func checkStragglers(t *testing.T, hasUsher bool) {
 	const seeds, limit = 24, 1100 * ms
 	opened := []struct {
 		at  time.Duration
@@ -25,7 +38,9 @@ func TestNoHomeOfABellIsLeftFarBehind(t *testing.T) {
 		for range 11 {
 			homes = append(homes, site.add(lab))
 		}
-		site.usher = homes[0]
+		if hasUsher {
+			site.usher = homes[0]
+		}
 		var transfers []*transfer
 		began := n.now
 		for _, file := range opened {
