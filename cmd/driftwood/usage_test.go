@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -90,7 +91,8 @@ func TestALecturerMeetsHerQuotaAndTheOperatorRaisesIt(t *testing.T) {
 		t.Errorf("the JSON is %+v: %v", all, err)
 	}
 
-	network.Kill(network.Nodes()[1]) // so that the sample is not exact, and every keeper is asked for names
+	otherLabs := slices.DeleteFunc(network.Nodes(), func(n *localnet.Node) bool { return n == lab || n == lecturer })
+	network.Kill(otherLabs[0]) // so that the sample is not exact, and every keeper is asked for names
 	awaitOutput(lab, "exam@"+lecturer.ID, "authority", "courses", network.AuthorityDir(), "--retry", "1s")
 }
 

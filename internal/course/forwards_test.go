@@ -188,8 +188,11 @@ func TestAPartThatShowsAllAtOnceIsNoSignOfAFastLink(t *testing.T) {
 		var begun atomic.Int32
 		library.Watch = func(r blob.Range, grown func(int64)) (blob.Excerpt, bool) {
 			part := content[int64(begun.Add(1)-1)*partSize:]
-			time.AfterFunc(partTime-2*time.Millisecond, func() { grown(r.From + 1) })
-			time.AfterFunc(partTime-time.Millisecond, func() { grown(r.To) })
+			time.AfterFunc(partTime-2*time.Millisecond, func() { // a shelf tells of one growth at a time
+				grown(r.From + 1)
+				time.Sleep(time.Millisecond)
+				grown(r.To)
+			})
 			return &excerpt{bytes.NewReader(part), make(chan struct{})}, true
 		}
 		reader := forwardReader(t, library, file, 0, 0)

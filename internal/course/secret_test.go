@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"testing"
 
 	"driftwood/client"
@@ -85,20 +86,20 @@ func TestAnEncryptedRangeIsReadBeforeItsPartIsWhole(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	watched := 0
+	var watched atomic.Int32
 	library.Watch = func(r blob.Range, grown func(int64)) (blob.Excerpt, bool) {
 		body, _ := store.Get(t.Context(), r.Key, blob.MaxSize)
 		if _, proof := blob.Digest(body); proof != r.Proof {
 			t.Error("a holder could not prove these steps")
 		}
-		watched++
+		watched.Add(1)
 		grown(r.To)
 		return stored{bytes.NewReader(body)}, true
 	}
 	const from, length = 5<<20 + 7, 70_001
 	got := make([]byte, length)
-	if _, err := io.ReadFull(forwardReader(t, library, file, from, from+length), got); err != nil || !bytes.Equal(got, plain[from:from+length]) || watched == 0 {
-		t.Errorf("after %d watches the range differs (%v)", watched, err)
+	if _, err := io.ReadFull(forwardReader(t, library, file, from, from+length), got); err != nil || !bytes.Equal(got, plain[from:from+length]) || watched.Load() == 0 {
+		t.Errorf("after %d watches the range differs (%v)", watched.Load(), err)
 	}
 }
 

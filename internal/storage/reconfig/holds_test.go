@@ -65,6 +65,8 @@ func TestEachHoldOnAChangeAndWhatEndsIt(t *testing.T) {
 			l.restless, l.restlessFor, l.change.proposedAt = []ring.ID{all[1].ID}, 2, now
 		}
 		moving      scene = func(l *leader, _ *quorum.Config) { l.move(now, l.Waits) }
+		justChanged scene = func(l *leader, _ *quorum.Config) { l.restlessFor, l.change.proposedAt = 1, now }
+		inDoubt     scene = func(l *leader, _ *quorum.Config) { l.counts.doubting = 1 }
 		putsWait    scene = func(l *leader, _ *quorum.Config) { l.counts.refusing = 1 }
 		twoCampuses       = silence(func(m quorum.Member) bool { return m.Campus > 1 })
 		most              = silence(func(m quorum.Member) bool { return m.ID > 10 })
@@ -77,17 +79,19 @@ func TestEachHoldOnAChangeAndWhatEndsIt(t *testing.T) {
 		scenes []scene
 		want   hold
 	}{
-		"a reboot":                         {[]scene{reboot}, noHold},
-		"the third of one member":          {[]scene{reboot, crashLoop}, "one member keeps restarting"},
-		"for which puts wait":              {[]scene{reboot, crashLoop, putsWait}, noHold},
-		"two campuses fall silent":         {[]scene{twoCampuses}, "a silent campus may only be cut off"},
-		"the list has just moved":          {[]scene{moving}, "the list is still moving"},
-		"by a third death":                 {[]scene{moving, three}, noHold},
-		"most members fall silent":         {[]scene{most}, "a split may heal"},
-		"and stay so":                      {[]scene{most, wantedFor(DefaultWaits().Drift)}, noHold},
-		"a reboot beside a silent machine": {[]scene{reboot, aNeighbour}, "the rest of a campus may be booting"},
-		"which has had a second to follow": {[]scene{reboot, aNeighbour, wantedFor(time.Second)}, noHold},
-		"the ceiling is full":              {[]scene{func(l *leader, _ *quorum.Config) { l.Ceiling.Charge(now, 1<<30) }}, noHold},
+		"a reboot":                          {[]scene{reboot}, noHold},
+		"the third of one member":           {[]scene{reboot, crashLoop}, "one member keeps restarting"},
+		"for which puts wait":               {[]scene{reboot, crashLoop, putsWait}, noHold},
+		"two campuses fall silent":          {[]scene{twoCampuses}, "a silent campus may only be cut off"},
+		"the list has just moved":           {[]scene{moving}, "the list is still moving"},
+		"by a third death":                  {[]scene{moving, three}, noHold},
+		"most members fall silent":          {[]scene{most}, "a split may heal"},
+		"and stay so":                       {[]scene{most, wantedFor(DefaultWaits().Drift)}, noHold},
+		"a change follows another in a cut": {[]scene{aNeighbour, justChanged, inDoubt}, "it has just been changed behind a cut"},
+		"or where 404s do not wait":         {[]scene{aNeighbour, justChanged}, noHold},
+		"a reboot beside a silent machine":  {[]scene{reboot, aNeighbour}, "the rest of a campus may be booting"},
+		"which has had a second to follow":  {[]scene{reboot, aNeighbour, wantedFor(time.Second)}, noHold},
+		"the ceiling is full":               {[]scene{func(l *leader, _ *quorum.Config) { l.Ceiling.Charge(now, 1<<30) }}, noHold},
 	} {
 		l, h := leaderOf24(now)
 		next := config(2, false, slices.Clone(all))
