@@ -29,6 +29,7 @@
 - **6,000 nodes,** simulated or real. Nothing has run above 2,400 since 51aabf68.
 - **Twice the best load** among 3,000, `flood` as it is written, and `split-on-busy-processors`.
 - **Full weight in turn with v0.3.1, on quiet cores,** since tags and blocks. [Single runs](floods-and-full-weight-with-tags.md#full-weight) missed the limit on upkeep twice, by up to 5%.
+- **Freeing:** 3,000 storms on one build, and full weight since its sweep was slowed, or with 100,000 courses. One storm in 80 breaks some promise, and [most of those are not traced](../decisions/freeing.md#what-was-run).
 - **Door keys and logins** above ten nodes, and with a university's own provider.
 - **[Restricted courses](../decisions/restricted-courses.md)** on slow links, and an exam that 5,000 nodes wait for. A large `publish` that took five seconds too long there is not traced. **[The first start](../decisions/a-first-start.md)** has met no real desktop or systemd.
 - **Windows and macOS.** No node has run on either. [Wine 10](../bugs/faults-on-windows-and-macos.md) runs the commands and most tests of files, but opens no UDP socket.
