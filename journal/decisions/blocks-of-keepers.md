@@ -90,7 +90,7 @@ Heads are not missed in `drafted` among 1,200 nodes, the case that they were for
 **The worst node is now a leader.** In seed 2's heal it spends 2,150 on the keepers' view, 1,400 on its list, and 1,460 on what is wasted in serving a dozen newcomers their records. It alone serves those, where seven leaders did.
 For the same reason a replacement fetches a full index more slowly: among 12 keepers 1.6 million records take **55 s, and took 29**. A night's 8,000 take 5 s, and took 2. Upkeep stays under 2,900 meanwhile.
 And all followers search that one leader for the locations that they have missed. One storm with 20,000 blobs was still at that after seven minutes of calm, at 11 KB/s.
-Any member could serve most of those pulls, and the leader only the rest. That is the next step, and it is not built. Nor was anything taken from the keepers' view, which is now the largest part in most events.
+Any member could serve most of those pulls, and the leader only the rest. That [was built later](less-upkeep-in-storage.md), and the storm had another cause. Nothing was taken from the keepers' view, which is now the largest part in most events.
 
 A read that may end in a 404 asks 1.8 more keepers on average. A rogue that leads has a say on a whole block, which is the whole ring among 24 keepers or fewer.
 

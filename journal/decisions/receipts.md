@@ -34,4 +34,6 @@ Lots travel where a report has a list of ids, which 51aabf68 reads and ignores. 
 Receipts show only at a higher density. In `TestAVouchCostsAHolderWithReceiptsNextToNothing` a holder of 2,000 such records spends 2,240 bytes in the vouch's worst minute. With no renewal of receipts it spends 12,500.
 `TestRestoredKeepersAreBroughtWhatTheyOnceHadReceiptsFor` and `TestADiskThatHasAReceiptHasItsRecords` play the restores.
 
+Since then [any keeper of a block](less-upkeep-in-storage.md) takes the leader's part in this.
+
 **Not run:** the real density, and real processes of both versions together.

@@ -7,8 +7,6 @@
 
 | What | Was | Is | Where |
 |---|---|---|---|
-| A new keeper's pull of 1.6 million records, since one leader serves a block | 29 s | 55 s | [Blocks](../decisions/blocks-of-keepers.md) |
-| Storms that end with traffic at the leader, apparently from searches for locations (seeds 263 and 62000105) | | 11 to 13 KB/s | The same |
 | An exam's crossings of the uplinks. A smaller exam now has 1.17 for 1.62, and this one was not run again | 1.2 to 1.3 | 1.5 to 1.6 | [Races](../decisions/checks-and-rests.md#an-exams-students-raced-the-holders) |
 | `fetch` of 2,000 files over its floor, perhaps only for want of cores | 1.3 to 1.4, at 8e8bc6f4 | 1.8 to 3.2 | The same |
 | Small puts a second, with tags, in ranges that overlap. A later series showed no loss | 1,896 | 1,681 | [Tags](../decisions/tags-on-copies.md) |
@@ -19,14 +17,15 @@
 
 - **Busy uplinks.** `peak.py` exits 0 in [two runs of three](turns-and-checks-in-turn.md), and its third workload was not run. The usher has met no campus of over four real labs, no real TCP, and no network in mid-upgrade. The simulator of whole nodes has none.
 - **Busy processors.** P16 is broken in [a restart](floods-and-full-weight-with-tags.md#busy-hosts), and [a split and a restart](../decisions/less-said-in-a-failure.md) take over twice the calm's datagrams. [The runs](a-restart-and-two-floods.md).
-- **Upkeep** with full stores, above all as every lab reboots, and beside clones. [The runs](upkeep-with-blocks-and-receipts.md). Handshakes in a calm are no fewer.
+- **Upkeep** in a split, a heal, a reboot of every lab, a patch night, quick power cuts, and beside clones. [The runs](upkeep-among-6000-with-full-stores.md). Handshakes in a calm are no fewer.
 - **Lectures.** A node's first start in a course missed among 128 labs, and has not been timed there since two fixes, or in a larger fleet. A class with no lab crosses 1.6 times.
 
 ## Runs
 
 - **Nine scenarios of the promises** at 854f7b1f, and all of them since. `everything-at-once.py` missed the 99% of 404s in a calm on shared cores.
 - **A thousand storms** on one tree, and `make soak`.
-- **6,000 nodes,** simulated or real. Nothing has run above 2,400 since 51aabf68.
+- **Five storms of 1,400** [broke a promise](upkeep-among-6000-with-full-stores.md#storms), and none is traced to its end.
+- **6,000 simulated nodes** on a second and a third seed, and with 1,200 labs.
 - **Twice the best load** among 3,000, `flood` as it is written, and `split-on-busy-processors`.
 - **Full weight in turn with v0.3.1, on quiet cores,** since tags and blocks. [Single runs](floods-and-full-weight-with-tags.md#full-weight) missed the limit on upkeep twice, by up to 5%.
 - **Freeing:** 3,000 storms on one build, and full weight since its sweep was slowed, or with 100,000 courses. One storm in 80 breaks some promise, and [most of those are not traced](../decisions/freeing.md#what-was-run).

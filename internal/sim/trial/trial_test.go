@@ -72,7 +72,7 @@ func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 func isPatchNightUpkeep(v verdict) bool { return v.of == upkeepRate && v.phase == "a patch night" }
 
 // Seeds differ by half, so all eight are judged: neither their mean nor their worst may pass its bound.
-// The mean is about 5,300, since giving votes back never waits for the limit.
+// The mean is about 5,200, since giving votes back never waits for the limit.
 func TestUpkeepStaysUnderItsLimitOnAPatchNight(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
