@@ -77,6 +77,7 @@
 - [A large file is hashed as it arrives, and crosses the network once](large-downloads.md)
 - [Who sends what in a split and a restart](less-said-in-a-failure.md)
 - [Less to say](less-to-say.md)
+- [What storage's upkeep could still leave unsaid](less-upkeep-in-storage.md)
 - [Promises and tests get their old limits back](limits-put-back.md)
 - [Keeping a history small](lines.md)
 - [Authenticating every datagram inside 5 KB/s](link.md)

@@ -70,6 +70,7 @@
 - [The page on 10 files and on 100,000](the-page.md)
 - [The table of calls, for v0.3.0](the-table-of-calls.md)
 - [The peak and the calm with an usher and checks](turns-and-checks-in-turn.md)
+- [Upkeep among 6,000 nodes with full stores](upkeep-among-6000-with-full-stores.md)
 - [Upkeep on 6,000 real nodes](upkeep-on-6000.md)
 - [Upkeep with blocks, receipts and the roster on disk](upkeep-with-blocks-and-receipts.md)
 - [What is not yet checked](what-is-not-yet-checked.md)
