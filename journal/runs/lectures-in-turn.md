@@ -35,12 +35,14 @@ Lectures of 70% of the link played for 15 s with no stall, at every rate. With v
 | Its last student over the floor | 1.23 to 1.24 | 1.18 to 1.27 | 1.3 |
 | Its crossings, untraced | 1.29 to 1.33 | **1.43 to 1.76** | |
 
-`pages` had only two or three cores for its 25 nodes, and the worst run had two. At 8e8bc6f4 `fetch` took 1.3 to 1.4 times its floor. **Whether the cores or a regression explain that is not known.**
+`pages` had only two or three cores for its 25 nodes, and the worst run had two. So we played that run's seed again on five shared cores, without nginx, and in turn with 8e8bc6f4.
+At af9a4fca it exited with 0 three times of three. `fetch` took 1.2 to 1.6 times its floor, against 1.2 to 1.4, and the nodes 85 to 97 CPU-seconds, against 84 to 89. One run before those, beside other work that filled the cores, was invalid.
 
 ## Among 128 labs
 
-This was one run on five shared cores, at about 7cc29631. That is before a player's second lookup went, and before one source began a transfer alone. Its lectures had been published only five seconds earlier, so some fourth copies may have been missing.
+The first run was on five shared cores, at about 7cc29631. That is before a player's second lookup went, and before one source began a transfer alone. Its lectures had been published only five seconds earlier, so some fourth copies may have been missing.
 Seeks held at every rate, and so did later starts. **A node's first start in a course missed at all four:** the worst took 8.6, 3.4, 1.56 and 1.58 s, against limits of 6.0, 3.1, 1.51 and 1.54. It meets some fifty keepers for the name, and a stranger at each step down.
+A second run, at af9a4fca and with the fourth copies in place, took **5.97, 3.44, 1.77** and 1.35 s, against 5.95, 3.06, 1.44 and 1.51. Its seeks held too.
 Among 6,000 keepers that start should be slower still (reckoned).
 
 ## The repository's benchmark
