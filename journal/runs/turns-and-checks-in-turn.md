@@ -33,6 +33,24 @@ Each cell below is the share in time and the p99 in ms, before the fault and dur
 
 On six shared cores, earlier builds had 99.23 and 99.94% in `split-at-peak`, and 97.93 and 99.20% in `twelve`. A later one had 100 and **97.90%** in the split, on cores that were full.
 
+## As it landed, at 62f43856
+
+These are on six shared cores each, and are not the three runs in turn that are owed.
+`split-at-peak` exited 0, with 100%, 1,549 ms and 99.21%, 1,841 ms. `campus-lost-at-peak` did too, with 100%, 1,485 ms and 100%, 1,251 ms. `deep` overloaded its cores, and is invalid.
+`split-on-busy-processors`, `ten` and the hall were not run.
+
+`lossy` was played with 40 nodes for 60 s, beside 51aabf68 on the same cores, which were over 90% busy. So only the two columns can be compared.
+
+| First reads' p50/p90/p99, ms | 51aabf68 | 62f43856 |
+|---|---|---|
+| 1 | 141/409/792 | 140/411/754 |
+| 2 | 157/433/770 | 153/421/844 |
+| 3 | 161/457/940 | 165/479/970 |
+
+They are about level. The aim of being faster than v0.3.1 is not shown.
+
+Storm 15, of 60, took one late copy and so broke "traffic dies down". That is not traced.
+
 ## A choked uplink
 
 The fleet of `campus-lost-at-peak` had its uplinks cut to 30 Mbit/s for 30 s, which is 160% load, on six shared cores. One run each, of 1,430 gets.
