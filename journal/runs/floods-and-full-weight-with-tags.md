@@ -1,6 +1,6 @@
 # Floods, busy hosts and full weight, with tags and blocks
 
-Measured on real processes, once each, on a machine whose other cores were full. None was run in turn with v0.3.1, and none had a wrong answer or a loss.
+Measured on real processes, once each, on a machine whose other cores were full. None that ended was run in turn with v0.3.1, and no judge found a wrong answer or a loss.
 
 ## Floods
 
@@ -16,6 +16,19 @@ Measured on real processes, once each, on a machine whose other cores were full.
 The judge fails that run, since its 25 puts in a phase are too few to show 99%. Those gets were no overload for five cores. The scenario was not run among 1,600.
 
 Among 6,000 nodes the fill of 0.25 puts a node and second had 99.77% taken with the first form of turns, and 99.61% before them.
+
+### Twice the best load: not shown
+
+On a quiet host of 32 cores, 3,000 nodes were to be played in turn with 51aabf68. The phases took 101 s, and we had allowed 140 for a run. **All three runs of the new code were cut off with no output,** as was one of 51aabf68, and a second just after its figures.
+Whether the new code only starts and stops more slowly is not traced.
+
+| Gets a second that were in time | Its best | Offered | Served | Of the best | Beside 3,600 puts a second |
+|---|---|---|---|---|---|
+| 51aabf68, 3,000 nodes, two runs | 7,186 in both | 16,500 | 4,229; 3,574 | 59%; 50% | 37%; 36% |
+| The first form of turns, 2,400 nodes, two quiet runs | 8,679; 8,538 | 26,400 | 7,450; 7,289 | 86%; 85% | 96%; 95% |
+| The same, three runs that lost processors to other tenants | 3,934; 3,546; 5,157 | 26,400 | 3,102; 1,915; 2,995 | **79%; 54%; 58%** | 84%; 82%; 72% |
+
+The first row is of another fleet and another hour, so it does not compare exactly. Each best is the highest of two or three short steps, and so may be too low. The client could not send up to a fifth of a flood's gets, which count as misses.
 
 ## `busy-hosts`
 
