@@ -2,6 +2,7 @@ package storm
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,27 @@ func TestNoMoreCopiesMakeWayThanAreLacking(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The room comes while the other holders are vouching.
+func TestNoCopyMakesWayInAStoreThatHasComeByRoom(t *testing.T) {
+	s := fullFleet(t, 1, 400)
+	blobs := s.stocked(1200)
+	each(s.Machines[3:5], destroy)
+	isMakingWay := func(m *whole.Machine) bool {
+		return slices.ContainsFunc(blobs, func(b *whole.Blob) bool { return m.Process.Storage.Inventory.Leaving(b.Key) })
+	}
+	for end := s.Now() + repairTime; !slices.ContainsFunc(s.Members(), isMakingWay); s.Run(5 * time.Millisecond) {
+		if s.Now() > end || s.Broken != nil {
+			t.Fatal("no copy began to make way")
+		}
+	}
+	before := s.deletions()
+	each(s.Machines, func(m *whole.Machine) { m.StoreSize = 0 })
+	if s.Run(5 * time.Second); s.deletions() > before {
+		t.Errorf("%d copies made way though there was room", s.deletions()-before)
+	}
+	s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
 }
 
 func TestSmallCopiesMakeWayForLargeOnesAndLargeForSmall(t *testing.T) {

@@ -197,10 +197,15 @@ func (r *Repairer) holdersFor(d *deletion) (ids []ring.ID) {
 	return ids
 }
 
+// isStillWanted is false for a deletion that would leave only three copies, if its cause has passed while the others vouched.
+func (r *Repairer) isStillWanted(d *deletion) bool {
+	return d.enough >= placement.Copies || r.Role.Draining || r.Intake.Shortfall() > 0
+}
+
 func (b *batch) conclude(now peer.Time, d *deletion) {
 	safe := len(d.vouched) >= d.enough && (d.enough < placement.Copies || b.needWithout(d.key, d.vouched).Reason == placement.None)
 	switch {
-	case !safe || !b.Inventory.Leaving(d.key) || now-d.began >= budget.Refresh:
+	case !safe || !b.isStillWanted(d) || !b.Inventory.Leaving(d.key) || now-d.began >= budget.Refresh:
 		b.Inventory.SetLeaving(d.key, false)
 		b.freeing -= d.room
 		b.postpone(now, d.key)
