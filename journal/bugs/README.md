@@ -16,6 +16,7 @@
 - [A class left a sound lab](a-class-leaves-a-sound-lab.md)
 - [A class that opened one Markdown file jammed the public site](a-class-opening-notes-jammed-the-site.md)
 - [A comparison forgot which copies were still to be told of](a-comparison-forgot-what-was-to-be-told.md)
+- [A copy made way for nothing](a-copy-made-way-for-nothing.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
 - [A correction opened a sealed exam](a-correction-opened-a-sealed-exam.md)
 - [A crowd of guests fed on itself (open)](a-crowd-of-guests-fed-on-itself.md)
@@ -94,6 +95,7 @@
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses](a-lookup-passes-over-a-paused-owner.md)
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
+- [A missed tag waits behind routine checks](a-missed-tag-waits-behind-routine-checks.md)
 - [An `rclone mount` fails reads after a new edition](a-mount-fails-reads-after-an-edition.md)
 - [One campus's narrow uplink retired the lone labs of the others](a-narrow-uplink-retired-sound-labs.md)
 - [Copies behind a campus's narrow uplink counted as live](a-narrow-uplink-was-never-judged.md)
@@ -513,6 +515,7 @@
 - [Two fetches into one folder left a mix of editions](two-fetches-left-a-mixed-folder.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
 - [Two homes asked each other without end](two-homes-asked-each-other.md)
+- [Two labs refuse each other for ever](two-labs-refuse-each-other-for-ever.md)
 - [Two machines with one credential undid each other's edition](two-machines-undid-each-others-edition.md)
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two orders left something out, and exited 0](two-orders-left-something-out-and-exited-0.md)

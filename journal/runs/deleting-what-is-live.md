@@ -46,4 +46,4 @@ Wrong clocks, and power cuts that drop unsynced writes, which only the storms pl
 By reading only: a restored holder compares the owner's date of a release with the authority's date of a write-off, so an owner's clock that is ahead weakens the first mend.
 To withdraw or retire a restricted course's newest edition still gives the one before its old readers. After a theft, the owner's next retirement also frees the editions that the thief retired, without listing them.
 
-Of 60 fresh storms, seed 1000091039 ended with one of eleven holders lacking a live tag, at a4fae466 and with these mends alike. It is not traced.
+Of 60 fresh storms, seed 1000091039 ended with one of eleven holders lacking a live tag, at a4fae466 and with these mends alike. [Two labs refused each other's checks](../bugs/two-labs-refuse-each-other-for-ever.md).

@@ -60,4 +60,4 @@ The last change, which sends records to the leaders again under a standing vouch
 | 73798 | The same | A blob on an island had two copies in reach for 61 s | Its holder knew that throughout. Why repair found no taker is not traced. |
 | 75135 | 65f185e0 | A put was answered late, under a flapping cut and loss | Not traced. |
 | 77151 | 3d2a672f | A lab in reach counted as away for a minute | It lay beyond the view, and was known only by another's word. Its lookup was half a minute late, probably for want of room. |
-| 77276 | 3d2a672f | A deletion left three copies | A store that faults had filled was deleting hundreds of copies, probably to make way, and the judge found that it had no need. Not traced further. |
+| 77276 | 3d2a672f | A deletion left three copies | A store that faults had filled was deleting hundreds of copies, probably to make way, and the judge found that it had no need. [Its room had just come back](../bugs/a-copy-made-way-for-nothing.md), which is mended. |
