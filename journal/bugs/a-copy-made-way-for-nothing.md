@@ -10,3 +10,5 @@ The judge was right. No blob could be lost by it, since three copies had just be
 Now such a deletion is given up unless a request still lacks room, or the node still drains. With that, the first storm holds at its own commit.
 
 **Test.** `TestNoCopyMakesWayInAStoreThatHasComeByRoom`, which fails without the mend.
+
+Of 60 fresh storms with the mend, 1004100047 broke "surplus copies make room". It does so at the same instant without the mend, and is not traced.

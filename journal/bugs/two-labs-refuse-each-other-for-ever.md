@@ -10,3 +10,12 @@ Their lists of checks did not move in 14 minutes of calm. One spent 5,270 B/s on
 
 It takes two keepers that are short of room, and that both have a first page of checks for the other. Nothing was lost. But while it lasts, the two do not learn of copies or tags that the other lacks.
 The code of the share and of the hold has not changed since b0df8154. A restart of either lab should end it.
+
+Steps 1 and 4 are by reading. The calls, the refusals in spite of room, and the lifted holds were seen.
+
+## A mend that is not merged
+
+[The patch](two-labs-refuse-each-other-for-ever.patch) lets a refusal of the watch on the copies hold for its ten seconds, unless the peer says that it is short of nothing. Its test fails without it.
+Switched on at the moment at which the storm had failed, it brought that lab's upkeep with its partners from 5,270 to 916 B/s over the next 40 s, and by their end every holder had every tag.
+
+With it, 40 fresh storms from 1004200000 held, and so did the tests of `upkeep`, `mux` and `rpc`. **The stories and trials were not run.** They should be, since a heartbeat after a refusal now waits all ten seconds, and that could delay a repair under load.
