@@ -33,7 +33,7 @@ What the nodes' counters show:
 
 ## With kept sessions, turns for puts, and less to say
 
-This is a6b7f6f9 with the six commits that brought turns. Other tenants took 7 to 18% of the processors, twice as much as before. No answer was wrong, and every blob was read back.
+This is a6b7f6f9 with the six commits that brought turns ([the report](six-thousand-a6b7f6f9.txt)). Other tenants took 7 to 18% of the processors, twice as much as before. No answer was wrong, and every blob was read back.
 
 | Phase | Gets in reach and in time, % | Most datagrams, over the calm's | The worst node's upkeep, B/s |
 |---|---|---|---|
@@ -49,3 +49,20 @@ This is a6b7f6f9 with the six commits that brought turns. Other tenants took 7 t
 | The next minute | 100 | 1.35 | 4,581 |
 
 No get in the split was refused as overloaded any more. Nearly all its misses were 769 that found no holder, [since a fourth copy lay off the list and out of the record](../decisions/placement.md#a-fourth-copy-that-no-get-could-find).
+
+## ffad5ed2
+
+[The report.](six-thousand-ffad5ed2.txt) No answer was wrong, and all 79,436 blobs were read back. **It fails more limits than the run before,** now also those of the fill and of churn. [Performance](../../docs/performance.md#many-machines) has its table.
+
+Other tenants took 13 to 24% of the processors, and over a tenth on 13 hosts of 20. Two hosts had 81% of the misses under churn, and the seven quiet ones served 99.98% in time.
+So starved hosts probably explain the gets, but **that no change since the last run has a part in it is not shown.** Even on the quiet hosts, first reads under churn had a p99 of 324 ms, where all hosts had 125 before.
+
+- **The fourth copy is found.** In the split 66 gets found no holder though one was in reach, where 769 did. But 1,016 were refused as overloaded, and none was before.
+- **Upkeep after the fill rose from 3,705 to 7,698 B/s** at one lab, half of it pulls of records. A keeper that is starved may miss many puts and pull them later. That is a guess, and is not traced.
+- **The boot fell from 8,701 to 6,614 B/s.**
+
+## The answer
+
+**The 6,000 do not pass.** In all three runs the boot, a campus's return, the split and its heal broke the limit on upkeep, and the return, the split and the restart broke that on datagrams.
+The split's datagrams are mostly repair of stranded blobs. Two copies a second would fit the limit, but would take two minutes for what the judge of neglect demands in one, so we left it.
+The three runs took 172 core-hours.

@@ -20,3 +20,5 @@ The lone spikes are gone. What is left is broad: most labs pass the limit togeth
 The calm here came only a minute after 90,000 puts, and had 30 a second, so it is not the idle calm of the simulated figure.
 
 No answer was wrong or late. As the campus came back 99.88% of gets were in time, against 99.9%: its four VMs started 300 processes each at once, and those refused gets as overloaded.
+
+![The run over time](upkeep-on-6000.svg)

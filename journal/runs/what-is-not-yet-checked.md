@@ -10,6 +10,8 @@
 | An exam's crossings of the uplinks. A smaller exam now has 1.17 for 1.62, and this one was not run again | 1.2 to 1.3 | 1.5 to 1.6 | [Races](../decisions/checks-and-rests.md#an-exams-students-raced-the-holders) |
 | Small puts a second, with tags, in ranges that overlap. A later series showed no loss | 1,896 | 1,681 | [Tags](../decisions/tags-on-copies.md) |
 | First reads at 1% loss: p90; p99, before the last changes. The hall's second bell and small gets were not run again | 359; 722 ms | 379; 764 ms | [The runs](turns-and-checks-in-turn.md) |
+| A lone put or 404, since it first asks a lab for a turn. A lab of v0.3.1 does not answer, which costs a second once a minute | | One more round trip | [The reading](a-reading-of-restricted-courses-and-risky-changes.md) |
+| The fullest of 6,000 unequal disks, over the mean, simulated | 1.48 | 1.51 | [Placement](../decisions/placement.md#a-fourth-copy-that-no-get-could-find) |
 | Seeds of 40 on which a chain of fresh laptops is late | 0 | 6 | [Uplinks](../decisions/uplinks-at-the-peak.md) |
 
 ## Targets that are missed
@@ -21,6 +23,9 @@
 
 ## Runs
 
+- **6,000 real nodes** [do not pass](six-thousand.md#the-answer). The last run was the worst under churn, probably from starved hosts.
+- **A livelock between two labs** has [a patch](../bugs/two-labs-refuse-each-other-for-ever.patch) that owes the stories and trials.
+- **A lab of v0.3.1 that joins later** makes `health` [count freed blobs as lost](deleting-what-is-live.md). It has no marked test.
 - **Nine scenarios of the promises** at 854f7b1f, and all of them since. `everything-at-once.py` missed the 99% of 404s in a calm on shared cores.
 - **A thousand storms** on one tree, and `make soak`.
 - **Five storms of 1,400** [broke a promise](upkeep-among-6000-with-full-stores.md#storms), and none is traced to its end.
@@ -32,7 +37,7 @@
 - **[Restricted courses](../decisions/restricted-courses.md)** on slow links, and an exam that 5,000 nodes wait for. A large `publish` that took five seconds too long there is not traced. **[The first start](../decisions/a-first-start.md)** has met no real desktop or systemd.
 - **Windows and macOS.** No node has run on either. [Wine 10](../bugs/faults-on-windows-and-macos.md) runs the commands and most tests of files, but opens no UDP socket.
 - **P13 broke once in `full`,** with a fifth copy before any fault. It is not traced.
-- **Kept sessions** have been read by nobody but their author. The overlay has not been simulated with 600,000 nodes again.
+- **Kept sessions** have had one short reading by somebody who did not write them, which found nothing. The overlay has not been simulated with 600,000 nodes again.
 - **[A cold start of 60,000 simulated nodes, and the lab's `churn`](../decisions/first-nodes-of-a-boom.md#two-runs-with-the-changes-at-134a4043)** pass 8,800 B/s, untraced.
 
 ## Tests
@@ -44,4 +49,6 @@
 | `TestABlobAtRiskHasItsShareOfALinkThatACrowdFills` | It keeps a baseline that it may no longer need. |
 | `TestTinyGetsStayInTimeBesideProofs` | Its baseline is from after the blocks. On 13 seeds, 5 missed before them and 7 after. |
 | `TestWatchingCostsAListingEveryTenMinutes…` | It fails about one run in 150, since its limit leaves out the hourly look at titles. |
+| `TestFullStoresAreAsPutsAndRepairLeaveThem` | Its labs now close at night, since others no longer send a fourth copy off the list. Nobody else has checked that. |
+| `TestStrandedBlobsHaveATenthOfAnOverloadedProcessor`, and two stories of freeing | They were loosened on the day that they were written. The first passes without its mend. |
 | Changes after 13ab0fc3 | Only [some since b0df8154](a-reading-of-restricted-courses-and-risky-changes.md) have had an independent reading. It leaves a doubt about call-ups, and names weaker tests. |
