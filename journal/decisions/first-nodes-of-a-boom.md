@@ -52,7 +52,7 @@ Without that condition three stories in small fleets missed their limits on thei
 - **The overlay alone, 60,000 nodes that all start at once** (`driftwood-sim --nodes 60000 --scenario cold-start`, simulated): one ring after 3.75 rounds. The worst minute took **9,292** on a keeper, and 4,258 on any other node.
   [An earlier run](meetings.md) had 5,509. We did not trace that, and do not know which commit raised it. With 6,000 nodes it is 5,836, against 5,552 at b0df8154. 600,000 nodes need over 63 GB and some core-hours, and were not run.
 - **The lab's `churn` with 2,000 processes** (measured once, on a quiet host of 32 cores, with `--dense` and data in memory): all 147,159 gets were in time, and no answer was wrong.
-  But only 1,270 nodes had started when the boot's 80 s ended, so the ring failed its check there, and the boot ran on into the churn. The worst node took 5,556 in the boot, **8,887** under churn, and 3,507 in the calm after it. Neither the slow start nor that peak was traced.
+  But only 1,270 nodes had started when the boot's 80 s ended, so the ring failed its check there, and the boot ran on into the churn. The worst node took 5,556 in the boot, **8,887** under churn, and 3,507 in the calm after it. [The lab's issuing paces the start](../runs/the-lab-starts-nodes-one-at-a-time.md). The peak was not traced.
 
 ## What is left
 

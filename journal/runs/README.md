@@ -65,6 +65,7 @@
 - [The check of v0.3.1, and what its fixes cost](the-check-of-v0.3.1.md)
 - [The cost of each call](the-cost-of-each-call.md)
 - [The half-way check, at 854f7b1f](the-half-way-check.md)
+- [The lab starts nodes one at a time](the-lab-starts-nodes-one-at-a-time.md)
 - [The last independent check](the-last-independent-check.md)
 - [The main job at 90d8565a, in turn with v0.3.1](the-main-job-in-turn.md)
 - [The page on 10 files and on 100,000](the-page.md)

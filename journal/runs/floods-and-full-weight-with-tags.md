@@ -20,7 +20,7 @@ Among 6,000 nodes the fill of 0.25 puts a node and second had 99.77% taken with 
 ### Twice the best load: not shown
 
 On a quiet host of 32 cores, 3,000 nodes were to be played in turn with 51aabf68. The phases took 101 s, and we had allowed 140 for a run. **All three runs of the new code were cut off with no output,** as was one of 51aabf68, and a second just after its figures.
-Whether the new code only starts and stops more slowly is not traced.
+[The lab needs about 130 s to start 3,000 nodes](the-lab-starts-nodes-one-at-a-time.md), so **the first row's fleet was far from whole** in its floods.
 
 | Gets a second that were in time | Its best | Offered | Served | Of the best | Beside 3,600 puts a second |
 |---|---|---|---|---|---|

@@ -4,6 +4,39 @@ All is measured on real processes. [The usher](../decisions/turns-at-the-uplink.
 
     journal/runs/halls/peak-and-calm.py SHARED ./driftwood 0-8:lossy 9-17:afternoon 18-24:split-at-peak 25-31:campus-lost-at-peak
 
+## In turn with v0.3.1, at e28192ef
+
+The four ran at once on a quiet 32-core VM, three times for each build, in turn. The calm had 90 s of load and no settling.
+The cores waited for their host for 125, 3 and 2 s in 51aabf68's runs, and for 8, 1 and 2 s in the others. The audit marked `afternoon` and `split-at-peak` of 51aabf68's first run as overloaded, so the last two pairs compare best.
+
+| First reads, ms | 51aabf68 | e28192ef | Medians |
+|---|---|---|---|
+| `lossy`: p50 | 152, 140, 140 | 136, 138, 135 | -3% |
+| p90 | 393, 362, 362 | 360, 363, 355 | -1% |
+| p99 | 736, 730, 718 | 717, 731, 711 | -2% |
+| `afternoon`: p50 | 147, 132, 128 | 131, 128, 131 | -1% |
+| p90 | 381, 344, 334 | 353, 346, 348 | +1% |
+| p99 | 741, 707, 706 | 724, 715, 716 | +1% |
+| `lossy`: puts' p99 | 1,790, 1,399, 1,298 | 1,253, 1,194, 1,261 | -10% |
+| `afternoon`: puts' p99 | 1,281, 1,289, 1,218 | 1,267, 1,140, 1,074 | -11% |
+| `lossy`: the nodes' cores | 3.66, 2.71, 2.70 | 2.63, 2.45, 2.49 | -8% |
+| `afternoon`: the nodes' cores | 3.67, 2.69, 2.59 | 2.55, 2.37, 2.45 | -9% |
+
+**First reads in the calm are level with v0.3.1's, and no faster.** No get of either build was late, of about 5,146 a run. No run of e28192ef met a busy host, so whether it is still the more sensitive to one is not known.
+
+Each cell below is the share in time and the p99 in ms, before the fault and during it. A *miss* means that over 1% were not served.
+
+| Run | 51aabf68 | e28192ef |
+|---|---|---|
+| `split-at-peak` 1 | 86.30, 12,253; 29.81, miss | 99.79, 1,647; 99.83, 1,501 |
+| 2 | 88.69, miss; 44.43, miss | 99.72, 1,460; 99.72, 1,356 |
+| 3 | 85.89, 12,772; 49.89, miss | 99.65, 1,732; 99.38, 1,855 |
+| `campus-lost-at-peak` 1 | 87.65, 14,471; 88.76, 9,811 | 100, 1,196; 100, 1,497 |
+| 2 | 87.99, 10,814; 86.44, 9,700 | 100, 1,383; 99.66, 1,298 |
+| 3 | 85.34, 12,569; 90.41, 8,025 | 100, 1,385; 100, 1,499 |
+
+`peak.py` exited 0 in all six of e28192ef's, and in none of 51aabf68's. `split-on-busy-processors`, the variants and the hall were not run.
+
 ## Half-way through the work
 
 These ran at once on a 32-core VM, three times. The build had the usher, checks, the wider window for rests and a tenth for stranded copies. It lacked the gauge's later mends, the shorter rests and the mended races.
@@ -35,7 +68,7 @@ On six shared cores, earlier builds had 99.23 and 99.94% in `split-at-peak`, and
 
 ## As it landed, at 62f43856
 
-These are on six shared cores each, and are not the three runs in turn that are owed.
+These are on six shared cores each.
 `split-at-peak` exited 0, with 100%, 1,549 ms and 99.21%, 1,841 ms. `campus-lost-at-peak` did too, with 100%, 1,485 ms and 100%, 1,251 ms. `deep` overloaded its cores, and is invalid.
 `split-on-busy-processors`, `ten` and the hall were not run.
 

@@ -9,14 +9,14 @@
 |---|---|---|---|
 | An exam's crossings of the uplinks. A smaller exam now has 1.17 for 1.62, and this one was not run again | 1.2 to 1.3 | 1.5 to 1.6 | [Races](../decisions/checks-and-rests.md#an-exams-students-raced-the-holders) |
 | Small puts a second, with tags, in ranges that overlap. A later series showed no loss | 1,896 | 1,681 | [Tags](../decisions/tags-on-copies.md) |
-| First reads at 1% loss: p90; p99, before the last changes. The hall's second bell and small gets were not run again | 359; 722 ms | 379; 764 ms | [The runs](turns-and-checks-in-turn.md) |
+| One `authority issue`, which paces the lab's boot | 33 ms | 40 ms | [The runs](the-lab-starts-nodes-one-at-a-time.md) |
 | A lone put or 404, since it first asks a lab for a turn. A lab of v0.3.1 does not answer, which costs a second once a minute | | One more round trip | [The reading](a-reading-of-restricted-courses-and-risky-changes.md) |
 | The fullest of 6,000 unequal disks, over the mean, simulated | 1.48 | 1.51 | [Placement](../decisions/placement.md#a-fourth-copy-that-no-get-could-find) |
 | Seeds of 40 on which a chain of fresh laptops is late | 0 | 6 | [Uplinks](../decisions/uplinks-at-the-peak.md) |
 
 ## Targets that are missed
 
-- **Busy uplinks.** `peak.py` exits 0 in [two runs of three](turns-and-checks-in-turn.md), and its third workload was not run. The usher has met no campus of over four real labs, no real TCP, and no network in mid-upgrade. The simulator of whole nodes has none.
+- **Busy uplinks.** `peak.py` exits 0 in [three runs of three](turns-and-checks-in-turn.md), but its third workload was not run. Nor were the hall's second bell and small gets run again. The usher has met no campus of over four real labs, no real TCP, and no network in mid-upgrade. The simulator of whole nodes has none.
 - **Busy processors.** P16 is broken in [a restart](floods-and-full-weight-with-tags.md#busy-hosts), and [a split and a restart](../decisions/less-said-in-a-failure.md) take over twice the calm's datagrams. [The runs](a-restart-and-two-floods.md).
 - **Upkeep** in a split, a heal, a reboot of every lab, a patch night, quick power cuts, and beside clones. [The runs](upkeep-among-6000-with-full-stores.md). Handshakes in a calm are no fewer.
 - **Lectures.** A node's first start in a course misses by up to 0.4 s among 128 labs, and has not been timed in a larger fleet. A class with no lab crosses 1.6 times.
