@@ -19,6 +19,7 @@
 - [The boot of 60,000 real nodes](boot-of-60000.md)
 - [Boots and upkeep before the release](boots-and-upkeep-before-the-release.md)
 - [Days and nights of 60,000 nodes and 400 TB](capacity.md)
+- [The cases and the promises, with freeing and turns](cases-and-promises-with-freeing.md)
 - [Changed tests and risky code since 854f7b1f](changed-tests-and-risky-code-since-854f7b1f.md)
 - [Verdicts of the check of the promises, seed 101](check-seed-101.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)

@@ -1,7 +1,7 @@
 # What is not yet checked
 
 [The half-way check](the-half-way-check.md) ran the cases and most of the promises on 854f7b1f. [An independent reader](changed-tests-and-risky-code-since-854f7b1f.md) judged the tests and the riskiest code up to 13ab0fc3.
-**The promises have not been checked from outside since blocks of keepers, receipts and tags came.** This page lists what is still owed.
+[The cases and the promises ran again](cases-and-promises-with-freeing.md) with blocks, tags and turns. **Their list lacks freeing, logins and restricted courses.** This page lists what is still owed.
 
 ## Regressions
 
@@ -26,7 +26,7 @@
 - **6,000 real nodes** [do not pass](six-thousand.md#the-answer). The last run was the worst under churn, probably from starved hosts.
 - **A livelock between two labs** has [a patch](../bugs/two-labs-refuse-each-other-for-ever.patch) that owes the stories and trials.
 - **A lab of v0.3.1 that joins later** makes `health` [count freed blobs as lost](deleting-what-is-live.md). It has no marked test.
-- **Nine scenarios of the promises** at 854f7b1f, and all of them since. `everything-at-once.py` missed the 99% of 404s in a calm on shared cores.
+- **P12 broke once,** [probably by the judge's fault](cases-and-promises-with-freeing.md). `everything-at-once.py` has not run since 854f7b1f, when it missed the 99% of 404s in a calm on shared cores.
 - **A thousand storms** on one tree, and `make soak`.
 - **Five storms of 1,400** [broke a promise](upkeep-among-6000-with-full-stores.md#storms), and none is traced to its end.
 - **6,000 simulated nodes** on a second and a third seed, and with 1,200 labs.
