@@ -25,9 +25,9 @@ type authorityCommand struct {
 	Revoke    revokeCommand          `cmd:"" help:"Expel a member, or a person."`
 	Takedown  takedownCommand        `cmd:"" help:"Erase a blob or a file from every node."`
 	Quota     quotaCommand           `cmd:"" help:"Limit how much a publisher may store."`
-	Courses   storedCoursesCommand   `cmd:"" help:"List every course that holds space, and what is about to be freed."`
-	Retire    authorityRetireCommand `cmd:"" help:"Close a course, or all of a revoked member's, and have the space freed after a wait."`
-	FreeAfter freeAfterCommand       `cmd:"" help:"Turn the freeing of space on, and say how long a retirement can be undone."`
+	Courses   storedCoursesCommand   `cmd:"" help:"List every course that holds space, and what is retired."`
+	Retire    authorityRetireCommand `cmd:"" help:"Close a course, or all of a revoked member's."`
+	FreeAfter freeAfterCommand       `cmd:"" help:"Stop machines of an earlier version from deleting what is retired."`
 	Lost      lostCommand            `cmd:"" help:"Name the blobs that have no copy left, and their courses."`
 	WriteOff  writeOffCommand        `cmd:"" help:"Declare that some machines will not come back."`
 	Vouch     vouchCommand           `cmd:"" help:"Declare that the machines which have rebooted did so on their own latest disks."`

@@ -66,14 +66,14 @@ type authorityRetireCommand struct {
 	authorityDir
 	What string `arg:"" type:"filled" placeholder:"NAME@ID-OR-ID" help:"A course's full name, or the id of a member that is revoked."`
 	// Undo takes the order back; there is no gain to measure. It is off because the command is there to retire. Turn it on within the wait (journal/decisions/retiring.md).
-	Undo bool `help:"Open it again. Its files are kept, unless the wait is over."`
+	Undo bool `help:"Open it again."`
 	apiFlags
 	Retry time.Duration `default:"1m" placeholder:"TIME" help:"How long to keep trying any one step (default ${default})."`
 }
 
 func (authorityRetireCommand) Help() string {
-	return `The course is closed at once: nobody opens it by name, or changes it. After the network's wait the files that nothing else wants are deleted.
-An id stands for all the courses of a member that you have revoked, and all that it has put. "driftwood authority courses" gives the full names, and shows what is about to go.
+	return `The course is closed at once: nobody opens it by name, or changes it. Its files keep their space, since freeing is off in this version.
+An id stands for all the courses of a member that you have revoked, and all that it has put. "driftwood authority courses" gives the full names, and shows what is retired.
 
 Examples:
 
@@ -139,7 +139,7 @@ func (o *operator) checkRetirable(ctx context.Context, course tag.Course) error 
 		fmt.Fprintf(os.Stderr, "Retiring %s, which takes %s.\n", u.Name, bytesOf(u.Bytes))
 	}
 	if o.pending.WaitSeconds == 0 {
-		fmt.Fprintln(os.Stderr, "Nothing is deleted until you turn freeing on, with `driftwood authority free-after`.")
+		fmt.Fprintln(os.Stderr, "Nothing is deleted, since freeing is off in this version. --undo opens it again.")
 	} else {
 		fmt.Fprintf(os.Stderr, "The files will be deleted in %s. Until then --undo brings them back.\n", inWords(o.pending.WaitSeconds))
 	}

@@ -20,7 +20,7 @@ type checkCommand struct {
 }
 
 func (checkCommand) Help() string {
-	return `It names each file that lacks three copies of some part, or that is about to be freed, and then exits with 1. It fetches no file: the holders hash their copies. Of a course it also gives the dates of its retirements.
+	return `It names each file that lacks three copies of some part, or that is retired, and then exits with 1. It fetches no file: the holders hash their copies. Of a course it also gives the dates of its retirements.
 
 Examples:
 
@@ -73,7 +73,7 @@ func checkSound(report damage.Report) error {
 	case slices.ContainsFunc(slices.Collect(maps.Values(report.Damaged)), isHarm):
 		return errors.New("not all of it is sound: publishing it again mends what is lost, and `driftwood health` tells why copies are missing")
 	case slices.Contains(slices.Collect(maps.Values(report.Damaged)), damage.Retired):
-		return errors.New("some of it was retired, and is about to be freed: to keep it, revert to it or publish it again")
+		return errors.New("some of it was retired, so nothing holds on to it: to keep it, revert to it or publish it again")
 	}
 	return errors.New("some of it was retired, and has been freed: publishing it again brings it back")
 }

@@ -20,7 +20,7 @@ type courseCommand struct {
 	Describe  courseDescribeCommand  `cmd:"" help:"Change a course's title, lecturer or description, or its place in the catalogue."`
 	Revert    courseRevertCommand    `cmd:"" help:"Go back to the files of an earlier edition."`
 	Withdraw  courseWithdrawCommand  `cmd:"" help:"Have nothing list or open an edition, or a whole course, by name."`
-	Retire    courseRetireCommand    `cmd:"" help:"Withdraw editions, and have their space freed after a wait."`
+	Retire    courseRetireCommand    `cmd:"" help:"Withdraw editions, and give up their files."`
 	Readers   courseReadersCommand   `cmd:"" help:"List or replace the readers of a restricted course."`
 	Open      courseOpenCommand      `cmd:"" help:"Open a sealed course to its readers."`
 	Code      courseCodeCommand      `cmd:"" help:"Print the code that opens a restricted course for anybody."`
@@ -136,7 +136,7 @@ type courseEditionsCommand struct {
 	namedCourse
 	// Withdrawn finds what must still be erased; there is no gain to measure. It is off because a withdrawn edition is not to be listed.
 	// Turn it on to ask for a takedown (journal/decisions/withdrawn-and-displaced.md).
-	Withdrawn bool `help:"List the withdrawn and retired editions too, whose files stay readable until they are freed or taken down. It needs a node that may publish."`
+	Withdrawn bool `help:"List the withdrawn and retired editions too, whose files stay readable until they are taken down. It needs a node that may publish."`
 }
 
 func (c courseEditionsCommand) Run(ctx context.Context) error {
@@ -197,7 +197,7 @@ type courseRevertCommand struct {
 }
 
 func (courseRevertCommand) Help() string {
-	return `It also brings back an edition that was retired, until its space has been freed.`
+	return `It also brings back an edition that was retired, unless an earlier version has freed its space.`
 }
 
 func (c courseRevertCommand) Run(ctx context.Context) error {

@@ -14,6 +14,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -51,6 +52,7 @@ func (d department) awaitNoLosses(freed int) {
 
 func TestAFullFleetTakesPutsAgainOnceACourseIsFreed(t *testing.T) {
 	t.Parallel()
+	known.Issue(t, spaceStays)
 	d := department{T: t, Network: localtest.Start(t, 0)}
 	d.lab = d.Grow(6, "--store-size", "16MiB", "--always-on")[0]
 	d.Put(d.lab, nil)
@@ -72,6 +74,7 @@ func TestAFullFleetTakesPutsAgainOnceACourseIsFreed(t *testing.T) {
 	}
 	retired := d.storedBytes() - before
 	d.run(d.lab, 0, "", "course", "retire", "algebra", "--all", "--yes")
+	d.needFreeing()
 	localtest.Eventually(t, func() error {
 		if left := d.storedBytes() - before; left > retired/100 {
 			return fmt.Errorf("%d of %d bytes are left", left, retired)
@@ -85,7 +88,7 @@ func TestAFullFleetTakesPutsAgainOnceACourseIsFreed(t *testing.T) {
 }
 
 func TestHoldersThatAreRestoredOrDrainedAmidARetirementKeepWhatStaysAndNothingElse(t *testing.T) {
-	d := newDepartment(t, 7, "5s")
+	d := newFreeingDepartment(t, 7, "5s")
 	var going, staying, keys []string
 	for i := range 30 {
 		going, staying, keys = append(going, fmt.Sprint("goes ", i)), append(staying, fmt.Sprint("stays ", i)), append(keys, keyOf(fmt.Sprint("goes ", i)))
@@ -115,7 +118,7 @@ func TestHoldersThatAreRestoredOrDrainedAmidARetirementKeepWhatStaysAndNothingEl
 }
 
 func TestAFreedBlobThatIsPutAgainOutOfReachIsNeitherAbsentNorGone(t *testing.T) {
-	d := newDepartment(t, 8, "1s")
+	d := newFreeingDepartment(t, 8, "1s")
 	d.publish(d.lecturer, "algebra", "again")
 	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--all", "--yes")
 	d.awaitFreed(keyOf("again"))

@@ -85,7 +85,7 @@ func printHealth(h client.Health) error {
 // printWaiting makes no finding of retirements, since they are routine.
 func printWaiting(pending *client.Pending) {
 	if pending != nil && pending.Waiting > 0 {
-		fmt.Printf("\n%s waiting to be freed. `driftwood authority courses` lists them.\n", english.Plural(pending.Waiting, "retirement is", "retirements are"))
+		fmt.Printf("\n%s waiting, and nothing is deleted while freeing is off. `driftwood authority courses` lists them.\n", english.Plural(pending.Waiting, "retirement is", "retirements are"))
 	}
 	remarkOnPending(os.Stdout, pending)
 }

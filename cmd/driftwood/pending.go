@@ -17,7 +17,7 @@ import (
 // Whoever has a lecturer's credential can give up her courses. So several commands say what is about to go.
 
 const (
-	ifNotMeant   = "If a retirement was not meant, the network's operator can stop it until then."
+	ifNotMeant   = "If a retirement was not meant, the network's operator can stop it."
 	minuteLayout = "2006-01-02 15:04"
 )
 
@@ -42,9 +42,9 @@ func printPending(out io.Writer, pending client.Pending) (isAny bool) {
 		if r.ByOperator {
 			what = "the operator retired all of it"
 		}
-		when := fmt.Sprintf("in %s (%s at the earliest)", inWords(r.LeftSeconds), time.Now().Add(time.Duration(r.LeftSeconds)*time.Second).Format(minuteLayout))
+		fate := fmt.Sprintf("are deleted in %s (%s at the earliest)", inWords(r.LeftSeconds), time.Now().Add(time.Duration(r.LeftSeconds)*time.Second).Format(minuteLayout))
 		if pending.WaitSeconds == 0 {
-			when = "once the operator has turned freeing on"
+			fate = "stay while freeing is off"
 		} else if r.LeftSeconds == 0 {
 			continue
 		}
@@ -52,7 +52,7 @@ func printPending(out io.Writer, pending client.Pending) (isAny bool) {
 		if id, isMember := strings.CutPrefix(name, "@"); isMember {
 			name = "What " + id + " has stored"
 		}
-		fmt.Fprintf(out, "%s: %s on %s. Those files are deleted %s.\n", name, what, r.Signed.Local().Format(minuteLayout), when)
+		fmt.Fprintf(out, "%s: %s on %s. Those files %s.\n", name, what, r.Signed.Local().Format(minuteLayout), fate)
 		isAny = true
 	}
 	return isAny
@@ -75,7 +75,7 @@ func askPending(ctx context.Context, node *client.Client, query client.PendingQu
 
 func remarkOnPending(out io.Writer, pending *client.Pending) {
 	if pending == nil {
-		fmt.Fprintln(out, "The keepers do not say what is about to be freed.")
+		fmt.Fprintln(out, "The keepers do not say what is retired.")
 	} else if printPending(out, *pending) {
 		fmt.Fprintln(out, ifNotMeant)
 	}

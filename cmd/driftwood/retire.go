@@ -53,8 +53,8 @@ func (f consentFlag) ask(ctx context.Context, question string) error {
 }
 
 func (courseRetireCommand) Help() string {
-	return `It lists what will go, and asks. The editions are withdrawn at once, and after the network's wait, which is usually 30 days, their files are deleted.
-Until then "driftwood course revert" brings one back. A file stays for as long as another edition, another course or a plain put wants it.
+	return `It lists what will go, and asks. The editions are withdrawn at once. Their files keep their space, since freeing is off in this version.
+"driftwood course revert" brings one back.
 Editions that were withdrawn before go too, and so do uploads that failed. It is safe to interrupt and to repeat.
 
 Examples:
@@ -99,7 +99,7 @@ func (c courseRetireCommand) Run(ctx context.Context) (err error) {
 	}
 	for release := (client.RetirementProgress{}); !release.Released; {
 		if release, err = client.Retry(ctx, c.Retry, func() (client.RetirementProgress, error) { return node.Release(ctx, done.Edition) }); err != nil {
-			return fmt.Errorf("they are withdrawn, but the command must be repeated for their space to come back: %w", err)
+			return fmt.Errorf("they are withdrawn, but the command must be repeated to give up their files: %w", err)
 		}
 	}
 	if remarkOnCatalogue(done.Edition); c.JSON {
@@ -132,7 +132,7 @@ func (r retirement) printPlan() {
 	out := bufio.NewWriter(os.Stderr)
 	defer out.Flush()
 	if len(r.Going) == 0 {
-		fmt.Fprintf(out, "%s has no such edition left to retire. This frees what failed uploads, or an interrupted retirement, have left.\n", r.Course)
+		fmt.Fprintf(out, "%s has no such edition left to retire. This gives up what failed uploads, or an interrupted retirement, have left.\n", r.Course)
 	} else {
 		fmt.Fprintf(out, "These editions of %s will go:\n", r.Course)
 	}
@@ -153,10 +153,10 @@ func (r retirement) printPlan() {
 func (r retirement) print() error {
 	when := "Their files will be deleted in " + inWords(r.WaitSeconds) + "."
 	if r.WaitSeconds == 0 {
-		when = "Their files stay until the network's operator turns freeing on."
+		when = "Their files keep their space while freeing is off."
 	}
 	if len(r.Going) > 0 {
-		when += fmt.Sprintf(" Until then `driftwood course revert %s %d` brings that one back.", r.Edition.Name, r.Going[0].Number)
+		when += fmt.Sprintf(" Meanwhile `driftwood course revert %s %d` brings that one back.", r.Edition.Name, r.Going[0].Number)
 	}
 	_, err := fmt.Println("Retired.", when)
 	return err

@@ -23,12 +23,10 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
-	"driftwood/internal/course/names"
 	"driftwood/internal/disk"
-	"driftwood/internal/disk/vfs"
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
-	"driftwood/internal/member"
 )
 
 // A department is some labs and a lecturer, in a network that frees space.
@@ -40,6 +38,17 @@ type department struct {
 
 func newDepartment(t *testing.T, labs int, wait string) department {
 	t.Parallel()
+	return foundDepartment(t, labs, wait)
+}
+
+// newFreeingDepartment is for a story that cannot end while freeing is off.
+func newFreeingDepartment(t *testing.T, labs int, wait string) department {
+	t.Parallel()
+	known.Issue(t, spaceStays)
+	return foundDepartment(t, labs, wait)
+}
+
+func foundDepartment(t *testing.T, labs int, wait string) department {
 	d := department{T: t, Network: localtest.Start(t, labs)}
 	d.lab = d.Nodes()[0]
 	d.Put(d.lab, nil)
@@ -84,7 +93,12 @@ func (d department) order(want string, verb string, args ...string) {
 
 func (d department) setWait(wait string) {
 	d.Helper()
-	d.order("", "free-after", wait, "--yes")
+	result := d.Program.Run(d, "", "authority", "free-after", d.AuthorityDir(), wait, "--yes", "--api", d.lab.API)
+	if strings.Contains(result.Stderr, errFreeingIsOff.Error()) {
+		return // the story goes on as far as it can
+	} else if result.Code != 0 {
+		d.Fatalf("%+v", result)
+	}
 	length, _ := parseWait(wait)
 	localtest.Eventually(d, func() error {
 		pending, err := d.lecturer.Client.Pending(d.Context(), client.PendingQuery{})
@@ -93,6 +107,25 @@ func (d department) setWait(wait string) {
 		}
 		return nil
 	})
+}
+
+// spaceStays is the symptom of the tests that need freeing.
+const spaceStays = "space does not come back"
+
+func (d department) isFreeing() bool {
+	d.Helper()
+	pending, err := client.Retry(d.Context(), time.Minute, func() (client.Pending, error) { return d.lab.Client.Pending(d.Context(), client.PendingQuery{}) })
+	if err != nil {
+		d.Fatal(err)
+	}
+	return pending.WaitSeconds > 0
+}
+
+func (d department) needFreeing() {
+	d.Helper()
+	if !d.isFreeing() {
+		d.Fatal(spaceStays)
+	}
 }
 
 // treeOf has a file for each text, by that name.
@@ -114,6 +147,7 @@ func keyOf(text string) string { return client.KeyOf([]byte(text)) }
 // awaitFreed waits until no lab has a copy, and the network says why.
 func (d department) awaitFreed(keys ...string) {
 	d.Helper()
+	d.needFreeing()
 	for _, key := range keys {
 		localtest.Eventually(d, func() error {
 			if _, err := d.lab.Client.Where(d.Context(), key); d.copies(key) > 0 || !errors.Is(err, client.ErrFreed) {
@@ -147,6 +181,9 @@ func (d department) expectKept(texts ...string) {
 // outlast returns once a retirement that begins now has been freed. So has any earlier one that is going to be.
 func (d department) outlast() {
 	d.Helper()
+	if !d.isFreeing() {
+		return
+	}
 	text := fmt.Sprint("at ", time.Now().UnixNano())
 	key := d.publish(d.lab, "clock", text)
 	d.run(d.lab, 0, "", "course", "retire", "clock", "--all", "--yes")
@@ -171,7 +208,7 @@ func (d department) expectAnswer(address string, status int, want string, header
 }
 
 func TestALecturerRetiresEditionsAndEverybodyIsToldPlainly(t *testing.T) {
-	d := newDepartment(t, 4, "30d")
+	d := newFreeingDepartment(t, 4, "30d")
 	student := d.add(localnet.Spec{Name: "student", Campus: "south", NoStore: true})
 	lecture := coursetest.Random(1, 9e6)
 	firstTree := coursetest.Tree{"one": []byte("one"), "always": []byte("always"), "lecture": lecture}.Write(t)
@@ -186,16 +223,16 @@ func TestALecturerRetiresEditionsAndEverybodyIsToldPlainly(t *testing.T) {
 	d.run(d.lecturer, exitUsage, "none would stay", "course", "retire", "algebra", "--before", "30", "--yes")
 	d.run(d.lecturer, exitNotFound, "no course", "course", "retire", "algbra", "--all", "--yes")
 	d.run(student, exitRefused, "its owner", "course", "retire", "algebra", "--all", "--yes")
-	if result := d.Program.Run(t, "Y\r\n", "course", "retire", "algebra", "--before", "3", "--api", d.lecturer.API); !strings.Contains(result.Stdout, "deleted in 30 days") {
+	if result := d.Program.Run(t, "Y\r\n", "course", "retire", "algebra", "--before", "3", "--api", d.lecturer.API); !strings.Contains(result.Stdout, "Retired.") {
 		t.Fatalf("after a yes: %+v", result)
 	}
 	d.expectAnswer(d.lab.Client.URL("/files/algebra/one?edition=1-"+first[:12]), http.StatusGone, "retired")
-	const aboutToGo = "algebra@.* retired editions .* in (29|30) days"
+	const aboutToGo = "algebra@.* retired editions .* stay while freeing is off"
 	d.await(d.lecturer, "(?s)"+aboutToGo, "usage")
 	d.await(d.lecturer, "9.. MB is retired", "usage")
 	d.await(student, aboutToGo, "check", "algebra")
 	for _, asker := range []*localnet.Node{student, d.lab} { // of which only a publisher can ask about many blobs at once
-		d.await(asker, "to keep it.*\nabout to be freed +\\.\nabout to be freed +lecture\nabout to be freed +one\n$", "check", first)
+		d.await(asker, "to keep it.*\nretired +\\.\nretired +lecture\nretired +one\n$", "check", first)
 	}
 	d.await(student, "1 retirement is waiting", "health")
 	d.await(d.lab, aboutToGo, "authority", "courses", d.AuthorityDir())
@@ -235,7 +272,7 @@ func TestALecturerRetiresEditionsAndEverybodyIsToldPlainly(t *testing.T) {
 }
 
 func TestWhatOthersWantOutlastsACourse(t *testing.T) {
-	d := newDepartment(t, 4, "1s")
+	d := newFreeingDepartment(t, 4, "1s")
 	d.publish(d.lecturer, "algebra", "its own", "in tides", "put", "pushed")
 	named := d.publish(d.lecturer, "algebra", "named")
 	d.publish(d.lab, "tides", "in tides")
@@ -305,7 +342,7 @@ func (d department) pausePublishing(node *localnet.Node, name string, texts ...s
 
 // No record has come meanwhile, so the upload's stamp is still the right one.
 func TestAPublicationThatIsPausedAcrossTheOperatorsRetirementAndALateUndoIsSentAgain(t *testing.T) {
-	d := newDepartment(t, 4, "1s")
+	d := newFreeingDepartment(t, 4, "1s")
 	d.publish(d.lecturer, "algebra", "old")
 	finish := d.pausePublishing(d.lecturer, "algebra", "new")
 	root := coursetest.NewStore()
@@ -320,7 +357,7 @@ func TestAPublicationThatIsPausedAcrossTheOperatorsRetirementAndALateUndoIsSentA
 }
 
 func TestATakedownInAllEditionsPassesOverThoseThatWereFreed(t *testing.T) {
-	d := newDepartment(t, 4, "1s")
+	d := newFreeingDepartment(t, 4, "1s")
 	publish := func(marks string) string {
 		return strings.TrimSpace(d.run(d.lecturer, 0, "", "publish", coursetest.Tree{"marks": []byte(marks)}.Write(t), "--name", "algebra"))
 	}
@@ -332,7 +369,7 @@ func TestATakedownInAllEditionsPassesOverThoseThatWereFreed(t *testing.T) {
 }
 
 func TestAPublicationThatIsPausedAcrossARetirementIsSentAgain(t *testing.T) {
-	d := newDepartment(t, 6, "1s")
+	d := newFreeingDepartment(t, 6, "1s")
 	assistant := d.add(localnet.Spec{Name: "assistant", Campus: "south", NoStore: true})
 	d.publish(d.lecturer, "algebra", "old")
 	d.publish(d.lecturer, "algebra", "current")
@@ -354,7 +391,7 @@ func TestAPublicationThatIsPausedAcrossARetirementIsSentAgain(t *testing.T) {
 }
 
 func TestARetirementThatIsCutShortFreesNothingUntilItIsRepeated(t *testing.T) {
-	d := newDepartment(t, 4, "1s")
+	d := newFreeingDepartment(t, 4, "1s")
 	d.publish(d.lecturer, "algebra", "old", "always")
 	d.publish(d.lecturer, "algebra", "always")
 	record, err := client.Retry(t.Context(), time.Minute, func() (client.Edition, error) {
@@ -387,7 +424,7 @@ func TestARetirementThatIsCutShortFreesNothingUntilItIsRepeated(t *testing.T) {
 }
 
 func TestAPublisherAtItsQuotaRetiresAFailedUploadAndGetsTheRoomBack(t *testing.T) {
-	d := newDepartment(t, 4, "1s")
+	d := newFreeingDepartment(t, 4, "1s")
 	d.order("", "quota", "2MB")
 	for _, node := range d.Nodes() {
 		d.await(node, "of a quota of 2.0 MB", "usage")
@@ -398,6 +435,7 @@ func TestAPublisherAtItsQuotaRetiresAFailedUploadAndGetsTheRoomBack(t *testing.T
 	}
 	d.run(d.lecturer, exitRefused, "quota", "publish", large.Write(t), "--name", "algebra")
 	d.run(d.lecturer, 0, "failed uploads", "course", "retire", "algebra", "--all", "--yes")
+	d.needFreeing()
 	d.await(d.lecturer, `in all +\d+ kB`, "usage")
 	d.publish(d.lecturer, "algebra", "small")
 	d.outlast()
@@ -405,7 +443,7 @@ func TestAPublisherAtItsQuotaRetiresAFailedUploadAndGetsTheRoomBack(t *testing.T
 }
 
 func TestTheOperatorRetiresCoursesAndUndoesThat(t *testing.T) {
-	d := newDepartment(t, 4, "30d")
+	d := newFreeingDepartment(t, 4, "30d")
 	d.publish(d.lecturer, "algebra", "vectors", "shared")
 	d.publish(d.lecturer, "tides", "moon")
 	d.publish(d.lab, "physics", "shared")
@@ -415,7 +453,7 @@ func TestTheOperatorRetiresCoursesAndUndoesThat(t *testing.T) {
 	d.run(d.lab, exitNotFound, "nothing was retired", "authority", "retire", dir, "algbra@"+d.lecturer.ID)
 	d.run(d.lab, exitUsage, "not revoked", "authority", "retire", dir, d.lecturer.ID)
 
-	d.order("deleted in 30 days", "retire", algebra)
+	d.order("Nothing is deleted", "retire", algebra)
 	d.await(d.lecturer, "retired by the network's operator", "ls", "algebra")
 	d.await(d.lecturer, "algebra@.* the operator retired all of it", "usage")
 	d.run(d.lecturer, exitRefused, "operator", "publish", treeOf(t, "more"), "--name", "algebra")
@@ -432,7 +470,7 @@ func TestTheOperatorRetiresCoursesAndUndoesThat(t *testing.T) {
 	d.lecturer = d.lab
 	d.setWait("30d")
 	d.order("(?s)algebra@.*tides@|tides@.*algebra@", "retire", leaver)
-	d.await(d.lab, "about to be freed", "check", keyOf("put"))
+	d.await(d.lab, "(?m)^retired ", "check", keyOf("put"))
 	if _, err := course.Remote(d.lab.Client).Copies(course.OnlyLasting(t.Context()), blob.KeyOf([]byte("put"))); !errors.Is(err, client.ErrPrecondition) {
 		t.Errorf("to `git lfs prune` a put that is about to go is %v", err)
 	}
@@ -444,7 +482,7 @@ func TestTheOperatorRetiresCoursesAndUndoesThat(t *testing.T) {
 }
 
 func TestARestrictedCourseIsRetiredAndBroughtBackForItsPresentReaders(t *testing.T) {
-	d := newDepartment(t, 4, "1s")
+	d := newFreeingDepartment(t, 4, "1s")
 	classOf := func(reader *localnet.Node) string {
 		return filepath.Join(coursetest.Tree{"class": []byte(d.run(reader, 0, "", "course", "reader-key"))}.Write(t), "class")
 	}
@@ -480,7 +518,9 @@ func TestASealedExamOpensAfterItsNewestEditionWasFreed(t *testing.T) {
 		d.run(d.lecturer, 0, "", "course", "retire", "exam", "--edition", "2", "--yes")
 	}
 	d.outlast()
-	d.await(d.lecturer, `exam@\S+ +\d+ kB\n`, "usage")
+	if d.isFreeing() {
+		d.await(d.lecturer, `exam@\S+ +\d+ kB\n`, "usage")
+	}
 	d.Kill(d.lecturer)
 	if err := os.RemoveAll(d.lecturer.DataDir()); err != nil { // with its cache
 		t.Fatal(err)
@@ -498,7 +538,7 @@ func TestAnUndoThatStopsNothingFails(t *testing.T) {
 	d.publish(d.lecturer, "tides", "moon")
 	d.order("", "retire", "tides@"+d.lecturer.ID)
 	d.await(d.lecturer, "tides@.* the operator retired", "usage")
-	d.run(d.lab, exitFailed, "(?s)tides@.* deleted in .*stop none", "authority", "retire", dir, "tide@"+d.lecturer.ID, "--undo")
+	d.run(d.lab, exitFailed, "(?s)tides@.* Those files .*stop none", "authority", "retire", dir, "tide@"+d.lecturer.ID, "--undo")
 	d.order("", "retire", "tides@"+d.lecturer.ID, "--undo")
 	d.order("", "retire", "tides@"+d.lecturer.ID, "--undo")
 
@@ -524,12 +564,14 @@ func TestAnUndoThatReachesFewLabsSaysSo(t *testing.T) {
 	}
 	const warning = "may not reach most lab machines"
 	d.await(d.lab, warning, "authority", "retire", d.AuthorityDir(), algebra, "--undo")
-	d.order(warning, "revoke", d.lecturer.ID)
+	if d.isFreeing() {
+		d.order(warning, "revoke", d.lecturer.ID)
+	}
 	d.order(warning, "free-after", "never")
 }
 
 func TestANetworkThatLostAnUndoAndAWaitIsGivenThemAgain(t *testing.T) {
-	d := newDepartment(t, 4, "1h")
+	d := newDepartment(t, 4, "never")
 	algebra := "algebra@" + d.lecturer.ID
 	d.publish(d.lecturer, "algebra", "vectors")
 	d.order("", "retire", algebra)
@@ -545,7 +587,7 @@ func TestANetworkThatLostAnUndoAndAWaitIsGivenThemAgain(t *testing.T) {
 		})
 	}
 	d.order("", "retire", algebra, "--undo")
-	d.order("", "free-after", "30d")
+	d.order("", "free-after", "never")
 	for _, lab := range labs {
 		d.Kill(lab)
 	}
@@ -560,49 +602,13 @@ func TestANetworkThatLostAnUndoAndAWaitIsGivenThemAgain(t *testing.T) {
 	d.await(d.lab, "retired by the network's operator", "ls", "algebra")
 	d.order("Giving it those 2 again", "vouch", "--withdraw")
 	d.await(d.lab, "vectors", "ls", "algebra")
-	if pending, err := d.lab.Client.Pending(t.Context(), client.PendingQuery{}); pending.WaitSeconds != 30*24*60*60 {
+	if pending, err := d.lab.Client.Pending(t.Context(), client.PendingQuery{}); pending.LastOrder != 4 {
 		t.Errorf("%+v, %v", pending, err)
 	}
 }
 
-// The course is in no catalogue, and neither its record nor its files have its tag, as when v0.3.1 has named them.
-func TestTurningFreeingOnFindsACourseByItsRecordAloneAndCountsNoneTwice(t *testing.T) {
-	d := newDepartment(t, 4, "never")
-	key, _ := blob.ParseKey(strings.TrimSpace(d.run(d.lecturer, 0, "", "publish", coursetest.Tree{"lecture": coursetest.Random(1, 3e6)}.Write(t), "--name", "algebra")))
-	old := d.add(localnet.Spec{Name: "old", Campus: "south", NoStore: true})
-	text, unread := os.ReadFile(old.CredentialFile())
-	self, err := member.ParseCredential(text)
-	if err := errors.Join(unread, err); err != nil {
-		t.Fatal(err)
-	}
-	notes := coursetest.NewStore().As(self.ID)
-	registry := names.New(names.Config{Store: notes, Node: notes, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 20), Dir: "editions"}})
-	var labels sync.Map
-	notes.Before(func(call coursetest.Call) error {
-		if call.Method == "PostNote" {
-			labels.Store(call.Key, call.Label)
-		}
-		return nil
-	})
-	if _, err := registry.Publish(t.Context(), registry.OwnUnlessFull(names.Name{Title: "copy"}), key); err != nil {
-		t.Fatal(err)
-	}
-	for note, label := range labels.Range {
-		text, _ := notes.ReadNote(t.Context(), note.(blob.Key))
-		if err := course.Patient(course.Remote(old.Client), time.Minute).PostNote(t.Context(), label.(string), note.(blob.Key).Serial(), text); err != nil {
-			t.Fatal(err)
-		}
-	}
-
-	d.setWait("1s")
-	d.await(d.lab, `algebra@\S+ +3\.. MB`, "authority", "courses", d.AuthorityDir())
-	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--all", "--yes")
-	d.outlast()
-	d.run(d.lab, 0, "It is sound", "check", "copy@"+old.ID)
-}
-
 func TestANewKeyStopsAThiefsRetirement(t *testing.T) {
-	d := newDepartment(t, 4, "30d")
+	d := newFreeingDepartment(t, 4, "30d")
 	d.publish(d.lecturer, "algebra", "vectors")
 	d.run(d.lecturer, 0, "", "course", "retire", "algebra", "--all", "--yes")
 	d.await(d.lab, "1 retirement is waiting", "health")
@@ -610,6 +616,7 @@ func TestANewKeyStopsAThiefsRetirement(t *testing.T) {
 	d.Kill(d.lecturer)
 	d.lecturer = d.lab
 	d.setWait("1s")
+	d.needFreeing()
 	d.outlast()
 	d.expectKept("vectors")
 }
@@ -629,5 +636,13 @@ func TestAWaitHasAUnit(t *testing.T) {
 		if wait, err := parseWait(text); (err != nil) != (want < 0) || err == nil && wait != want {
 			t.Errorf("%q is %v: %v", text, wait, err)
 		}
+	}
+}
+
+func TestAWaitIsRefusedAndSignsNothing(t *testing.T) {
+	d := newDepartment(t, 4, "never")
+	d.run(d.lab, exitFailed, "could delete files that are still wanted", "authority", "free-after", d.AuthorityDir(), "30d")
+	if pending, err := d.lab.Client.Pending(t.Context(), client.PendingQuery{}); err != nil || pending.LastOrder != 1 {
+		t.Errorf("%+v, %v", pending, err)
 	}
 }

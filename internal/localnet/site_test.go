@@ -25,6 +25,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -154,7 +155,10 @@ func (h *hotel) believesNoMeddler(t *testing.T) {
 	}
 }
 
-func (h *hotel) isToldWhatWasFreed(t *testing.T) {
+func TestANodeThatReadsThroughThePublicSiteIsToldWhatWasFreed(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "freeing is off in this version")
+	h := newHotel(t)
 	mustRun(t, h.Network, h.lab, "authority", "free-after", h.AuthorityDir(), "1s", "--yes")
 	mustRun(t, h.Network, h.lab, "publish", coursetest.Tree{"draft": []byte("a draft")}.Write(t), "--name", "drafts")
 	mustRun(t, h.Network, h.lab, "course", "retire", "drafts", "--all", "--yes")
@@ -194,6 +198,5 @@ func TestWhereOnlyHTTPSPassesANodeReadsThroughThePublicSite(t *testing.T) {
 	t.Run("courses", h.readsCourses)
 	t.Run("an absent key", func(t *testing.T) { h.isInDoubt(t, client.KeyOf([]byte("never put"))) })
 	t.Run("a meddler", h.believesNoMeddler)
-	t.Run("a freed blob", h.isToldWhatWasFreed)
 	t.Run("orders", h.obeysOrders)
 }

@@ -157,7 +157,7 @@ func New(c Config) *Node {
 	})
 	n.Health = health.New(health.Parts{
 		Env: e, Index: n.Index, Inventory: n.Inventory, Partners: n.partners, Directory: dir, Reconfig: n.reconfig, Role: n.Role,
-		IsFreeing: n.Freeing.IsFreeing, Reserve: n.intake.Reserve, Stranded: func() int { return n.repair.Stats().Answered },
+		MayHaveFreed: n.Freeing.MayHaveFreed, Reserve: n.intake.Reserve, Stranded: func() int { return n.repair.Stats().Answered },
 	})
 	n.Usage = usage.New(usage.Parts{
 		Env: e, Inventory: n.Inventory, Partners: n.partners, Directory: dir, IsDead: n.Freeing.IsDead,

@@ -34,8 +34,8 @@ const (
 	OutOfReach State = "out of reach"
 	Malformed  State = "malformed"
 	Lost       State = "lost"
-	// Retired files are whole, but will be freed when a wait is over.
-	Retired State = "about to be freed"
+	// Retired files are whole, but nobody wants them.
+	Retired State = "retired"
 	// Freed files were retired, and are no loss.
 	Freed State = "retired and freed"
 	// Erased files were not taken down themselves, but shared a part with one that was.

@@ -10,12 +10,14 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
 
 func TestALecturerRetiresEditionsAndBringsOneBack(t *testing.T) {
 	t.Parallel()
+	known.Issue(t, "freeing is off in this version")
 	network := localtest.Start(t, 4)
 	nodes := network.Nodes()
 	network.Put(nodes[0], nil)
@@ -27,7 +29,6 @@ func TestALecturerRetiresEditionsAndBringsOneBack(t *testing.T) {
 		}
 		return strings.TrimSpace(result.Stdout)
 	}
-	run("authority", "free-after", network.AuthorityDir(), "30d")
 	var keys []string
 	for week := range 4 {
 		keys = append(keys, run("publish", coursetest.Tree{"README.txt": fmt.Append(nil, "Week ", week+1)}.Write(t), "--name", "tides"))
@@ -48,11 +49,11 @@ func TestALecturerRetiresEditionsAndBringsOneBack(t *testing.T) {
 	confirm("Cancel")
 	page.awaitText("Nothing was retired.")
 	page.press("Retire all older editions")
-	page.awaitText("Retire editions 1, 2, 3? Students will have the files of edition 4. Files that nothing else needs are deleted after 30 days.")
+	page.awaitText("Retire editions 1, 2, 3? Students will have the files of edition 4. Their files keep their space while freeing is off.")
 	page.see("retire-question")
 	confirm("Retire")
 	page.awaitText("They are retired.")
-	page.awaitText("will be deleted in")
+	page.awaitText("Nothing is deleted while freeing is off.")
 	page.see("retired")
 	studentSees("tides", "Week 4")
 

@@ -13,7 +13,6 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/freeing"
 	"driftwood/internal/storage/health"
-	"driftwood/internal/storage/keyset"
 	"driftwood/internal/tag"
 	"driftwood/internal/upkeep"
 )
@@ -66,6 +65,9 @@ func (s *storm) mustKeep(some []*whole.Blob, span time.Duration) {
 	}
 }
 
+// spaceStays is the symptom of the stories that cannot end while freeing is off.
+const spaceStays = `"` + string(SpaceReturns) + `" broken`
+
 func (s *storm) mustFree(some []*whole.Blob, limit time.Duration) {
 	s.demand(SpaceReturns, s.Await(limit, copiesAre(0, some)))
 }
@@ -85,6 +87,7 @@ func (s *storm) blobsByHealth() (sum health.Sum) {
 }
 
 func TestARetiredCourseGoesAfterTheWaitAndIsNeitherLostNorAbsent(t *testing.T) {
+	known.Issue(t, spaceStays)
 	s := school(t, 30, whole.Spec{})
 	retired, kept := s.lecture(s.courses[0], 100), s.lecture(s.courses[1], 20)
 	s.retireAll(s.courses[0])
@@ -104,7 +107,25 @@ func TestARetiredCourseGoesAfterTheWaitAndIsNeitherLostNorAbsent(t *testing.T) {
 	s.demand(FullCopies, s.Await(repairTime, copiesAre(4, retired[:1])))
 }
 
+// The wait is an order on the disks, as an earlier version leaves it, and is obeyed again at each start.
+func TestWhateverWaitIsSignedARetiredCourseIsKeptAndRepaired(t *testing.T) {
+	s := school(t, 12, whole.Spec{})
+	released, closed := s.lecture(s.courses[0], 20), s.lecture(s.courses[1], 20)
+	all := slices.Concat(released, closed)
+	s.retireAll(s.courses[0])
+	s.Machines[0].Process.Close(s.courses[1].name())
+	s.mustKeep(all, month/2)
+	each(s.Machines, kill, start)
+	s.mustKeep(all, 3*month)
+	for _, holder := range released[0].Holders() {
+		each([]*whole.Machine{holder}, kill, wipe, start)
+		s.demand(FullCopies, s.Await(repairTime, copiesAre(4, all)))
+		s.mustKeep(all, month)
+	}
+}
+
 func TestNothingIsFreedUntilTheOperatorSetsAWait(t *testing.T) {
+	known.Issue(t, spaceStays)
 	s := storyOf(t, 1, 0, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
 	c := &course{Owner: s.NewOwner(10), title: "algebra"}
 	retired := s.lecture(c, 10)
@@ -116,6 +137,7 @@ func TestNothingIsFreedUntilTheOperatorSetsAWait(t *testing.T) {
 }
 
 func TestClocksThatAreAllAYearAheadLeaveTheWholeWaitForARevert(t *testing.T) {
+	known.Issue(t, spaceStays)
 	s := school(t, 8, whole.Spec{})
 	c := s.courses[0]
 	reverted, retired := s.lecture(c, 10), s.lecture(c, 10)
@@ -133,6 +155,7 @@ func TestClocksThatAreAllAYearAheadLeaveTheWholeWaitForARevert(t *testing.T) {
 }
 
 func TestAWaitGoesOnAfterRestartsAndLeavesOutTheTimeOff(t *testing.T) {
+	known.Issue(t, spaceStays)
 	s := school(t, 6, whole.Spec{})
 	retired := s.lecture(s.courses[0], 10)
 	for range 2 { // each key's order is obeyed again at a start, and the first must not void the last one's release
@@ -151,6 +174,7 @@ func TestAWaitGoesOnAfterRestartsAndLeavesOutTheTimeOff(t *testing.T) {
 }
 
 func TestAnOrderWithinTheWaitStopsWhatIsAboutToGo(t *testing.T) {
+	known.Issue(t, spaceStays)
 	steal := func(p *whole.Process, c *course) { p.Release(c.Owner, c.title, tag.ForEver, true) }
 	for name, act := range map[string]struct{ threaten, stop func(*whole.Process, *course) }{
 		"an undo":      {func(p *whole.Process, c *course) { p.Close(c.name()) }, func(p *whole.Process, c *course) { p.Reopen(c.name()) }},
@@ -206,7 +230,6 @@ func TestADrainDoesNotWaitForCopiesThatCannotBeFreed(t *testing.T) {
 }
 
 func TestHoldersThatMissedALaterPutDoNotMarkItsBlobAsFreed(t *testing.T) {
-	known.Issue(t, `a get says: the blob was freed`)
 	s := school(t, 24, whole.Spec{})
 	b := s.lecture(s.courses[0], 1)[0]
 	s.retireAll(s.courses[0])
@@ -226,6 +249,7 @@ func TestHoldersThatMissedALaterPutDoNotMarkItsBlobAsFreed(t *testing.T) {
 }
 
 func TestAnUploadWithADeadStampHasAWaitOfItsOwn(t *testing.T) {
+	known.Issue(t, spaceStays)
 	s := school(t, 8, whole.Spec{})
 	c := s.courses[0]
 	old := s.lecture(c, 2)
@@ -241,6 +265,7 @@ func TestAnUploadWithADeadStampHasAWaitOfItsOwn(t *testing.T) {
 }
 
 func TestHoldersThatComeBackBringNoFreedBlobBack(t *testing.T) {
+	known.Issue(t, spaceStays)
 	for _, labs := range []int{8, 40} {
 		t.Run(fmt.Sprint(labs, " labs"), func(t *testing.T) {
 			s := storyOf(t, 1, impatient, shape{Campuses: 4})
@@ -280,8 +305,8 @@ func TestARestoreFromBeforeARetirementFreesNothingThatStays(t *testing.T) {
 	s.mustKeep(staying, month*3/4)
 	s.Pick(func(m *whole.Machine) bool { return !slices.Contains(holders, m) }).Process.WriteOffAsAdvised(idsOf(holders))
 	s.mustKeep(staying, 80*time.Minute)
-	if staying[0].Sound < 4 || !staying[0].IsPermanent() {
-		t.Errorf("it has %d copies, which may yet be freed", staying[0].Sound)
+	if staying[0].Sound < 4 {
+		t.Errorf("it has %d copies", staying[0].Sound)
 	}
 }
 
@@ -302,6 +327,7 @@ func TestARestoreFromBeforeARevertFreesNothingThatStays(t *testing.T) {
 }
 
 func TestABlobThatIsPutAgainBeyondACutIsNeitherAbsentNorFreedAgain(t *testing.T) {
+	known.Issue(t, spaceStays)
 	s := school(t, 16, whole.Spec{})
 	b := s.lecture(s.courses[0], 1)
 	s.retireAll(s.courses[0])
@@ -320,6 +346,7 @@ func TestABlobThatIsPutAgainBeyondACutIsNeitherAbsentNorFreedAgain(t *testing.T)
 }
 
 func TestAFullFleetTakesPutsAgainAfterARetirement(t *testing.T) {
+	known.Issue(t, spaceStays)
 	const perStore = 400
 	s := school(t, 10, whole.Spec{StoreSize: perStore * stockedBlob})
 	c, retired := s.courses[0], []*whole.Blob(nil)
@@ -335,6 +362,7 @@ func TestAFullFleetTakesPutsAgainAfterARetirement(t *testing.T) {
 }
 
 func TestHalfOfAFleetsBlobsAreFreedUnderChurnWithinTheUpkeep(t *testing.T) {
+	known.Issue(t, spaceStays)
 	s := storyOf(t, 1, 0, shape{Campuses: 8})
 	var worst whole.Minute
 	watching := false
@@ -385,6 +413,7 @@ func TestAReleaseThatFewKeepersWereShownComesToBeSeenEverywhere(t *testing.T) {
 }
 
 func TestADeadTagOnABlobThatStaysIsNotCharged(t *testing.T) {
+	known.Issue(t, spaceStays)
 	s := school(t, 4, whole.Spec{})
 	c, payer, other := s.courses[0], s.Machines[0], s.Machines[1]
 	shared, alone := s.NewBlob(stockedBlob), s.NewBlob(stockedBlob)
@@ -400,35 +429,5 @@ func TestADeadTagOnABlobThatStaysIsNotCharged(t *testing.T) {
 	waiting := charged(payer)
 	if s.mustFree([]*whole.Blob{alone}, 2*month); before != 2 || waiting != 1 || charged(payer) != 0 || charged(other) != 1 {
 		t.Errorf("it pays for %d blobs, then %d and then %d, and the other for %d", before, waiting, charged(payer), charged(other))
-	}
-}
-
-func TestAnAwayCopyThatHasMissedATagDoesNotCountAsTheThird(t *testing.T) {
-	s := storyOf(t, 1, 0, shape{Campuses: 6})
-	s.enrol(18, whole.Spec{AlwaysOn: true})
-	s.Run(30 * time.Second)
-	s.openCourses(1, month)
-	c := s.courses[0]
-	all := s.lecture(c, 300)
-	s.Run(2 * time.Minute)
-	isAway := func(m *whole.Machine) bool { return m.Campus >= 4 }
-	stranded := slices.DeleteFunc(all, func(b *whole.Blob) bool { return len(slices.DeleteFunc(b.Holders(), isAway)) != 2 })
-	retagged, others := stranded[:10], stranded[10:]
-	each(s.Machines, func(m *whole.Machine) { m.StoreSize = 1000 * stockedBlob })
-	each(s.Select(isAway), kill)
-	s.Run(5 * time.Second)
-	for _, b := range retagged { // as if the third holder that took the tag had been wiped since
-		for _, m := range slices.DeleteFunc(b.Holders(), isAway) {
-			m.Process.Do(func(now peer.Time) {
-				m.Process.Storage.Inventory.Claim(now, keyset.Keys{b.Key}, tag.Of(1, c.nextClaim()), func(peer.Time, keyset.Bits) {})
-			})
-		}
-	}
-	s.Run(2 * time.Minute)
-	hasExtra := func(b *whole.Blob) bool {
-		return slices.ContainsFunc(b.Holders(), func(m *whole.Machine) bool { return m.Running() && m.Process.Storage.Inventory.IsExtra(b.Key) })
-	}
-	if s.demand(FullCopies, copiesAre(5, retagged)()); slices.ContainsFunc(retagged, hasExtra) || !slices.ContainsFunc(others, hasExtra) {
-		t.Error("a blob with a new tag is taken for stranded, or none of the others is")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/freeing"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/tag"
 )
@@ -215,7 +216,12 @@ func (s *storm) finishRetirements() {
 	for _, release := range s.Releases() {
 		desk.Repeat(release)
 	}
-	s.Run(s.wait)
+	if s.Run(s.wait); freeing.IsOff { // the stories show that as a known issue
+		if s.FreedCopies > 0 {
+			s.Break(whole.OnlyTheDeadGo, "%d copies were freed while freeing is off", s.FreedCopies)
+		}
+		return
+	}
 	s.demand(SpaceReturns, s.Await(2*mendTime, s.checkFreed))
 	s.demand(SpaceReturns, s.Await(mendTime, s.checkFreedAnswers))
 	s.counts["freeing: copies were freed"] += s.FreedCopies

@@ -81,6 +81,7 @@ type Service struct {
 	judgeAt           peer.Time                 // when that is next looked at
 	wasEarly          bool                      // it has asked for consent in this run, and the wait was not over
 	unjudged          keyset.Table[keyset.None] // the copies that publishers have tagged while it was catching up
+	longestWait       time.Duration             // of all that were signed
 	comparison        comparison
 	sweep             sweep
 	search            search
@@ -94,6 +95,10 @@ const (
 	// longestCatchUp is how long after its start a node allows that it has yet to hear of a release.
 	longestCatchUp = 5 * budget.Refresh
 )
+
+// IsOff has every wait count as "never", whoever signed it and when. It gains that no wanted copy is deleted, since the rule
+// here takes silence for consent. Turn freeing on once a deletion is a proof: see journal/bugs/freeing-deleted-live-files.md.
+const IsOff = true
 
 // New begins to serve.
 func New(parts Parts) *Service {
@@ -115,14 +120,16 @@ func (s *Service) Beat(now peer.Time) {
 		s.startedAt, ran = now, 0
 	}
 	s.dropVoid()
-	if s.advanceSweep(now); s.wait.Length == 0 {
+	if s.advanceSweep(now); s.longestWait > 0 {
+		s.compare(now)
+	}
+	if s.wait.Length == 0 {
 		s.steadyFrom = peer.Never
 		return
 	}
 	if ran <= budget.Call { // any longer is a sleep, or a jump of the clock
 		s.advance(ran)
 	}
-	s.compare(now)
 	s.judgeClaims()
 	if s.isEmpty() {
 		s.steadyFrom = peer.Never
@@ -213,6 +220,9 @@ func (s *Service) mayAsk() bool { return s.steadyFrom != peer.Never || !s.Role.C
 // IsFreeing implements partners.Expiry.
 func (s *Service) IsFreeing() bool { return s.wait.Length > 0 }
 
+// MayHaveFreed reports whether a wait was ever signed, under which an earlier program may have freed blobs.
+func (s *Service) MayHaveFreed() bool { return s.longestWait > 0 }
+
 // HadDeadTags implements partners.Expiry.
 func (s *Service) HadDeadTags(key blob.Key) bool {
 	return !key.IsNote() && slices.ContainsFunc(s.Inventory.Tags(key).Tags(), func(t tag.Tag) bool {
@@ -254,6 +264,9 @@ func (s *Service) Wait() tag.Wait { return s.wait }
 
 // SetWait takes the operator's order. It is to be told of every such order, however old.
 func (s *Service) SetWait(wait tag.Wait) {
+	if s.longestWait = max(s.longestWait, wait.Length); IsOff {
+		wait.Length = 0
+	}
 	if s.lastOrder = max(s.lastOrder, wait.Number); wait.Outranks(s.wait) {
 		s.wait, s.search.nextAt = wait, 0
 		s.revision++

@@ -244,7 +244,7 @@ func (s *Service) beginComparison(now peer.Time) bool {
 		return false
 	}
 	c.with, c.arcs = others[0], []ring.Arc{ring.Whole}
-	c.nextAt = now + min(max(s.wait.Length/4, budget.Settle), 5*budget.Refresh)
+	c.nextAt = now + min(max(s.longestWait/4, budget.Settle), 5*budget.Refresh)
 	return true
 }
 

@@ -44,7 +44,7 @@ func (a *audit) excuseFreed(now peer.Time, bare []keyindex.Record, done func(pee
 
 // whoKnows picks up to three machines that have answered: a blob's last holders, who would have freed it, and then its keepers.
 func (a *audit) whoKnows(record keyindex.Record) (ids []ring.ID) {
-	if a.IsFreeing == nil || !a.IsFreeing() || record.Key.IsNote() {
+	if a.MayHaveFreed == nil || !a.MayHaveFreed() || record.Key.IsNote() {
 		return nil
 	}
 	isOther := func(id ring.ID) bool {

@@ -34,8 +34,8 @@ type Parts struct {
 	Role      *role.Role
 	// Reserve is the room in the store that puts may not take.
 	Reserve func() int64
-	// IsFreeing, if set, reports whether the operator lets dead copies go.
-	IsFreeing func() bool
+	// MayHaveFreed, if set, reports whether the operator has ever let dead copies go.
+	MayHaveFreed func() bool
 	// Stranded is this node's part of the count of stranded blobs.
 	Stranded func() int
 }

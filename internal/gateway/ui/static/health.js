@@ -26,7 +26,7 @@ export function watchHealth(light, panel) {
   panel.append(fleet, retirements);
   panel.addEventListener('toggle', async ({ newState }) => { // the keepers are asked for this each time, so it is not polled
     const waiting = newState === 'open' && (await askPending(''))?.waiting;
-    refresh(retirements, waiting > 0 && html('p', {}, withCode(`${plural(waiting, 'retirement is', 'retirements are')} waiting to be freed. Lecturers see theirs under Teach, and \`driftwood authority courses\` lists all.`)));
+    refresh(retirements, waiting > 0 && html('p', {}, withCode(`${plural(waiting, 'retirement is', 'retirements are')} waiting, and nothing is deleted while freeing is off. Lecturers see theirs under Teach, and \`driftwood authority courses\` lists all.`)));
   });
   pollHealth(light, fleet);
 }

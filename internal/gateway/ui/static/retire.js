@@ -18,10 +18,10 @@ export const askPending = (course, signal) => call(`/v1/retirements?course=${enc
 
 // aboutToGo shows a lecturer whatever was given up in her name, since a thief of her credential can do that too.
 export function aboutToGo(pending) {
-  if (!pending) return html('p', { class: 'caution' }, 'Whether anything is about to be deleted cannot be told just now.');
+  if (!pending) return html('p', { class: 'caution' }, 'Whether anything is retired cannot be told just now.');
   const line = ({ name, by_operator: byOperator, signed, left_seconds: left }) => html('p', {},
     html('strong', {}, shorten(name)), byOperator ? ': the people who run the network retired all of it' : ': editions were retired', ` on ${moment(signed)}. `,
-    pending.wait_seconds > 0 ? `What nothing else needs will be deleted in ${inWords(left)}, on ${day(Date.now() + 1000 * left)} at the earliest.` : 'Nothing is deleted until the people who run the network turn that on.');
+    pending.wait_seconds > 0 ? `What nothing else needs will be deleted in ${inWords(left)}, on ${day(Date.now() + 1000 * left)} at the earliest.` : 'Nothing is deleted while freeing is off.');
   const waiting = pending.retirements.filter(retirement => retirement.left_seconds > 0 || pending.wait_seconds === 0);
   return waiting.length > 0 && html('div', { class: 'caution stack' }, waiting.map(line),
     html('p', {}, 'If you did not mean this, tell the people who run the network at once. They can stop it.'));
@@ -30,11 +30,11 @@ export function aboutToGo(pending) {
 function question({ going, staying }, pending) {
   const numbers = going.slice(0, namedAtMost).map(whichEdition).reverse().join(', ');
   return [
-    going.length === 0 ? 'No edition will go. Free what failed uploads have left?' :
+    going.length === 0 ? 'No edition will go. Give up what failed uploads have left?' :
       `Retire ${going.length > 1 ? 'editions' : 'edition'} ${numbers}${going.length > namedAtMost ? ` and ${going.length - namedAtMost} older ones` : ''}?`,
     going.length > 0 && (staying.length > 0 ? `Students will have the files of edition ${whichEdition(staying[0])}.` : 'No edition stays, so students can no longer open the course.'),
-    pending?.wait_seconds > 0 ? `Files that nothing else needs are deleted after ${inWords(pending.wait_seconds)}.` : 'Files that nothing else needs are deleted after the network’s wait.',
-    'Until then you can bring an edition back.',
+    pending?.wait_seconds > 0 ? `Files that nothing else needs are deleted after ${inWords(pending.wait_seconds)}.` : 'Their files keep their space while freeing is off.',
+    'Meanwhile you can bring an edition back.',
   ].filter(Boolean).join(' ');
 }
 
@@ -46,8 +46,8 @@ export async function retire(name, which) {
   try {
     while (!(await change('POST', courseCall(plan.course, 'retirements', number, 'release'))).released);
   } catch (refusal) {
-    refusal.advice = refusal.status === 409 ? 'They are withdrawn, but their space has not come back, because an edition that stays is damaged. Publish its files again, or retire it too.' :
-      'They are withdrawn, but their space has not come back. Choose Free leftover space to finish that.';
+    refusal.advice = refusal.status === 409 ? 'They are withdrawn, but their files are not given up, because an edition that stays is damaged. Publish its files again, or retire it too.' :
+      'They are withdrawn, but their files are not given up. Choose Retire leftovers to finish that.';
     throw refusal;
   }
   return 'They are retired.';
@@ -62,10 +62,10 @@ export function space({ course, name, past, usage, pending }, goBack, giveUp) {
   return [
     used && html('p', {}, `With all its editions this course takes ${usage.exact ? '' : 'about '}${bytes(used.bytes)}${used.retired_bytes > 0 ? `, of which ${bytes(used.retired_bytes)} is retired` : ''}.`),
     aboutToGo(pending),
-    html('p', { class: 'soft' }, 'To retire an edition withdraws it, and gives its space back after a wait. Students keep what they have downloaded.'),
+    html('p', { class: 'soft' }, 'To retire an edition withdraws it. Its files keep their space while freeing is off. Students keep what they have downloaded.'),
     html('div', { class: 'row wrap' },
       standing.size > 1 && button('Retire all older editions', { before: course.number }),
-      button('Free leftover space', { before: 1 }),
+      button('Retire leftovers', { before: 1 }),
       !course.withdrawn && button('Retire the course', { all: true }, 'danger')),
     retired.length > 0 && html('details', { open: retired.length <= 3 }, html('summary', {}, plural(retired.length, 'retired edition')),
       html('ul', { class: 'editions' }, retired.map(edition => retiredRow(edition, goBack)))),

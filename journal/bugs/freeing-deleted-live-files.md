@@ -1,0 +1,19 @@
+# Freeing deleted the files of live editions
+
+**Found by** an independent test of whatever deletes or refuses a copy, on real processes, and by a review of the design. The storms missed it, since their judge counted a destroyed copy as still tagged.
+
+**How it showed.** Once `free-after` had been given, ff820281 lost files that an edition had:
+
+- after a blob's holders were restored from backups, even with a write-off that was well in time;
+- after three holders lost their disks while the fourth had missed a tag;
+- after an undo or a revocation was given beyond a cut;
+- with no fault, when a retirement was older than the wait by the calendar, so that repair spared its blobs while a revert was still allowed.
+
+**Cause.** The design. A holder deleted once no other holder objected. A history in which nobody wanted the blob again, and one in which the three disks that knew are gone, leave the same survivors. More waiting adds nothing.
+
+**Fix.** All freeing is stopped. `freeing.IsOff` has every wait count as `never`, also one that is on the disks with retirements under way. So no node deletes a dead copy or holds back its repair, and each objects when an earlier program asks for its consent.
+`free-after` refuses a wait and says why. `never` still works, for machines that have yet to be upgraded. That ends the loss, and is not the cure.
+
+**Cost.** Space does not come back, and retired editions stay charged. That is a known issue. The tests that need freeing are marked, and run up to that point.
+
+**Tests.** `TestWhateverWaitIsSignedARetiredCourseIsKeptAndRepaired` (simulated) and `TestAWaitIsRefusedAndSignsNothing`.
