@@ -54,6 +54,8 @@ type Revision struct {
 	Lecturer    *string `json:"lecturer,omitempty"`
 	Description *string `json:"description,omitempty"`
 	Unlisted    *bool   `json:"unlisted,omitempty"`
+	// Course refuses the change unless the name still means the course with this full name.
+	Course string `json:"course,omitempty"`
 	// Follows refuses a new Key unless the newest edition has this number, or has that key already.
 	Follows *uint32 `json:"follows,omitempty"`
 }

@@ -26,9 +26,19 @@ type Enclosure struct {
 	Index  string          `json:"index,omitempty"` // that of the folder of its ciphertexts
 }
 
+// Target is the course that a name means to a node that is to change it.
+type Target struct {
+	Course string `json:"course"`           // its full name
+	Tag    string `json:"tag"`              // the TagHeader for the blobs of its next edition
+	Newest string `json:"newest,omitempty"` // the key of its newest edition, if it has one
+	IsNew  bool   `json:"new,omitempty"`    // it is proved to have none, and never to have had one
+	IsOpen bool   `json:"open,omitempty"`   // it has not been restricted so far
+}
+
 // Prepared is the answer to a Restriction.
 type Prepared struct {
-	Restricted bool      `json:"restricted"` // or else the course is open, nothing was asked for, and all else is empty
+	Target
+	Restricted bool      `json:"restricted"` // or else the course is proved open, nothing was asked for, and what follows is empty
 	Enclosure  Enclosure `json:"enclosure,omitzero"`
 	Secret     []byte    `json:"secret,omitempty"`  // to encrypt new files with
 	Follows    *uint32   `json:"follows,omitempty"` // for the Revision that names the edition
@@ -59,7 +69,7 @@ type Reader struct {
 	Name string `json:"name,omitempty"` // the login name, if that opens courses too
 }
 
-// PrepareRestriction checks the readers of a course's next edition, and changes nothing.
+// PrepareRestriction finds the course that a name means, and checks the readers of its next edition. It changes nothing.
 func (c *Client) PrepareRestriction(ctx context.Context, name string, to Restriction) (Prepared, error) {
 	body, _ := json.Marshal(to) // strings always encode
 	return call[Prepared](ctx, c, http.MethodPost, coursePath(name)+"/restriction", bytes.NewReader(body))

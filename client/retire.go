@@ -15,7 +15,14 @@ type Retiring struct {
 	Edition uint32 `json:"edition,omitempty"` // and any other with the same files
 }
 
-// RetirementPlan says what a retirement would do. Each list has the newest first, and leaves out the editions that are retired already.
+// ListedRetiring is a Retiring that may take no edition but those with these numbers.
+type ListedRetiring struct {
+	Retiring
+	Going []uint32 `json:"going"`
+}
+
+// RetirementPlan says what a retirement would do. Each list has the newest first, and leaves out the editions that the node's present key
+// has retired already. An edition whose record is lost has no key.
 type RetirementPlan struct {
 	Course  string    `json:"course"` // its full name
 	Going   []Edition `json:"going"`
@@ -38,6 +45,16 @@ func (c *Client) PlanRetirement(ctx context.Context, name string, which Retiring
 func (c *Client) Retire(ctx context.Context, name string, which Retiring) (Edition, error) {
 	body, _ := json.Marshal(which) // it always encodes
 	return call[Edition](ctx, c, http.MethodPost, coursePath(name)+"/retirements", bytes.NewReader(body))
+}
+
+// RetireAsPlanned is Retire, but fails with [ErrPrecondition] if an edition would go that the plan does not list.
+func (c *Client) RetireAsPlanned(ctx context.Context, plan RetirementPlan, which Retiring) (Edition, error) {
+	asked := ListedRetiring{which, []uint32{}}
+	for _, edition := range plan.Going {
+		asked.Going = append(asked.Going, edition.Number)
+	}
+	body, _ := json.Marshal(asked) // it always encodes
+	return call[Edition](ctx, c, http.MethodPost, coursePath(plan.Course)+"/retirements", bytes.NewReader(body))
 }
 
 // Release finishes a retirement. It fails with [ErrPrecondition] if the node has restarted since: retire again.

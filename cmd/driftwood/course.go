@@ -167,6 +167,8 @@ func (c courseEditionsCommand) Run(ctx context.Context) error {
 func describeEdition(e client.Edition) string {
 	line := fmt.Sprintf("%-4d  %s  by %s  %s", e.Number, e.Time.Local().Format(minuteLayout), cmp.Or(e.SignedBy, e.Publisher), e.Key)
 	switch {
+	case e.Key == "":
+		return fmt.Sprintf("%-4d  its record is lost", e.Number)
 	case !e.Retired.IsZero():
 		return line + "  retired " + e.Retired.Local().Format(time.DateOnly)
 	case e.Withdrawn:

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -150,19 +147,6 @@ func TestAFileFetchedByALinkGetsItsOwnName(t *testing.T) {
 	said, _ := fetch.CombinedOutput()
 	if got, err := os.ReadFile(filepath.Join(fetch.Dir, "week 1.txt")); string(got) != "ebb" {
 		t.Errorf("%v: %s", err, said)
-	}
-}
-
-func TestAnEditionInDoubtDoesNotSayThatANameIsAnothers(t *testing.T) {
-	for _, inDoubt := range []bool{false, true} {
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			json.NewEncoder(w).Encode(client.Edition{Publisher: "the lecturer", Key: client.KeyOf(nil), InDoubt: inDoubt})
-		}))
-		defer node.Close()
-		_, _, err := publishCommand{Name: "algebra"}.ownEdition(t.Context(), func() (client.Edition, error) { return client.New(node.URL).Course(t.Context(), "algebra") }, "the assistant")
-		if errors.Is(err, client.ErrConflict) == inDoubt {
-			t.Errorf("in doubt %v: %v", inDoubt, err)
-		}
 	}
 }
 

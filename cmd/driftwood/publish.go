@@ -6,17 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
-	"driftwood/internal/course"
 	"driftwood/internal/course/names"
 	"driftwood/internal/course/publish"
-	"driftwood/internal/ring"
-	"driftwood/internal/tag"
 )
 
 type publishCommand struct {
@@ -113,19 +110,14 @@ func (c publishCommand) Run(ctx context.Context) error {
 var errUploadFreed = fmt.Errorf("the upload took so long that it must be published again: %w", client.ErrFreed)
 
 func (c publishCommand) publish(ctx context.Context, status client.Status, what material, readers client.Restriction) error {
-	newest := sync.OnceValues(func() (client.Edition, error) { return c.client().Course(ctx, c.Name) })
-	earlier, claim, err := c.ownEdition(ctx, newest, status.ID)
+	r, err := c.settle(ctx, status.ID, readers)
 	if err != nil {
 		return err
 	}
-	r, err := c.restrictIfNeeded(ctx, newest, readers)
-	if err != nil {
-		return err
-	}
-	ctx = client.WithTag(ctx, claim)
-	done, err := c.send(ctx, what, earlier, r)
+	ctx = client.WithTag(ctx, r.Tag)
+	done, err := c.send(ctx, what, r)
 	if err == nil && c.Name != "" {
-		done.Edition, err = c.name(ctx, what, done.Key, r.Follows)
+		done.Edition, err = c.name(ctx, what, done.Key, r)
 	}
 	if errors.Is(err, client.ErrFreed) {
 		return errUploadFreed
@@ -135,51 +127,39 @@ func (c publishCommand) publish(ctx context.Context, status client.Status, what 
 	return c.report(done, status.PublicURL)
 }
 
-// restrictIfNeeded finds out whether the course is restricted before a byte is sent, since plaintext could not be taken back.
-func (c publishCommand) restrictIfNeeded(ctx context.Context, newest func() (client.Edition, error), to client.Restriction) (restricting, error) {
+// settle has the node say which course the name means, and who may read it, before a byte is sent. Plaintext could not be taken back.
+func (c publishCommand) settle(ctx context.Context, self string, to client.Restriction) (restricting, error) {
 	if c.Name == "" {
 		return restricting{}, nil
+	}
+	if _, err := names.Parse(c.Name); err != nil {
+		return restricting{}, err
 	}
 	if c.Sealed {
 		to.Sealed = &c.Sealed
 	}
-	isAsked := to.Readers != nil || c.Sealed
-	edition, err := newest()
-	seemsOpen := err == nil && !edition.Restricted
-	if !isAsked && (seemsOpen && edition.Confirmed || errors.Is(err, client.ErrNotFound)) {
-		return restricting{}, nil
-	}
-	if isAsked && seemsOpen {
-		fmt.Fprintf(os.Stderr, "driftwood: warning: the earlier editions of %s are not encrypted, and every member can still read them\n", c.Name)
-	}
 	r, err := c.restrict(ctx, c.Name, to)
-	if err == errOlderNode && !isAsked {
-		err = c.checkOpenAtOlderNode(ctx, edition)
+	if err == errOlderNode && to.Readers == nil && !c.Sealed {
+		return c.settleAtOlderNode(ctx, self)
+	}
+	if err == nil && r.Restricted && r.IsOpen && r.Newest != "" {
+		fmt.Fprintf(os.Stderr, "driftwood: warning: the earlier editions of %s are not encrypted, and every member can still read them\n", c.Name)
 	}
 	return r, err
 }
 
-// checkOpenAtOlderNode looks at the edition itself. Such a node says of a restricted one only that it is unconfirmed.
-func (c publishCommand) checkOpenAtOlderNode(ctx context.Context, edition client.Edition) error {
-	key, err := blob.ParseKey(edition.Key)
-	if err != nil { // it has found none
-		return nil
-	}
-	library := course.NewLibrary(course.Remote(c.client()))
-	if _, err := library.Enter(ctx, key); errors.Is(err, client.ErrForbidden) {
-		return errOlderNode
-	}
-	return nil // an open course whose files are lost is mended by publishing it
-}
-
 // send stores the material, in an envelope if the course is restricted.
-func (c publishCommand) send(ctx context.Context, what material, earlier []blob.Key, r restricting) (publication, error) {
-	node, history := c.client(), publish.UserHistory()
-	result, err := what.send(ctx, c.store(node), append(earlier, history.Earlier(c.Path)...), r.Secret)
+func (c publishCommand) send(ctx context.Context, what material, r restricting) (publication, error) {
+	history := publish.UserHistory()
+	earlier := history.Earlier(c.Path)
+	if newest, err := blob.ParseKey(r.Newest); err == nil {
+		earlier = slices.Insert(earlier, 0, newest)
+	}
+	result, err := what.send(ctx, c.store(c.client()), earlier, r.Secret)
 	if err != nil {
 		return publication{}, err
 	}
-	if what.cameToNothing(result.Root) && !c.mayBeEmpty(ctx, node) {
+	if what.cameToNothing(result.Root) && c.Name != "" && !c.AllowEmpty && !r.IsNew {
 		return publication{}, fmt.Errorf("%q has nothing to publish: if the course %s is to be emptied, add --allow-empty", c.Path, c.Name)
 	}
 	if err := history.Record(c.Path, cmp.Or(result.Index.Key, result.Root.Key)); err != nil {
@@ -196,9 +176,9 @@ func (c publishCommand) send(ctx context.Context, what material, earlier []blob.
 	return done, err
 }
 
-func (c publishCommand) name(ctx context.Context, what material, key string, follows *uint32) (*client.Edition, error) {
+func (c publishCommand) name(ctx context.Context, what material, key string, r restricting) (*client.Edition, error) {
 	revision := c.revision()
-	revision.Key, revision.Follows = &key, follows
+	revision.Key, revision.Course, revision.Follows = &key, r.Course, r.Follows
 	edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) {
 		if err := what.checkUnchanged(ctx); err != nil {
 			return client.Edition{}, err
@@ -222,41 +202,6 @@ func (c publishCommand) report(done publication, publicURL string) error {
 		return printJSON(done)
 	}
 	return done.print()
-}
-
-// ownEdition returns the course's present key, if it has one, and the tag for its next edition. It refuses another's name before a byte is sent.
-func (c publishCommand) ownEdition(ctx context.Context, newest func() (client.Edition, error), self string) (_ []blob.Key, claim string, _ error) {
-	if c.Name == "" {
-		return nil, "", nil
-	}
-	name, err := names.Parse(c.Name)
-	if err != nil {
-		return nil, "", err
-	}
-	if !name.Qualified {
-		name.Publisher, _ = ring.ParseID(self)
-	}
-	edition, err := newest()
-	switch {
-	case err != nil: // it may be new or withdrawn, or its record lost: the node will decide
-		next, _ := c.client().NextTag(ctx, c.Name)
-		return nil, cmp.Or(next.Tag, tag.Claim{Course: name.Course(), Stamp: tag.After(0)}.String()), nil
-	case !edition.InDoubt && edition.Publisher != self && edition.SharedWith != self:
-		return nil, "", fmt.Errorf("%w by the node %s: publish through that node, have it share the course with this one, choose another name, or use --name %s@%s",
-			client.ErrConflict, edition.Publisher, edition.Name, self)
-	}
-	key, err := blob.ParseKey(edition.Key)
-	name.Publisher, _ = ring.ParseID(edition.Publisher)
-	return []blob.Key{key}, tag.Claim{Course: name.Course(), Stamp: tag.After(edition.Number)}.String(), err
-}
-
-// mayBeEmpty keeps an edition with nothing in it from replacing a course unasked.
-func (c publishCommand) mayBeEmpty(ctx context.Context, node *client.Client) bool {
-	if c.Name == "" || c.AllowEmpty {
-		return true
-	}
-	_, err := node.Course(ctx, c.Name)
-	return errors.Is(err, client.ErrNotFound)
 }
 
 func (p publication) print() error {

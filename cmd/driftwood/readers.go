@@ -89,10 +89,13 @@ func (f courseFlags) restrict(ctx context.Context, name string, to client.Restri
 	if prepared.Unasked != "" {
 		fmt.Fprintln(os.Stderr, "driftwood: warning: the readers keep the keys that they had, even any who have been revoked since:", prepared.Unasked)
 	}
+	if err == nil && prepared.Course == "" {
+		err = errOlderNode
+	}
 	return restricting{prepared, f, name}, unlessOlderNode(err)
 }
 
-var errOlderNode = fmt.Errorf("%w: the node is too old for restricted courses: upgrade it, or restart it if you have", client.ErrForbidden)
+var errOlderNode = fmt.Errorf("%w: the node is too old to say who may read this course: upgrade it, or restart it if you have", client.ErrForbidden)
 
 func unlessOlderNode(err error) error {
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound && strings.Contains(refusal.Message, "has no call") {
@@ -106,7 +109,7 @@ func (r restricting) enclose(ctx context.Context, top, index manifest.Entry) (cl
 	if top.Secret != "" {
 		r.Enclosure.Top, r.Enclosure.Index = restrict.EncodeEntry(top), restrict.EncodeEntry(index)
 	}
-	return client.Retry(ctx, r.Retry, func() (client.Enclosed, error) { return r.client().Enclose(ctx, r.name, r.Enclosure) })
+	return client.Retry(ctx, r.Retry, func() (client.Enclosed, error) { return r.client().Enclose(ctx, r.Course, r.Enclosure) })
 }
 
 func (r restricting) summary(code string) string {
@@ -144,16 +147,12 @@ func (f courseFlags) reissue(ctx context.Context, name string, to client.Restric
 	if err != nil {
 		return err
 	}
-	next, err := client.Retry(ctx, f.Retry, func() (client.NextTag, error) { return node.NextTag(ctx, name) })
-	if err != nil {
-		return err
-	}
-	enclosed, err := r.enclose(client.WithTag(ctx, next.Tag), manifest.Entry{}, manifest.Entry{})
+	enclosed, err := r.enclose(client.WithTag(ctx, r.Tag), manifest.Entry{}, manifest.Entry{})
 	if err != nil {
 		return err
 	}
 	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { // with no tag, so that the node tags the files too
-		return node.ReviseCourse(ctx, name, client.Revision{Key: &enclosed.Key, Follows: r.Follows})
+		return node.ReviseCourse(ctx, name, client.Revision{Key: &enclosed.Key, Course: r.Course, Follows: r.Follows})
 	})
 	if err != nil {
 		return explainOvertaken(err)

@@ -94,7 +94,7 @@ func (c courseRetireCommand) Run(ctx context.Context) (err error) {
 	if err := c.ask(ctx, "Retire them?"); err != nil {
 		return err
 	}
-	if done.Edition, err = client.Retry(ctx, c.Retry, func() (client.Edition, error) { return node.Retire(ctx, done.Course, c.which()) }); err != nil {
+	if done.Edition, err = client.Retry(ctx, c.Retry, func() (client.Edition, error) { return node.RetireAsPlanned(ctx, done.RetirementPlan, c.which()) }); err != nil {
 		return err
 	}
 	for release := (client.RetirementProgress{}); !release.Released; {
@@ -108,7 +108,7 @@ func (c courseRetireCommand) Run(ctx context.Context) (err error) {
 	return done.print()
 }
 
-// plan takes a name with no edition for a mistake, unless uploads were made for it.
+// plan takes a name with no edition for a mistake, unless uploads were made for it. The node then holds to the empty list.
 func (c courseRetireCommand) plan(ctx context.Context, node *client.Client) (client.RetirementPlan, error) {
 	plan, absent := client.Retry(ctx, c.Retry, func() (client.RetirementPlan, error) { return node.PlanRetirement(ctx, c.Name, c.which()) })
 	if !c.All || !errors.Is(absent, client.ErrNotFound) {
@@ -155,7 +155,7 @@ func (r retirement) print() error {
 	if r.WaitSeconds == 0 {
 		when = "Their files keep their space while freeing is off."
 	}
-	if len(r.Going) > 0 {
+	if len(r.Going) > 0 && r.Going[0].Key != "" {
 		when += fmt.Sprintf(" Meanwhile `driftwood course revert %s %d` brings that one back.", r.Edition.Name, r.Going[0].Number)
 	}
 	_, err := fmt.Println("Retired.", when)

@@ -102,7 +102,7 @@ func (g *Registry) outbid(title string, race bidding) error {
 }
 
 func (g *Registry) takenBy(owner ring.ID, title string) error {
-	return fmt.Errorf("%w by %s@%s: choose another, or publish as %[2]s@%[4]s", client.ErrConflict, title, owner, g.Self.ID)
+	return fmt.Errorf("%w by %s@%s: choose another, have its owner share it with this node, or publish as %[2]s@%[4]s", client.ErrConflict, title, owner, g.Self.ID)
 }
 
 func (g *Registry) unsureIfFree(title string, listing course.Listing) error {

@@ -2,13 +2,10 @@ package names
 
 import (
 	"context"
-	"errors"
 	"slices"
 
-	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
-	"driftwood/internal/due"
 	"driftwood/internal/member"
 	"driftwood/internal/tag"
 )
@@ -28,31 +25,33 @@ func CourseOf(network member.Network, note []byte) (_ Name, isRecord bool) {
 	return r.Name, r.exists()
 }
 
-// NextClaim guesses what this member's next edition under a name will need, so that an upload can have it from the start.
-// If the guess is wrong, the blobs are tagged again before the edition is signed.
+// NextClaim is the Claim of a name's Target, or else a guess. If that is wrong, the blobs are tagged again before the edition is signed.
 func (g *Registry) NextClaim(ctx context.Context, asked Name) tag.Claim {
-	whole, online, cancel := lookupLimits(ctx, due.Limit)
-	defer cancel()
-	found, err := g.look(whole, online, asked)
-	if errors.Is(err, client.ErrNotFound) && !asked.Qualified { // a course whose uploads were retired has a record, and no title yet
-		found, err = g.look(whole, online, g.OwnUnlessFull(asked))
-	}
-	if err == nil {
-		return tag.Claim{Course: found.newest.Name.Course(), Stamp: tag.After(found.newest.Number)}
+	if target, err := g.Target(ctx, asked); err == nil {
+		return target.Claim
 	}
 	return tag.Claim{Course: g.OwnUnlessFull(asked).Course(), Stamp: tag.After(0)}
+}
+
+// lastListed is the highest number of any record. One that was taken down is listed, and may have retired editions.
+func (s survey) lastListed() uint32 {
+	last := s.newest.Number
+	for _, t := range s.tallies {
+		for _, key := range t.editions.By(t.of.signer()) {
+			last = max(last, key.Serial())
+		}
+	}
+	return last
+}
+
+func (s survey) claim() tag.Claim {
+	return tag.Claim{Course: s.own.name.Course(), Stamp: tag.After(s.lastListed())}
 }
 
 // tagFor sees to the blobs of a draft. Those of the newest record need nothing, if it is sure to be the newest.
 // They do if they are published again, since a lost one may just have been put with a wrong guess for its stamp.
 func (g *Registry) tagFor(ctx context.Context, next draft, s survey, isPublished bool) error {
-	last := s.newest.Number
-	for _, t := range s.tallies { // a record that was taken down is listed, and may have retired editions
-		for _, key := range t.editions.By(t.of.signer()) {
-			last = max(last, key.Serial())
-		}
-	}
-	claim := tag.Claim{Course: s.own.name.Course(), Stamp: tag.After(last)}
+	last, claim := s.lastListed(), s.claim()
 	inDoubt := s.lost() != nil || slices.ContainsFunc(s.listings(), func(l course.Listing) bool { return l.Gap != nil })
 	isNewest := next.key == s.newest.Key && last == s.newest.Number
 	switch {

@@ -1,13 +1,6 @@
 package names
 
-import (
-	"context"
-	"errors"
-	"fmt"
-	"strings"
-
-	"driftwood/client"
-)
+import "strings"
 
 // A Code opens one restricted edition for whoever has it. It follows a course's name or key, after a "~".
 type Code string
@@ -43,31 +36,4 @@ func CutCode(text string) (ref string, _ Code) {
 		return ref, code
 	}
 	return text, ""
-}
-
-// ErrRestricted refuses files in the clear for a course that has once been restricted.
-var ErrRestricted = fmt.Errorf("%w: this course is restricted, and stays so: publish its files with `driftwood publish`, or choose another name for an open course", client.ErrForbidden)
-
-// Foresee returns the record that this member's next edition of a course would follow, which may be a withdrawal or have no number.
-// It fails where signing would. isLost says that a later record is lost.
-func (g *Registry) Foresee(ctx context.Context, asked Name) (newest Resolved, isLost bool, _ error) {
-	s, err := g.surveyToSign(ctx, asked)
-	newest = s.newest.resolved(false)
-	newest.Name = s.own.name
-	return newest, s.lost() != nil, err
-}
-
-// CheckOpen comes before files are sent in the clear for a course. It fails if that is restricted, or may be.
-func (g *Registry) CheckOpen(ctx context.Context, asked Name) error {
-	newest, err := g.Resolve(ctx, asked)
-	if errors.Is(err, client.ErrNotFound) {
-		return nil
-	}
-	if err != nil || newest.InDoubt {
-		newest, _, err = g.Foresee(ctx, asked)
-	}
-	if err == nil && newest.Restricted {
-		return ErrRestricted
-	}
-	return err
 }

@@ -150,22 +150,49 @@ type Past struct {
 
 // Ever is Listed with the withdrawn editions too, and for a withdrawn course as well.
 func (g *Registry) Ever(ctx context.Context, asked Name) (editions []Past, newest Resolved, complete bool, _ error) {
+	h, err := g.history(ctx, asked)
+	if errors.Is(err, client.ErrNotFound) && !asked.Qualified { // a course of this member's may have only its full name
+		if own, ownErr := g.history(ctx, g.OwnUnlessFull(asked)); !errors.Is(ownErr, client.ErrNotFound) {
+			h, err = own, ownErr
+		}
+	}
+	return h.past(), h.newest, err == nil && len(h.doubts) == 0 && h.newest.Confirmed, err
+}
+
+// A history is a course's newest record, and those of its records that are in reach.
+type history struct {
+	newest  Resolved
+	records []record // newest first
+	doubts  []error
+}
+
+func (g *Registry) history(ctx context.Context, asked Name) (h history, _ error) {
 	whole, online, cancel := lookupLimits(ctx, due.Limit)
 	defer cancel()
 	found, err := g.look(whole, online, asked)
 	if err != nil {
-		return nil, Resolved{}, false, err
+		return h, err
 	}
-	newest = found.resolved(found.newest)
-	records, doubts := g.recordsInReach(ctx, newest.Name)
-	for _, e := range editionsOf(records) {
-		past := Past{Edition: e, Withdrawn: newest.IsWithdrawal() || newest.Withdraws(e)}
-		if past.Withdrawn {
-			past.Retired = retiredAt(e, records)
+	h.newest = found.resolved(found.newest)
+	h.records, h.doubts = g.recordsInReach(ctx, h.newest.Name)
+	return h, nil
+}
+
+func (h history) past() (editions []Past) {
+	for _, e := range editionsOf(h.records) {
+		editions = append(editions, h.fateOf(e))
+	}
+	return editions
+}
+
+func (h history) fateOf(e Edition) Past {
+	past := Past{Edition: e, Withdrawn: h.newest.IsWithdrawal() || h.newest.Withdraws(e)}
+	if past.Withdrawn {
+		if retirements := retirementsOf(e, h.records); len(retirements) > 0 {
+			past.Retired = retirements[len(retirements)-1].Time
 		}
-		editions = append(editions, past)
 	}
-	return editions, newest, len(doubts) == 0 && newest.Confirmed, nil
+	return past
 }
 
 // MadeLast returns the key that was the last to appear among some editions, which come newest first. A restricted course has that one's readers.

@@ -66,6 +66,7 @@ type change struct {
 	// retires is applied after edit. It does without nothing, but needs no edition if it retires all.
 	retires *Which
 	holds   Condition
+	course  Name // the full name that the caller has judged by, or zero
 	// then is for a change that takes two editions. It is told the first once that is acknowledged, and says whether to edit again.
 	then func(Resolved) bool
 }
@@ -73,7 +74,7 @@ type change struct {
 // apply signs and stores the edition that a change makes, and answers within the time of one call.
 func (g *Registry) apply(ctx context.Context, asked Name, c change) (Resolved, error) {
 	if !g.Self.MayPublish {
-		return Resolved{}, fmt.Errorf("%w: this node's credential has no right to publish", client.ErrForbidden)
+		return Resolved{}, errMayNotPublish
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx)+diskLimit, errPublishLate)
 	defer cancel()
@@ -123,6 +124,9 @@ func (g *Registry) publishSteps(ctx context.Context, asked Name, c change) (Reso
 // publish drafts one edition within ctx, and stores it within finishing. commit.go says why no other machine's can undo it.
 func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change) (Resolved, error) {
 	s, err := g.surveyToSign(ctx, asked)
+	if err == nil && c.course.Qualified && c.course != s.own.name {
+		err = fmt.Errorf("%w: %s now means %s, and no longer %s", client.ErrPrecondition, asked, s.own.name, c.course)
+	}
 	if err == nil {
 		s.reopened, err = g.checkNotClosed(ctx, s.own.name)
 	}
@@ -157,6 +161,7 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 		posts.Go(func() error { return g.post(finishing, claimsLabel(asked.Title), 0, nil) })
 	}
 	if r.Number != s.newest.Number {
+		posts.Go(func() error { return g.mark(finishing, next, s) })
 		err = cmp.Or(g.reserve(finishing, r, &s), posts.Wait())
 	}
 	if err == nil {

@@ -41,7 +41,7 @@ const (
 
 // Labels returns those under which the publishers of a course file its notes.
 func (n Name) Labels() map[blob.Label]NoteRole {
-	labels := map[blob.Label]NoteRole{blob.LabelFor(claimsLabel(n.Title)): Claim, blob.LabelFor(bidsLabel(n.Title)): Keeping}
+	labels := map[blob.Label]NoteRole{blob.LabelFor(claimsLabel(n.Title)): Claim, blob.LabelFor(bidsLabel(n.Title)): Keeping, blob.LabelFor(markLabel(n.Title)): Keeping}
 	for _, subject := range []string{n.Title, n.String()} {
 		labels[blob.LabelFor(editionsLabel(subject))], labels[blob.LabelFor(numbersLabel(subject))] = Signed, Keeping
 	}
@@ -116,7 +116,8 @@ func numberOf(id string) (number uint32, ok bool) {
 type record struct {
 	Edition
 	Terms
-	note []byte
+	note   []byte
+	signer member.PublicKey
 	// grantor is the owner's record that lets a second publisher's count, and whose Terms it has. See join.
 	grantor *record
 	// finishes is the reservation of an owner's record that counts once this one does, or zero. See unfinished.go.
@@ -168,7 +169,7 @@ func newRecord(self member.Credential, e Edition, terms Terms, finishes blob.Key
 	}
 	note.Bytes(statement)
 	note.Raw(self.Sign(purpose, statement))
-	return record{Edition: e, Terms: terms, note: note, finishes: finishes}
+	return record{Edition: e, Terms: terms, note: note, signer: self.Key, finishes: finishes}
 }
 
 // parseRecord reads a note that a publisher of this network signed, and takes any other for none.
@@ -180,7 +181,7 @@ func parseRecord(network member.Network, note []byte) record {
 	if err != nil || !signer.MayPublish {
 		return record{}
 	}
-	r, fields := record{note: note}, wire.NewReader(statement)
+	r, fields := record{note: note, signer: signer.Key}, wire.NewReader(statement)
 	r.Name = Name{Title: string(fields.Bytes())}.by(signer.ID)
 	r.Time = time.Unix(0, int64(fields.U64()))
 	r.Number = fields.U32()

@@ -1,11 +1,9 @@
 package names
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"driftwood/client"
@@ -25,51 +23,13 @@ type Which struct {
 	Edition uint32 // and any other with the same files
 }
 
-// A Plan says what a retirement would do to the editions that are not retired yet. Each list has the newest first.
-type Plan struct {
-	Name           Name // qualified
-	Going, Staying []Past
-}
-
-// Plan changes nothing. It fails where a retirement would, for all that can be seen beforehand.
-func (g *Registry) Plan(ctx context.Context, asked Name, which Which) (Plan, error) {
-	past, newest, isComplete, err := g.Ever(ctx, asked)
-	if err != nil {
-		return Plan{}, err
+// ownCourse returns the full name of what a name means, if this member owns that.
+func (g *Registry) ownCourse(ctx context.Context, asked Name) (Name, error) {
+	name, err := g.meant(ctx, asked)
+	if errors.Is(err, client.ErrConflict) || err == nil && name.Publisher != g.Self.ID {
+		return Name{}, errNotOwner(asked)
 	}
-	if newest.Name.Publisher != g.Self.ID {
-		return Plan{}, errNotOwner(newest.Name)
-	}
-	next := draft{newest.Key, newest.Terms}
-	if which.Edition != 0 {
-		at := slices.IndexFunc(past, func(p Past) bool { return p.Number == which.Edition })
-		if at < 0 && !isComplete {
-			return Plan{}, fmt.Errorf("%w: no edition %d of %s is in reach", client.ErrRetryLater, which.Edition, asked)
-		} else if at < 0 {
-			return Plan{}, fmt.Errorf("%d: %w", which.Edition, ErrNoSuchEdition)
-		}
-		err = next.withdraw(past[at].Key)
-	}
-	if err := cmp.Or(err, which.edit(&next, newest.Edition)); err != nil {
-		return Plan{}, err
-	}
-	plan := Plan{Name: newest.Name}
-	for _, p := range past {
-		if next.key != NoFiles && !next.Withdraws(p.Edition) {
-			plan.Staying = append(plan.Staying, p)
-		} else if p.Retired.IsZero() {
-			plan.Going = append(plan.Going, p)
-		}
-	}
-	if len(plan.Staying) == 0 && next.key != NoFiles {
-		return Plan{}, errNothingLeft(asked)
-	}
-	return plan, nil
-}
-
-// OwnUnlessFull takes a bare title for that of this member's own course.
-func (g *Registry) OwnUnlessFull(asked Name) Name {
-	return asked.by(cmp.Or(asked.Publisher, g.Self.ID))
+	return name, err
 }
 
 func errNotOwner(name Name) error {
@@ -91,13 +51,12 @@ func (w Which) edit(d *draft, newest Edition) error {
 // Retire commits the record of a retirement. It is always a new one, since the uploads that have failed since the last have a stamp above that.
 // With All it needs no edition, for the same reason.
 func (g *Registry) Retire(ctx context.Context, asked Name, which Which, holds Condition) (Resolved, error) {
-	name := g.OwnUnlessFull(asked)
-	if name.Publisher != g.Self.ID {
-		return Resolved{}, errNotOwner(name)
+	name, err := g.ownCourse(ctx, asked)
+	if err != nil {
+		return Resolved{}, err
 	}
 	c := change{holds: holds, edit: func(*draft) error { return nil }, retires: &which}
 	var record Resolved
-	var err error
 	switch {
 	case which.All:
 		record, err = g.withdraw(ctx, name, c)
@@ -116,7 +75,10 @@ func (g *Registry) Retire(ctx context.Context, asked Name, which Which, holds Co
 func (g *Registry) retireEdition(ctx context.Context, name Name, number uint32, c change) (Resolved, error) {
 	record, err := g.withdrawEdition(ctx, name, number, c)
 	if errors.Is(err, ErrWithdrawn) {
-		c.holds = func(newest Edition) bool { return newest.IsWithdrawal() && number < newest.Number }
+		holds := c.holds
+		c.holds = func(newest Edition) bool {
+			return newest.IsWithdrawal() && number < newest.Number && (holds == nil || holds(newest))
+		}
 		return g.apply(ctx, name, c)
 	}
 	return record, err
@@ -182,16 +144,16 @@ func (r Resolved) lowestThatMatters(newestFirst []record) uint32 {
 	return 0
 }
 
-// retiredAt returns the date of the first retirement since an edition last stood, or the zero time.
-func retiredAt(e Edition, newestFirst []record) (at time.Time) {
+// retirementsOf returns the retirements since an edition last stood, newest first.
+func retirementsOf(e Edition, newestFirst []record) (retirements []record) {
 	for _, r := range newestFirst {
 		switch {
 		case r.Second != 0:
 		case r.Number <= e.Number, !r.IsWithdrawal() && !r.Withdraws(e):
-			return at
+			return retirements
 		case r.retirement == r.Number:
-			at = r.Time
+			retirements = append(retirements, r)
 		}
 	}
-	return at
+	return retirements
 }

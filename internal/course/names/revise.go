@@ -17,12 +17,13 @@ type Revision struct {
 	Title, Lecturer, Description *string
 	Unlisted                     *bool
 	If                           Condition
+	Course                       Name // if it is set, the name must still mean this Target
 	IsEncrypted                  bool // the Key is that of a restricted edition
 }
 
 // Revise is Publish for any of a course's files, description and place in the catalogue.
 func (g *Registry) Revise(ctx context.Context, asked Name, to Revision) (Resolved, error) {
-	return g.apply(ctx, asked, change{setsKey: to.Key != nil, holds: to.If, edit: func(d *draft) (err error) {
+	return g.apply(ctx, asked, change{setsKey: to.Key != nil, holds: to.If, course: to.Course, edit: func(d *draft) (err error) {
 		if to.Key != nil {
 			if d.Restricted && !to.IsEncrypted {
 				return ErrRestricted
@@ -60,7 +61,11 @@ func (g *Registry) withdraw(ctx context.Context, asked Name, c change) (Resolved
 // WithdrawEdition withdraws an edition, and all others that have the same files. If those are the newest, the course
 // goes back to the last that had others.
 func (g *Registry) WithdrawEdition(ctx context.Context, asked Name, number uint32, holds Condition) (Resolved, error) {
-	return g.withdrawEdition(ctx, asked, number, change{holds: holds})
+	name, err := g.meant(ctx, asked)
+	if err != nil {
+		return Resolved{}, err
+	}
+	return g.withdrawEdition(ctx, name, number, change{holds: holds})
 }
 
 func errNothingLeft(name Name) error {

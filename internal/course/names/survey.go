@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/due"
+	"driftwood/internal/ring"
 )
 
 // survey is what is known of a course before an edition is signed.
@@ -22,6 +23,8 @@ type survey struct {
 	tallies []tally // the owner's, and any second publisher's
 	newest  record
 	lead    lead
+	// isBehind is as in Target.
+	isBehind bool
 	// reopened is as in course.Need.
 	reopened uint32
 	// changesTerms denies a leader its shortcut. An edition from beyond a write-off could outrank its own, and must undo no withdrawal.
@@ -52,7 +55,7 @@ func (g *Registry) tally(ctx context.Context, of series, isEnough func(course.Li
 	return t
 }
 
-// surveyToSign surveys the course that this member means by a name, which is its own unless another has the title.
+// surveyToSign surveys the course that this member means by a name. A bare title means its own, unless another has the title.
 func (g *Registry) surveyToSign(ctx context.Context, asked Name) (survey, error) {
 	name := asked
 	claims := course.Listing{Complete: true}
@@ -81,17 +84,26 @@ func (g *Registry) surveyToSign(ctx context.Context, asked Name) (survey, error)
 	return s, g.checkGrant(ctx, s.newest.owners())
 }
 
-// sharedInstead returns the survey of the title's owner's course if that is shared with this member, and else own.
+// sharedInstead returns the survey of the title's owner's course if that is shared with this member, or own if no other has the title.
 func (g *Registry) sharedInstead(ctx context.Context, own survey) (survey, error) {
-	owners, _ := g.claimants(ctx, ctx, own.own.name.Title, own.claims) // ownTitle will report it
-	if len(owners) != 1 || owners[0] == g.Self.ID {
+	title := own.own.name.Title
+	owners, err := g.claimants(ctx, ctx, title, own.claims)
+	others := those(owners, func(id ring.ID) bool { return id != g.Self.ID })
+	switch {
+	case err != nil:
+		return own, err
+	case len(owners) == 0 && !own.claims.Final():
+		return own, g.unsureIfFree(title, own.claims)
+	case len(others) == 0:
 		return own, nil
+	case len(owners) > 1:
+		return own, g.takenBy(others[0], title)
 	}
 	theirs, err := g.survey(ctx, own.own.name.by(owners[0]))
-	if err != nil || theirs.newest.Grant.To != g.Self.ID {
-		return own, err
+	if err == nil && theirs.newest.Grant.To != g.Self.ID {
+		err = g.takenBy(owners[0], title)
 	}
-	return theirs, nil
+	return theirs, err
 }
 
 // survey fails unless enough keepers have listed the course's notes, and each record that may be its newest is read or proved lost.
@@ -123,7 +135,9 @@ func (g *Registry) survey(ctx context.Context, name Name) (survey, error) {
 	if doubt := s.doubt(); doubt != nil {
 		return s, fmt.Errorf("%s cannot be changed while its newest edition may be out of reach: %w", name, doubt)
 	}
-	return s, nil
+	s.isBehind = g.hidesARecord(online, s)
+	err = g.heedMark(online, &s)
+	return s, err
 }
 
 func (s survey) listings() (all []course.Listing) {
@@ -179,7 +193,7 @@ func (s survey) draft(c change) (draft, error) {
 	switch {
 	case c.retires != nil && (!s.isComplete() || s.lost() != nil):
 		return next, fmt.Errorf("nothing of %s is retired while its newest edition may be out of sight: %w", name, cmp.Or(s.lost(), s.incomplete()))
-	case c.retires != nil && c.retires.All && c.holds == nil:
+	case c.retires != nil && c.retires.All && (c.holds == nil || c.holds(s.newest.Edition)):
 	case s.lost() != nil && (c.holds != nil || !c.setsKey && !(c.withdraws && s.newest.exists())):
 		return next, s.lost()
 	case !s.newest.exists() && !c.setsKey:

@@ -112,6 +112,9 @@ func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, e
 	if err == nil && asked.Key != nil {
 		key, err = blob.ParseKey(*asked.Key)
 	}
+	if err == nil && asked.Course != "" {
+		to.Course, err = names.Parse(asked.Course)
+	}
 	if err != nil {
 		return names.Resolved{}, api.Errorf(client.ErrInvalid, `want {"key": "..."}, or any of "title", "lecturer", "description" and "unlisted": %w`, err)
 	}
@@ -150,16 +153,19 @@ func (c *Courses) PublishFor(ctx context.Context, name string, whole bool, run f
 		return run(ctx)
 	}
 	asked, err := names.Parse(name)
-	if err == nil {
-		err = c.registry.CheckOpen(ctx, asked)
-	}
 	if err != nil {
 		return publish.Result{}, err
 	}
-	claim := c.registry.NextClaim(ctx, asked)
-	result, err := run(client.WithTag(ctx, claim.String()))
+	target, err := c.registry.Target(ctx, asked)
+	if err != nil {
+		return publish.Result{}, err
+	}
+	if target.Restricted {
+		return publish.Result{}, names.ErrRestricted
+	}
+	result, err := run(client.WithTag(ctx, target.Claim.String()))
 	if err == nil && whole {
-		c.tagger.Tagged(result.Root.Key, claim)
+		c.tagger.Tagged(result.Root.Key, target.Claim)
 	}
 	return result, err
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
@@ -71,6 +72,9 @@ func describePast(editions []names.Past) []client.Edition {
 	for _, edition := range editions {
 		described := files.DescribeCard(catalogue.Card{Edition: edition.Edition})
 		described.Withdrawn, described.Retired = edition.Withdrawn, edition.Retired.UTC()
+		if edition.Key == (blob.Key{}) { // its record is lost
+			described.Key = ""
+		}
 		all = append(all, described)
 	}
 	return all

@@ -25,24 +25,25 @@ type retiring struct {
 	retirer *retire.Retirer
 }
 
-func readWhich(r *http.Request) (names.Which, error) {
-	const maxRequest = 1 << 10
-	var asked client.Retiring
+// readWhich also returns the editions that the caller was shown, or nil.
+func readWhich(r *http.Request) (_ names.Which, listed []uint32, _ error) {
+	const maxRequest = 1 << 20
+	var asked client.ListedRetiring
 	err := api.ReadJSON(http.MaxBytesReader(nil, r.Body, maxRequest), &asked)
-	which := names.Which(asked)
+	which := names.Which(asked.Retiring)
 	isOne := which == names.Which{All: true} || !which.All && (which.Before == 0) != (which.Edition == 0)
 	if err == nil && !isOne {
 		err = errors.New("give exactly one")
 	}
 	if err != nil {
-		return which, api.Errorf(client.ErrInvalid, `want {"before": N}, {"edition": N} or {"all": true}: %w`, err)
+		return which, nil, api.Errorf(client.ErrInvalid, `want {"before": N}, {"edition": N} or {"all": true}: %w`, err)
 	}
-	return which, nil
+	return which, asked.Going, nil
 }
 
 func (g retiring) plan(w http.ResponseWriter, r *http.Request) error {
 	name, badName := names.Parse(r.PathValue("name"))
-	which, badBody := readWhich(r)
+	which, _, badBody := readWhich(r)
 	if err := cmp.Or(g.admitPublisher(r), badName, badBody); err != nil {
 		return err
 	}
@@ -54,9 +55,12 @@ func (g retiring) plan(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (g retiring) retire(r *http.Request, name names.Name) (names.Resolved, error) {
-	which, err := readWhich(r)
-	if err != nil {
+	which, listed, err := readWhich(r)
+	switch {
+	case err != nil:
 		return names.Resolved{}, err
+	case listed != nil:
+		return g.Names().RetireListed(r.Context(), name, which, listed, files.ConditionOf(r))
 	}
 	return g.Names().Retire(r.Context(), name, which, files.ConditionOf(r))
 }

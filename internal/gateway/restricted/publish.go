@@ -30,8 +30,7 @@ const maxRequest = 8 << 20
 
 // A standing is what the next edition of a course begins from.
 type standing struct {
-	names.Resolved // the newest record
-	isLost         bool
+	names.Target
 	// latest is the envelope that was made last. After a revert that is not the newest edition's, whose readers may have been removed since.
 	latest restrict.Envelope
 	unread error // why its readers may not be the present ones
@@ -44,10 +43,7 @@ func (g *Gateway) standingOf(r *http.Request) (s standing, _ error) {
 	if err != nil {
 		return s, err
 	}
-	if !g.courses.MayPublish {
-		return s, api.Errorf(client.ErrForbidden, "this node's credential has no right to publish")
-	}
-	if s.Resolved, s.isLost, err = g.courses.Names().Foresee(r.Context(), asked); err != nil || !s.Restricted {
+	if s.Target, err = g.courses.Names().Target(r.Context(), asked); err != nil || !s.Restricted {
 		return s, err
 	}
 	editions, _, isComplete, err := g.courses.Names().Ever(r.Context(), s.Name)
@@ -57,7 +53,7 @@ func (g *Gateway) standingOf(r *http.Request) (s standing, _ error) {
 	madeLast := names.MadeLast(editions)
 	if s.latest, s.unread = g.envelope(r.Context(), madeLast); s.unread != nil && !s.IsWithdrawal() {
 		s.latest, _ = g.envelope(r.Context(), s.Key) // which still shows whether the course is sealed
-	} else if s.unread == nil && (s.isLost || !isComplete) {
+	} else if s.unread == nil && (s.IsBehind || !isComplete) {
 		s.unread = fmt.Errorf("%w: a later edition may be out of reach, and have other readers", client.ErrRetryLater)
 	}
 	if madeLast != s.Key && !s.IsWithdrawal() && !s.latest.IsSealed() {
@@ -109,7 +105,7 @@ func (g *Gateway) prepare(r *http.Request) (any, error) {
 	case err != nil:
 		return nil, err
 	case !s.Restricted && asked.Readers == nil && asked.Sealed == nil && asked.FilesOf == "":
-		return client.Prepared{}, nil
+		return client.Prepared{Target: describeTarget(s.Target)}, nil
 	case !s.Restricted && (asked.Readers == nil || asked.FilesOf != ""):
 		return nil, api.Errorf(client.ErrInvalid, "%s is not restricted: publish its files with --readers", s.Name)
 	case !s.Restricted && s.Name.Publisher != g.reader.Load().ID:
@@ -118,8 +114,17 @@ func (g *Gateway) prepare(r *http.Request) (any, error) {
 	return g.prepareFrom(r.Context(), s, asked)
 }
 
+func describeTarget(t names.Target) client.Target {
+	target := client.Target{Course: t.Name.String(), Tag: t.Claim.String(), IsNew: t.IsNew, IsOpen: !t.Restricted}
+	if t.Number > 0 && !t.IsWithdrawal() {
+		target.Newest = t.Key.String()
+	}
+	return target
+}
+
 func (g *Gateway) prepareFrom(ctx context.Context, s standing, asked client.Restriction) (answer client.Prepared, _ error) {
 	self := g.reader.Load().Credential
+	answer.Target = describeTarget(s.Target)
 	roster, err := s.nextRoster(ctx, self, asked)
 	if err != nil {
 		return answer, err
@@ -132,7 +137,7 @@ func (g *Gateway) prepareFrom(ctx context.Context, s standing, asked client.Rest
 	if answer.Strangers, answer.Unasked, err = g.findKeys(ctx, &roster, asked); err != nil {
 		return answer, err
 	}
-	if !s.isLost {
+	if !s.IsBehind {
 		answer.Follows = &s.Number
 	}
 	answer.Restricted, answer.Readers, answer.Sealed = true, len(roster.Readers), roster.Sealed

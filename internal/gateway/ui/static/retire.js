@@ -42,7 +42,7 @@ function question({ going, staying }, pending) {
 export async function retire(name, which) {
   const [plan, pending] = await Promise.all([change('POST', courseCall(name, 'retirements', 'plan'), which), askPending('')]);
   if (!await ask(question(plan, pending), 'Retire')) return 'Nothing was retired.';
-  const { number } = await change('POST', courseCall(plan.course, 'retirements'), which);
+  const { number } = await change('POST', courseCall(plan.course, 'retirements'), { ...which, going: plan.going.map(edition => edition.number) });
   try {
     while (!(await change('POST', courseCall(plan.course, 'retirements', number, 'release'))).released);
   } catch (refusal) {

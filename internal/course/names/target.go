@@ -1,0 +1,127 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/due"
+	"driftwood/internal/tag"
+)
+
+// A Target is the course that this member changes when it gives some name. It is found as signing finds it, so a guard
+// that goes by it judges the course that the change will reach.
+type Target struct {
+	// Resolved is the record that the next edition would follow. It may be a withdrawal, or have only its full Name.
+	Resolved
+	// IsNew says that the course is proved to have no record.
+	IsNew bool
+	// IsBehind says that a later record is lost, or was taken down. It may have had other readers, or a seal.
+	IsBehind bool
+	// Claim is the tag that the next edition's blobs will need, unless another record comes first.
+	Claim tag.Claim
+}
+
+// ErrRestricted refuses files in the clear for a course that has once been restricted.
+var ErrRestricted = fmt.Errorf("%w: this course is restricted, and stays so: publish its files with `driftwood publish`, or choose another name for an open course", client.ErrForbidden)
+
+var errMayNotPublish = fmt.Errorf("%w: this node's credential has no right to publish", client.ErrForbidden)
+
+// Target fails unless a quorum has answered for the title and the course, and the newest record is read or proved lost.
+// So a Target that is not Restricted lets files be sent in the clear.
+func (g *Registry) Target(ctx context.Context, asked Name) (Target, error) {
+	if !g.Self.MayPublish {
+		return Target{}, errMayNotPublish
+	}
+	ctx, cancel := context.WithTimeout(ctx, due.Step(ctx)+diskLimit)
+	defer cancel()
+	s, err := g.surveyToSign(ctx, asked)
+	if err == nil && !asked.Qualified && s.own.second == 0 && !s.newest.exists() {
+		err = g.checkNoneShared(ctx, asked.Title)
+	}
+	if err != nil {
+		return Target{}, err
+	}
+	t := Target{
+		Resolved: s.newest.resolved(s.isComplete()), IsBehind: s.isBehind, Claim: s.claim(),
+		IsNew: !s.newest.exists() && !s.isBehind && s.isComplete(),
+	}
+	t.Name = s.own.name
+	return t, nil
+}
+
+// meant returns the full name of a Target.
+func (g *Registry) meant(ctx context.Context, asked Name) (Name, error) {
+	if asked.Qualified {
+		return asked, nil
+	}
+	s, err := g.surveyToSign(ctx, asked)
+	return s.own.name, err
+}
+
+// checkNoneShared keeps a second publisher from beginning an open course by the title of a restricted one that has only its full name.
+func (g *Registry) checkNoneShared(ctx context.Context, title string) error {
+	editions := g.listAuthors(ctx, editionsLabel(title))
+	if !editions.Final() {
+		return g.unsureIfFree(title, editions)
+	}
+	for _, key := range g.standing(ctx, editions) {
+		theirs := series{name: Name{Title: title}.by(key.Author())}
+		newest, unread := theirs.newest(editions, record{}, func(key blob.Key) (record, error) { return g.readEither(ctx, tally{of: theirs}, key) })
+		switch {
+		case unread != nil && !errors.Is(unread, client.ErrLost):
+			return unread
+		case newest.Restricted && newest.Grant.To == g.Self.ID:
+			return fmt.Errorf("%w: the restricted course %s is shared with this node, and has only that full name: give it, or %s@%s for a course of your own",
+				client.ErrConflict, theirs.name, title, g.Self.ID)
+		}
+	}
+	return nil
+}
+
+// A restricted course has an empty note under a label of its own, which is stored before its first restricted record.
+// Keepers list a note's key even when every copy is lost, and the label has other keepers than the records.
+// So the course stays restricted though no record that says so is left.
+func markLabel(title string) string { return "restricted/" + title }
+
+// mark stores that note, unless the newest record has seen to it.
+func (g *Registry) mark(ctx context.Context, next draft, s survey) error {
+	if !next.Restricted || s.own.second != 0 || next.key == s.newest.Key {
+		return nil
+	}
+	return g.post(ctx, markLabel(s.own.name.Title), 0, nil)
+}
+
+// heedMark restricts the newest record of a survey, if one that is out of sight may have done so and the course is marked.
+func (g *Registry) heedMark(ctx context.Context, s *survey) error {
+	isInGap := slices.ContainsFunc(s.listings(), func(l course.Listing) bool { return l.Gap != nil })
+	if s.newest.Restricted || !s.isBehind && !isInGap {
+		return nil
+	}
+	name := s.own.name
+	marks := patiently(ctx, s.isEnough, func() course.Listing { return g.list(ctx, markLabel(name.Title), name.Publisher) })
+	switch {
+	case len(marks.By(name.Publisher)) > 0:
+		s.newest.Restricted, s.isBehind = true, true
+	case !s.isEnough(marks):
+		return fmt.Errorf("nobody can say whether %s is restricted: %w", name, marks.Err())
+	}
+	return nil
+}
+
+// hidesARecord reports whether one that is listed above the newest is lost, or was taken down.
+func (g *Registry) hidesARecord(ctx context.Context, s survey) bool {
+	return s.lost() != nil || slices.ContainsFunc(s.tallies, func(t tally) bool {
+		return slices.ContainsFunc(t.editions.By(t.of.signer()), func(key blob.Key) bool { return key.Serial() > s.newest.Number && g.isTakenDown(ctx, key) })
+	})
+}
+
+// OwnUnlessFull takes a bare title for that of this member's own course.
+func (g *Registry) OwnUnlessFull(asked Name) Name {
+	return asked.by(cmp.Or(asked.Publisher, g.Self.ID))
+}
