@@ -117,18 +117,23 @@ func TestAKeeperCannotBloatOrWedgeHistories(t *testing.T) {
 }
 
 // The members are real, so the history would do no harm, but the attacker has nothing to do with the whole ring.
-// That takes more keepers than one list holds, or the ring would be one block.
+// Up to 24 keepers are one block, and among four any of them may lead it.
 func TestAKeeperIsNotHeardOnTheWholeRing(t *testing.T) {
-	n := start(t, peer.WindowSize+2)
-	attacker := n.addCaller(storer)
-	victim, span := n.widest()
-	var members []quorum.Member
-	eventually(t, "the victim's configuration is full", func() bool {
-		members = attacker.read(victim, keyset.FirstAt(span.First.Start())).History.Current().Members
-		return len(members) == peer.WindowSize
-	})
-	attacker.insist(victim, rpc.Report, histories(partition.Everything, 0, attacker.forged(victim, 0, members...)))
-	n.expectUnharmed(attacker, span, hasForgedEpoch)
+	t.Parallel()
+	for _, keepers := range []int{4, peer.WindowSize + 2} {
+		t.Run(fmt.Sprint(keepers), func(t *testing.T) {
+			n := start(t, keepers)
+			attacker := n.addCaller(storer)
+			victim, span := n.widest()
+			var members []quorum.Member
+			eventually(t, "the victim's configuration is full", func() bool {
+				members = attacker.read(victim, keyset.FirstAt(span.First.Start())).History.Current().Members
+				return len(members) == min(keepers, peer.WindowSize)
+			})
+			attacker.insist(victim, rpc.Report, histories(partition.Everything, 0, attacker.forged(victim, 0, members...)))
+			n.expectUnharmed(attacker, span, n.isForgedAndNoOutbid)
+		})
+	}
 }
 
 // The attacker first slips the keepers a page of made-up notes, all newer than the true one. Then it becomes

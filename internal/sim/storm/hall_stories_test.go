@@ -73,6 +73,16 @@ func (h *lectureHall) read(readers ...*whole.Machine) {
 	h.t.Logf("waits from %v to %v, and %.2f crossings", waits[0], slices.Max(waits), h.crossings())
 }
 
+// awaitHomes gives the students forty rounds from their start to hear of a home. A guest hears of a lone lab only by gossip.
+func (h *lectureHall) awaitHomes() {
+	h.demand(OneRing, h.Await(whole.RingTime-20*time.Second, func() error {
+		if slices.ContainsFunc(h.students, func(m *whole.Machine) bool { return h.homeOf(m, h.blob) == nil }) {
+			return errors.New("a student knows no home")
+		}
+		return nil
+	}))
+}
+
 func (h *lectureHall) crossings() float64 { return float64(h.BodyBytesInto(hallCampus)) / lecture }
 
 func (h *lectureHall) demandCrossings(most float64) {
@@ -105,6 +115,7 @@ func TestAClassSharesOneFetch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := hallOf(t, c.labs, 30, c.student)
+			h.awaitHomes()
 			h.read(h.students[:25]...)
 			h.read(h.students[25:]...)
 			h.demandCrossings(once)

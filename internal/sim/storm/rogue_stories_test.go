@@ -156,6 +156,31 @@ func TestAForgeryThatANewcomerTookEndsWithItsForger(t *testing.T) {
 	s.expectDenials(t)
 }
 
+// The victim's history waits for keepers that are gone, so it may need a stranger's.
+// All of its witnesses are in view, and none answers in time.
+func TestTimeOutsConfirmNoForgery(t *testing.T) {
+	const epoch = 1_000_000
+	s := story(t, shape{Size: 9, Campuses: 3, AlwaysOn: 1})
+	ranked := s.byRank()
+	rogue, victim, witnesses := ranked[0], ranked[1], ranked[2:]
+	each(witnesses, func(m *whole.Machine) { m.Process.Pause() })
+	index := victim.Process.Storage.Index
+	victim.Process.Do(func(peer.Time) {
+		index.Amend(partition.Everything, func(h quorum.History) quorum.History {
+			proposal := s.Ghosts(h.Newest().Epoch + 1).Newest()
+			proposal.Open = false
+			return h.With(proposal)
+		})
+	})
+	s.tellOfGhosts(rogue, ranked[1:2], epoch, 1, 0)
+	s.Run(20 * time.Second)
+	for _, run := range index.In(partition.Everything) {
+		if run.Value.History.Newest().Epoch >= epoch {
+			t.Fatal("it has taken the forgery")
+		}
+	}
+}
+
 func TestWhateverAKeeperHasDoneEndsWithItsRevocation(t *testing.T) {
 	t.Parallel()
 	for conduct := whole.Honest + 1; conduct < whole.Conducts; conduct++ {

@@ -3,22 +3,22 @@
 // Histories are not signed, and what is merged cannot be taken back. But to ignore a report is always safe,
 // for it might have been lost. So a node ignores those that would put it at the mercy of their sender, the teller:
 //
-//  1. A report must be about partitions that one of the two nodes may lead, and come from near them.
+//  1. A report must be about partitions that one of the two nodes may lead, and come from near them. Only a keeper leads.
 //  2. A history is sound if the keepers of the list, as this node has met them, could retire all of it without
 //     the teller, or meet every quorum of it. A sound one takes no configuration that they could not retire,
-//     unless two keepers of the list have that too.
+//     unless two keepers of the list have that too. From an outsider, which neither keeps nor is awaited, it takes nothing else either.
 //  3. A gap that lasts for ever needs orders that explain it in a configuration that this node has, or the same two keepers.
 //     Without either, the rest of the report may still be taken (gap.go). Any other gap ends with a vouch.
 //
 // Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
 // A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
-// or to which no witness opposes a sound one. One that has met too few of them cannot judge, and takes any at all,
-// unless it has only just come back (see Rumour.Early).
+// or to which two of them answer with no sound one. Silence confirms nothing: a keeper that is in view counts, however slow it is.
 package belief
 
 import (
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/operator"
@@ -32,8 +32,8 @@ import (
 type Judge struct {
 	*neighbours.Table
 	WriteOffs *operator.WriteOffs
-	// Silent reports whether this node leads a partition, and has no report from one of its followers.
-	Silent func(p partition.ID, id ring.ID) bool
+	// Disbelieved reports whether this node leads a partition, and refuses the reports of one of its followers.
+	Disbelieved func(p partition.ID, id ring.ID) bool
 }
 
 // HasSay is the first rule.
@@ -46,17 +46,23 @@ func (j *Judge) HasSay(theirs *report.Report) bool {
 	if view.Copied && j.InView(teller.ID) && j.isAwaitedIn(theirs) { // a copy has no cards, so the blocks may be finer than it shows
 		return true
 	}
-	leads := func(id ring.ID) bool {
-		r := first
-		for neighbours.IsAmongFirst(id, r) && r.Last < span.Last && view.Arc.Contains(r.Anchor) {
-			r, _ = placement.RangeFrom(view, r.Last+1)
-		}
-		return neighbours.IsAmongFirst(id, r) && view.Arc.Contains(r.Anchor)
-	}
 	needsIt := func(mine report.Run) bool {
 		return mine.Value.History.Includes(teller) || !mine.Value.History.SoundAmong(j.present(mine.First, teller.ID))
 	}
-	return leads(teller.ID) || leads(j.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(j.Index.In(span), needsIt))
+	isNeeded := func() bool { return slices.ContainsFunc(j.Index.In(span), needsIt) }
+	if mayLead(view, teller.ID, span) && (view.Copied || j.InView(teller.ID) || isNeeded()) { // a copy may be older than the leader
+		return true
+	}
+	return mayLead(view, j.Self.ID, span) && (view.Arc.Contains(teller.ID) || isNeeded())
+}
+
+// mayLead reports whether a keeper with some id would be among the first of every list of a span.
+func mayLead(view peer.Keepers, id ring.ID, span partition.Span) bool {
+	r, _ := placement.RangeFrom(view, span.First)
+	for neighbours.IsAmongFirst(id, r) && r.Last < span.Last && view.Arc.Contains(r.Anchor) {
+		r, _ = placement.RangeFrom(view, r.Last+1)
+	}
+	return neighbours.IsAmongFirst(id, r) && view.Arc.Contains(r.Anchor)
 }
 
 // hasSayBeyondView is for partitions whose leader this node cannot know. It hears anybody on the histories that it has, or that wait for it.
@@ -73,14 +79,14 @@ func (j *Judge) isAwaitedIn(theirs *report.Report) bool {
 	})
 }
 
-// present lists the keepers of a partition as this node has met them, all but one. Those that give its leader
-// no report that it believes are no help. Else two of them could each be refused for the sake of the other.
+// present lists the keepers of a partition as this node has met them, all but one. Those whose reports
+// its leader refuses are no help. Else two of them could each be refused for the sake of the other.
 func (j *Judge) present(p partition.ID, but ring.ID) (members []quorum.Member) {
 	list, _ := placement.BlockList(j.Overlay.Keepers(), p)
 	for _, k := range list {
 		if m, met := j.Met(k.ID); k.ID == j.Self.ID {
 			members = append(members, j.Index.Member)
-		} else if met && k.ID != but && !j.Silent(p, k.ID) {
+		} else if met && k.ID != but && !j.Disbelieved(p, k.ID) {
 			members = append(members, m)
 		}
 	}
@@ -96,7 +102,7 @@ func (j *Judge) helpers(r *Rumour, c quorum.Config) []quorum.Member {
 	}
 	for _, m := range c.Members {
 		met, hasMet := j.Met(m.ID)
-		isThere := j.InView(m.ID) && (!hasMet || met == m) && !j.Silent(r.First, m.ID)
+		isThere := j.InView(m.ID) && (!hasMet || met == m) && !j.Disbelieved(r.First, m.ID)
 		if isThere && m.ID != r.Teller && !neighbours.HasID(members, m.ID) {
 			members = append(members, m)
 		}

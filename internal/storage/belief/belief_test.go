@@ -49,15 +49,25 @@ func judgeWith(h quorum.History, met ring.ID) *Judge {
 		view.List = append(view.List, peer.Info{Contact: peer.Contact{ID: memberOf(id).ID}})
 		view.Cards[memberOf(id).ID] = peer.Card{Grain: peer.FinestGrain}
 	}
+	j := judgeIn(view, h)
+	for id := ring.ID(1); id <= met; id++ {
+		j.Meet(memberOf(id))
+	}
+	return j
+}
+
+func (j *Judge) remember(h quorum.History) {
+	j.Index.Restore(wal.History, wire.NewReader(keyindex.StateEntry(wal.History, partition.Everything, keyindex.State{History: h})[1:]))
+}
+
+func judgeIn(view peer.Keepers, h quorum.History) *Judge {
 	e := &env.Env{Self: peer.Identity{Contact: view.List[0].Contact}, Overlay: fixedView{view: view}, Alarms: new(rpc.Alarms)}
 	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
 	table := neighbours.New(e, new(keyindex.Index), nil, directory.New(e))
-	table.Index.Restore(wal.History, wire.NewReader(keyindex.StateEntry(wal.History, partition.Everything, keyindex.State{History: h})[1:]))
-	table.Index.Member, table.Index.Start = memberOf(self), keyindex.Reboot
-	for id := ring.ID(1); id <= met; id++ {
-		table.Meet(memberOf(id))
-	}
-	return &Judge{Table: table, WriteOffs: operator.NewWriteOffs(nil), Silent: func(partition.ID, ring.ID) bool { return false }}
+	j := &Judge{Table: table, WriteOffs: operator.NewWriteOffs(nil), Disbelieved: func(partition.ID, ring.ID) bool { return false }}
+	j.remember(h)
+	j.Index.Member, j.Index.Start = memberOf(self), keyindex.Reboot
+	return j
 }
 
 func reportOf(teller ring.ID, span partition.Span, h quorum.History) *report.Report {
@@ -81,13 +91,13 @@ func TestWhichReportsNeedWitnesses(t *testing.T) {
 		now    peer.Time
 		needed int // witnesses, or zero if it is believed
 	}{
-		"nothing new":                         {sound, keepers, late, 0},
-		"keepers that could retire it":        {sound.With(configOf(2, 2, 3, 4, 5, 6, 7, 8, 9)), keepers, late, 0},
-		"strangers":                           {sound.With(strangers), keepers, late, 1},
-		"one that no write-off could reach":   {sound.With(datedAhead), keepers, late, 1},
-		"a gap that no order explains":        {withGap, keepers, late, 1},
-		"strangers, and too few met to judge": {sound.With(strangers), 2, late, 0},
-		"the same, just after a reboot":       {sound.With(strangers), 2, time.Second, 2},
+		"nothing new":                       {sound, keepers, late, 0},
+		"keepers that could retire it":      {sound.With(configOf(2, 2, 3, 4, 5, 6, 7, 8, 9)), keepers, late, 0},
+		"strangers":                         {sound.With(strangers), keepers, late, 1},
+		"one that no write-off could reach": {sound.With(datedAhead), keepers, late, 1},
+		"a gap that no order explains":      {withGap, keepers, late, 1},
+		"strangers, and few keepers met":    {sound.With(strangers), 2, late, 2},
+		"the same, just after a reboot":     {sound.With(strangers), 2, time.Second, 2},
 	} {
 		needed := 0
 		if r := judgeWith(sound, c.met).RumourIn(c.now, reportOf(12, partition.Span{}, c.told)); r != nil {
@@ -110,7 +120,7 @@ func TestWhichWitnessesConfirmARumour(t *testing.T) {
 		"it has retired it":        {quorum.Found(configOf(3, 1, 2, 3, 4, 5)), true},
 		"it has never heard of it": {sound, false},
 		"it knows other members":   {sound.With(forged), false},
-		"it gave no answer":        {quorum.History{}, false},
+		"it has no history":        {quorum.History{}, false},
 	} {
 		j := judgeWith(sound, keepers)
 		r := j.RumourIn(2*MeetingTime, reportOf(12, partition.Span{}, sound.With(strangers)))
@@ -161,5 +171,48 @@ func TestAFormerKeeperHearsTheLeaderOfABlockThatItsCopyDoesNotShow(t *testing.T)
 	block := partition.Block(partition.At(memberOf(10).ID), 512)
 	if !j.HasSay(reportOf(11, block, quorum.Found(configOf(2, 9, 10, 11)))) || j.HasSay(reportOf(11, block, quorum.Found(configOf(2, 10, 11, 12)))) {
 		t.Error("it should hear just the history that waits for it")
+	}
+}
+
+// It heard such a member on the whole ring wherever that lay before the list, which is most of the ring.
+func TestAMemberThatKeepsNothingLeadsNothing(t *testing.T) {
+	for _, count := range []int{4, keepers, peer.WindowSize, peer.WindowSize + 2} {
+		view := peer.Keepers{Arc: ring.Whole}
+		for i := range count {
+			view.List = append(view.List, peer.Info{Contact: peer.Contact{ID: memberOf(1 + ring.ID(i)*ring.ID(256/count)).ID}})
+		}
+		j := judgeIn(view, quorum.History{})
+		var all quorum.Config
+		for _, k := range view.List {
+			j.Meet(memberOf(k.ID >> 56))
+			all.Members = append(all.Members, memberOf(k.ID>>56))
+		}
+		all.Epoch, all.Members = 1, all.Members[:min(count, peer.WindowSize)]
+		j.remember(quorum.Found(all))
+		all.Epoch = 1000
+		for teller := range ring.ID(256) {
+			forged := reportOf(teller, partition.Everything, quorum.Found(all))
+			if !j.InView(forged.Member.ID) && j.HasSay(forged) && j.RumourIn(2*MeetingTime, forged) == nil {
+				t.Fatalf("among %d keepers, member %d is believed on the whole ring", count, teller)
+			}
+		}
+	}
+}
+
+// A member that is neither a keeper nor awaited says that the old configuration has been handed off.
+func TestAnOutsiderRetiresNothing(t *testing.T) {
+	next := configOf(2, 2, 3, 4, 5, 6, 7, 8, 9)
+	had, told := sound.With(next), quorum.Found(next)
+	told.Founding = had.Founding
+	for its, confirms := range map[*quorum.History]bool{&had: false, &told: true} {
+		j := judgeWith(had, keepers)
+		r := j.RumourIn(2*MeetingTime, reportOf(50, partition.Span{}, told))
+		if r == nil {
+			t.Fatal("it is believed")
+		}
+		j.Hear(r, *its)
+		if j.Hear(r, *its); r.Needed == 0 != confirms {
+			t.Errorf("%d more witnesses are needed, after two that have %v", r.Needed, *its)
+		}
 	}
 }

@@ -23,8 +23,8 @@ type Rumour struct {
 	Teller  ring.ID
 	Configs []quorum.Config // those that need confirming
 	Gap     bool            // it tells of a write-off's gap, which this node's orders do not explain
-	// Early says that this node has just come back, and has met too few keepers to find its own history sound. It would take any other
-	// for want of witnesses, but time will bring them. Until then it keeps to its disk, against members that it knows nothing of.
+	// Early says that this node has just come back, and may have met too few keepers to find any history sound. So it keeps
+	// to its disk against members that it knows nothing of, unless witnesses have those too.
 	Early bool
 
 	Witnesses []Witness
@@ -37,6 +37,7 @@ type Rumour struct {
 	present    []quorum.Member
 	needy      bool // this node's own history is not sound
 	contested  bool // a witness has a sound one, without the configurations
+	byOutsider bool // so a witness must have all of it
 	presumes   bool // see Judge.helpers
 	inFullList bool
 }
@@ -44,7 +45,8 @@ type Rumour struct {
 // A Witness is another keeper of a rumour's list.
 type Witness struct {
 	peer.Contact
-	named bool // in one of the configurations
+	named   bool // in one of the configurations
+	present bool // see Judge.present
 }
 
 // RumourIn returns the first that a report has, or nil if all of it may be merged.
@@ -56,7 +58,7 @@ func (j *Judge) RumourIn(now peer.Time, theirs *report.Report) *Rumour {
 			if theirs.IsReply && j.isAtBirth(now, mine.Value.History) && !hasGap {
 				continue
 			}
-			if r := j.weigh(now, mine.Value.History, report.Run{Span: mine.Span, Value: told.Value}, theirs.Member, presumes); r != nil {
+			if r := j.weigh(now, mine.Value.History, report.Run{Span: mine.Span, Value: told.Value}, theirs, presumes); r != nil {
 				return r
 			}
 		}
@@ -72,8 +74,8 @@ func (j *Judge) isAtBirth(now peer.Time, h quorum.History) bool {
 }
 
 // weigh returns the rumour that a run is to a node with some history, or nil if it needs no witness.
-func (j *Judge) weigh(now peer.Time, had quorum.History, told report.Run, teller quorum.Member, presumes bool) *Rumour {
-	merged := had.Merge(told.Value.History)
+func (j *Judge) weigh(now peer.Time, had quorum.History, told report.Run, in *report.Report, presumes bool) *Rumour {
+	merged, teller := had.Merge(told.Value.History), in.Member
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
@@ -83,24 +85,27 @@ func (j *Judge) weigh(now peer.Time, had quorum.History, told report.Run, teller
 	r.present = j.helpers(r, had.Current())
 	r.ByLeader, r.needy = len(list) > 0 && neighbours.LeaderOf(list).ID == teller.ID, !r.isSound(had, r.present)
 	r.Dispensable = !r.needy && j.canOutbid(had, r.present, teller)
+	r.byOutsider = !r.needy && j.isFromOutsider(in, had)
 	r.Configs = j.doubtful(r, merged)
 	r.Gap = merged.WrittenOff && !had.WrittenOff && !j.believesGap(r)
 	j.findWitnesses(r, list)
 	if r.Early = j.isTooEarlyFor(now, r); r.Early {
 		return r
 	}
-	if !r.canBeJudged(len(list)) {
-		r.Configs = nil
+	if !r.Gap { // a list that is too short has all of its keepers asked
+		r.Needed = min(r.Needed, len(r.Witnesses))
 	}
-	if len(r.Configs) == 0 && !r.Gap {
+	if r.Needed == 0 || !r.hasDoubts() {
 		return nil
 	}
 	return r
 }
 
-// canBeJudged reports whether this node has met enough of a list of some length to refuse a configuration.
-func (r *Rumour) canBeJudged(listed int) bool {
-	return len(r.Witnesses) >= r.Needed && (!r.needy || 3*len(r.present) > 2*listed)
+func (r *Rumour) hasDoubts() bool { return len(r.Configs) > 0 || r.Gap || r.byOutsider }
+
+// isFromOutsider reports whether a report has come unasked from a member that is no keeper, and for which a history does not wait.
+func (j *Judge) isFromOutsider(theirs *report.Report, had quorum.History) bool {
+	return !theirs.IsReply && j.HasLeftView(theirs.Member.ID) && !j.Overlay.Keepers().Copied && !had.Includes(theirs.Member)
 }
 
 // isSound leaves out the configurations of a network's first few keepers once there are many. Those have met too few of them to judge.
@@ -123,7 +128,7 @@ func (j *Judge) doubtful(r *Rumour, merged quorum.History) (configs []quorum.Con
 			c.Inherited, c.GivenUp = 0, 0
 		}
 		// One that is dated ahead would be beyond the reach of write-offs.
-		if !c.RetirableBy(helpers) || c.AsOf > j.WriteOffs.AsOf() {
+		if r.byOutsider || !c.RetirableBy(helpers) || c.AsOf > j.WriteOffs.AsOf() {
 			configs = append(configs, c)
 		}
 	}
@@ -147,7 +152,13 @@ func (j *Judge) couldRetire(r *Rumour, c quorum.Config) []quorum.Member {
 func (j *Judge) findWitnesses(r *Rumour, list []peer.Info) {
 	for _, m := range r.present {
 		if k, _ := j.Directory.InView(m.ID); m.ID != j.Self.ID {
-			r.Witnesses = append(r.Witnesses, Witness{k.Contact, slices.ContainsFunc(r.Configs, func(c quorum.Config) bool { return c.Includes(m) })})
+			named := slices.ContainsFunc(r.Configs, func(c quorum.Config) bool { return c.Includes(m) })
+			r.Witnesses = append(r.Witnesses, Witness{Contact: k.Contact, named: named, present: true})
+		}
+	}
+	for _, k := range list {
+		if k.ID != r.Teller && !neighbours.HasID(r.present, k.ID) {
+			r.Witnesses = append(r.Witnesses, Witness{Contact: k.Contact})
 		}
 	}
 	if r.Needed = 2; placement.Includes(list, r.Teller) && !r.needy {

@@ -1,8 +1,10 @@
 package belief
 
 import (
+	"cmp"
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/storage/neighbours"
 	"driftwood/internal/storage/quorum"
 )
@@ -12,13 +14,24 @@ const maxAsked = 4
 
 // OrderWitnesses draws the order in which they are asked. The likeliest to know go first: one that is named in the rumour,
 // and before that, for a node whose own history is not sound, the first of the list. That one has a history if any has.
-func (j *Judge) OrderWitnesses(r *Rumour) {
+// Those that are unlikely to answer go last.
+func (j *Judge) OrderWitnesses(now peer.Time, r *Rumour) {
+	rank := func(w Witness) int {
+		switch {
+		case j.Peers.Silent(now, w.ID):
+			return 2
+		case !w.present:
+			return 1
+		}
+		return 0
+	}
 	rest := r.Witnesses
-	if r.needy && len(rest) > 0 {
+	if r.needy && len(rest) > 0 && rank(rest[0]) < 2 {
 		rest = rest[1:]
 	}
 	j.Rand.Shuffle(len(rest), func(a, b int) { rest[a], rest[b] = rest[b], rest[a] })
-	if i := slices.IndexFunc(rest, func(w Witness) bool { return w.named }); i >= 0 {
+	slices.SortStableFunc(rest, func(a, b Witness) int { return cmp.Compare(rank(a), rank(b)) })
+	if i := slices.IndexFunc(rest, func(w Witness) bool { return w.named && rank(w) == 0 }); i >= 0 {
 		rest[0], rest[i] = rest[i], rest[0]
 	}
 }
@@ -26,7 +39,7 @@ func (j *Judge) OrderWitnesses(r *Rumour) {
 // Asked is the witnesses that an inquiry may call.
 func (r *Rumour) Asked() []Witness { return r.Witnesses[:min(len(r.Witnesses), maxAsked)] }
 
-// Hear takes a witness's history of the rumour's first partition, which is empty if it gave none. That may lower Needed.
+// Hear takes the history with which a witness has answered, of the rumour's first partition. That may lower Needed.
 func (j *Judge) Hear(r *Rumour, h quorum.History) {
 	confirmed := r.confirmedBy(h)
 	r.contested = r.contested || !confirmed && r.isSound(h, j.helpers(r, h.Current()))
@@ -38,6 +51,9 @@ func (j *Judge) Hear(r *Rumour, h quorum.History) {
 
 // confirmedBy reports whether a history has every one of the configurations, or has retired it.
 func (r *Rumour) confirmedBy(h quorum.History) bool {
+	if r.byOutsider && !h.Merge(r.had).Equal(h.Merge(r.had).Merge(r.Value.History)) {
+		return false
+	}
 	return !slices.ContainsFunc(r.Configs, func(c quorum.Config) bool {
 		known, active := h.Find(c.ConfigID)
 		return active && !slices.Equal(known.Members, c.Members) || !active && h.With(c).Knows(c.ConfigID)

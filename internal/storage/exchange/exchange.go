@@ -29,8 +29,8 @@ type Listener interface {
 	Renewed(peer.Time, quorum.Member)
 	// Refused is told of each rumour that nobody confirmed.
 	Refused(*belief.Rumour)
-	// Silent is belief.Judge.Silent.
-	Silent(p partition.ID, id ring.ID) bool
+	// Disbelieved is belief.Judge.Disbelieved.
+	Disbelieved(p partition.ID, id ring.ID) bool
 }
 
 // Exchanger is both sides of one node's exchanges.
@@ -47,7 +47,6 @@ type Exchanger struct {
 
 	fellows   map[ring.ID]bool // see fellows.go
 	inquiries []*inquiry       // under way
-	meeting   bool             // see meetAnother
 }
 
 // A Done ends a call, with the report that came back, or with nil.
@@ -60,7 +59,7 @@ const replyWithin = 900 * time.Millisecond
 func New(table *neighbours.Table, log *wal.Log, puller *antientropy.Puller, writeOffs *operator.WriteOffs, listener Listener) *Exchanger {
 	x := &Exchanger{
 		Table: table, Puller: puller, log: log, listener: listener,
-		judge:   belief.Judge{Table: table, WriteOffs: writeOffs, Silent: listener.Silent},
+		judge:   belief.Judge{Table: table, WriteOffs: writeOffs, Disbelieved: listener.Disbelieved},
 		fellows: map[ring.ID]bool{},
 	}
 	puller.MayList = x.mayList

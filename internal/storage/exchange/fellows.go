@@ -50,7 +50,7 @@ func (x *Exchanger) mayList(_ peer.Time, id ring.ID, p partition.ID) bool {
 // withdraw is for a node that was retired so long ago that the leader takes it for a stranger. Without the leader's keys it
 // cannot take over the leader's history. But it can do what it would do a day after that: forget both its keys and its own history.
 func (x *Exchanger) withdraw(now peer.Time, theirs *report.Report) {
-	if x.rumourIn(now, theirs) != nil {
+	if x.judge.RumourIn(now, theirs) != nil {
 		return
 	}
 	for _, told := range theirs.Runs {

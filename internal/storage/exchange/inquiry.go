@@ -7,7 +7,6 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/belief"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/report"
 )
@@ -20,34 +19,13 @@ type inquiry struct {
 	joined   []func(peer.Time) // see joinInquiry
 }
 
-// rumourIn is belief.Judge.RumourIn. A node that is too early to judge sets about meeting more witnesses.
-func (x *Exchanger) rumourIn(now peer.Time, theirs *report.Report) *belief.Rumour {
-	r := x.judge.RumourIn(now, theirs)
-	if r != nil && r.Early {
-		x.meetAnother(now, r.First)
-	}
-	return r
-}
-
-// meetAnother calls a keeper of a partition that this node has yet to meet, once most have called by themselves. In a calm the rest may not.
-func (x *Exchanger) meetAnother(now peer.Time, p partition.ID) {
-	list, _ := placement.BlockList(x.Overlay.Keepers(), p)
-	unmet := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { _, met := x.Met(k.ID); return met })
-	if now-x.StartedAt < belief.MeetingTime/2 || len(unmet) == 0 || x.meeting {
-		return
-	}
-	x.meeting = true
-	question := x.questionOn(p)
-	x.Call(now, unmet[x.Rand.IntN(len(unmet))].Contact, question, func(peer.Time, *report.Report) { x.meeting = false })
-}
-
 func (x *Exchanger) questionOn(p partition.ID) report.Report {
 	return x.Compose(partition.Span{First: p, Last: p}, nil).AsQuestion()
 }
 
 // inquire calls done once.
 func (x *Exchanger) inquire(now peer.Time, r *belief.Rumour, done func(now peer.Time, confirmed bool)) {
-	x.judge.OrderWitnesses(r)
+	x.judge.OrderWitnesses(now, r)
 	q := &inquiry{Rumour: r, question: x.questionOn(r.First), done: done}
 	x.inquiries = append(x.inquiries, q)
 	x.askWitness(now, q, r.Asked())
@@ -73,11 +51,9 @@ func (x *Exchanger) askWitness(now peer.Time, q *inquiry, unasked []belief.Witne
 		x.askMembers(now, q)
 	default:
 		x.Call(now, unasked[0].Contact, q.question, func(now peer.Time, its *report.Report) {
-			var h quorum.History
 			if its != nil {
-				h = its.Runs[0].Value.History
+				x.judge.Hear(q.Rumour, its.Runs[0].Value.History)
 			}
-			x.judge.Hear(q.Rumour, h)
 			x.askWitness(now, q, unasked[1:])
 		})
 	}

@@ -61,7 +61,7 @@ func (x *Exchanger) fellowsOf(now peer.Time, leader *report.Report) []peer.Conta
 
 // proceed takes the next step, if the last has succeeded.
 func (m *merger) proceed(now peer.Time, ok bool) {
-	switch r := m.rumourIn(now, m.theirs); {
+	switch r := m.judge.RumourIn(now, m.theirs); {
 	case !ok || m.serial != m.Index.Serial:
 		m.done(now, false)
 	case r == nil:

@@ -47,10 +47,10 @@ func (r listener) Renewed(now peer.Time, m quorum.Member) {
 	}
 }
 
-func (r listener) Silent(p partition.ID, id ring.ID) bool {
+func (r listener) Disbelieved(p partition.ID, id ring.ID) bool {
 	return slices.ContainsFunc(r.leaders, func(l *leader) bool {
 		f := find(l.followers, id)
-		return l.span.Contains(p) && f != nil && f.isSilent()
+		return l.span.Contains(p) && f != nil && f.isSilent() && f.disbelieved
 	})
 }
 
