@@ -64,17 +64,21 @@ Examples:
 }
 
 func (c nodeCommand) Run(ctx context.Context) error {
+	var out io.Writer = os.Stderr
 	if c.LogFile != "" {
-		if err := host.LogTo(c.LogFile); err != nil {
-			return fmt.Errorf("cannot keep a log: %w (put that right, or choose another with --log-file)", err)
-		}
+		out = &host.LogFile{Name: c.LogFile, Spare: os.Stderr}
 	}
-	return c.run(ctx)
+	log := host.NewLog(out)
+	defer log.Close()
+	_, _ = log.Write(nil) // which opens the file, for a crash's report
+	err := c.run(ctx, log)
+	if err != nil && c.LogFile != "" { // a service may have no standard error
+		_, _ = fmt.Fprintln(log, "driftwood:", explain(err))
+	}
+	return err
 }
 
-func (c nodeCommand) run(ctx context.Context) error {
-	log := host.NewLog(os.Stderr)
-	defer log.Close()
+func (c nodeCommand) run(ctx context.Context, log io.Writer) error {
 	config, err := c.config(log)
 	if err != nil {
 		return err
@@ -207,7 +211,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 		Store: files.InProcess(server.Node(), running), Node: running, Self: config.Credential, Disk: vfs.SmallFiles{FS: data, Dir: disk.EditionsDir}, Follower: follower,
 		Eagerly: node.Eagerly, Closed: running.IsClosed,
 	})
-	courses.Private, courses.Scratch, courses.Library.Kept = c.Private, data, follower.RootOf
+	courses.Private, courses.Scratch, courses.Library.Kept = c.Private, vfs.Scratch{Watchdog: data}, follower.RootOf
 	courses.Library.Watch = running.Watch
 	if err := former.handOver(data, courses.Names()); err != nil {
 		config.Log.Warn("not all courses could be taken over from the former data folder", "err", err)

@@ -115,11 +115,13 @@ func overwriteFormat(fsys vfs.FS) error {
 
 // Reclaim is for the process that has the folder. If that was emptied meanwhile, it is marked again,
 // or the next start would take what has been written since for somebody else's.
-func Reclaim(fsys vfs.FS) error {
-	if WasClaimed(fsys) {
-		return nil
-	}
-	return vfs.WriteFile(fsys, formatFile, []byte(formatText))
+func Reclaim(fsys *vfs.Watchdog) error {
+	return fsys.Save(formatFile, func() error {
+		if WasClaimed(fsys) {
+			return nil
+		}
+		return vfs.WriteFile(fsys, formatFile, []byte(formatText))
+	})
 }
 
 // WasClaimed reports whether any node may have used a folder.

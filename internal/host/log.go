@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -57,16 +58,42 @@ func (l *Log) Close() {
 // maxLogFile is weeks of a node's lines.
 const maxLogFile = 8 << 20
 
-// LogTo appends standard error to a file from now on, and a crash's report too. A file that has grown large is first set aside.
-// Call it before anything else writes there.
-func LogTo(name string) error {
-	if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() && info.Size() > maxLogFile {
-		_ = os.Rename(name, name+".old") // or else it grows until the next start
+// LogFile appends to a file, which also gets a crash's report. While that cannot be opened or written, lines go to Spare.
+// It is for one writer, which may have to wait for the disk: see NewLog.
+type LogFile struct {
+	Name  string
+	Spare io.Writer
+
+	file      *os.File
+	isFailing bool
+}
+
+func (l *LogFile) Write(line []byte) (int, error) {
+	err := l.open()
+	if err == nil {
+		_, err = l.file.Write(line)
 	}
-	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil && !l.isFailing {
+		_, _ = fmt.Fprintf(l.Spare, "cannot keep a log: %v (put that right, or choose another with --log-file)\n", err)
+	}
+	if l.isFailing = err != nil; l.isFailing {
+		return l.Spare.Write(line)
+	}
+	return len(line), nil
+}
+
+// open first sets a file aside that has grown large.
+func (l *LogFile) open() error {
+	if l.file != nil {
+		return nil
+	}
+	if info, err := os.Stat(l.Name); err == nil && info.Mode().IsRegular() && info.Size() > maxLogFile {
+		_ = os.Rename(l.Name, l.Name+".old") // or else it grows until the next start
+	}
+	file, err := os.OpenFile(l.Name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	os.Stderr = file
+	l.file = file
 	return debug.SetCrashOutput(file, debug.CrashOptions{})
 }

@@ -29,8 +29,10 @@ type Record = [132]byte
 type Records interface {
 	// Len is how many may be other than zeros.
 	Len() int
-	// At is nil if there is no room for so many. There is always room for one.
-	At(i int) *Record
+	// Get returns zeros for one that cannot be read.
+	Get(i int) Record
+	// Set does nothing if there is no room for so many. It may also fail if no later link will get any of the records.
+	Set(i int, record *Record)
 }
 
 // recordLayout changes with what a record means, so that no program reads another's.
@@ -45,16 +47,16 @@ type kept struct {
 	zero   time.Time // the date at which this process's clock read zero
 	stamp  uint32    // the latest that any hello has had which this process or an earlier one took
 	buffer wire.Writer
+	record Record // that is being written
 }
 
 // keep writes a session's record. One whose peer has not shown that it has the session gets none.
 func (l *Link) keep(s *session) {
-	record := l.recordOf(s)
-	if record == nil {
+	if l.kept.Records == nil {
 		return
 	}
 	if !s.proved || s.lost {
-		clear(record[:])
+		l.kept.erase(int(s.slot))
 		return
 	}
 	w := &l.kept.buffer
@@ -73,7 +75,7 @@ func (l *Link) keep(s *session) {
 	w.U16(s.addr.port)
 	w.U32(s.source)
 	w.Bytes([]byte(l.campuses[s.campus]))
-	l.kept.fill(record, *w)
+	l.kept.fill(int(s.slot), *w)
 }
 
 // keepStamp notes that of a hello which is about to be taken. The next process then need challenge only hellos that are no newer,
@@ -81,24 +83,26 @@ func (l *Link) keep(s *session) {
 func (l *Link) keepStamp(stamp uint32) {
 	if k := &l.kept; k.Records != nil && stamp > k.stamp {
 		k.stamp = stamp
-		k.fill(k.At(0), binary.LittleEndian.AppendUint32(k.buffer[:0], stamp))
+		k.fill(0, binary.LittleEndian.AppendUint32(k.buffer[:0], stamp))
 	}
 }
 
-func (k *kept) fill(record *Record, text []byte) {
-	copy(record[:checksumAt], text)
-	binary.LittleEndian.PutUint32(record[checksumAt:], k.checksum(record))
+func (k *kept) fill(slot int, text []byte) {
+	k.record = Record{}
+	copy(k.record[:checksumAt], text)
+	binary.LittleEndian.PutUint32(k.record[checksumAt:], k.checksum(&k.record))
+	k.Set(slot, &k.record)
+}
+
+func (k *kept) erase(slot int) {
+	if k.Records != nil {
+		k.record = Record{}
+		k.Set(slot, &k.record)
+	}
 }
 
 func (k *kept) isSound(record *Record) bool {
 	return binary.LittleEndian.Uint32(record[checksumAt:]) == k.checksum(record)
-}
-
-func (l *Link) recordOf(s *session) *Record {
-	if l.kept.Records == nil {
-		return nil
-	}
-	return l.kept.At(int(s.slot))
 }
 
 func (k *kept) checksum(record *Record) uint32 {
@@ -110,18 +114,18 @@ func (l *Link) resume(now peer.Time, records Records) {
 	seed := wire.Writer(recordLayout)
 	l.Credential.Certificate.Write(&seed)
 	l.kept = kept{Records: records, seed: crc32.ChecksumIEEE(seed), zero: l.Wall(now).Add(-now)}
-	if first := records.At(0); l.kept.isSound(first) {
+	if first := records.Get(0); l.kept.isSound(&first) {
 		l.gate.floor = min(l.gate.floor, binary.LittleEndian.Uint32(first[:]))
 	}
 	l.keepStamp(l.gate.floor)
 	var left []session
 	for i := 1; i < records.Len(); i++ {
-		record := records.At(i)
-		if s, ok := l.readRecord(record); ok && now-s.heardAt <= idleLimit && !s.expires.Passed(l.Wall(now)) {
+		record := records.Get(i)
+		if s, ok := l.readRecord(&record); ok && now-s.heardAt <= idleLimit && !s.expires.Passed(l.Wall(now)) {
 			s.heardAt = min(s.heardAt, now)
 			left = append(left, s)
 		}
-		clear(record[:]) // so that no session ever has two
+		l.kept.erase(i) // so that no session ever has two
 	}
 	slices.SortStableFunc(left, func(a, b session) int { return cmp.Compare(a.heardAt, b.heardAt) })
 	for _, s := range left {

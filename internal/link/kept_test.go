@@ -58,7 +58,7 @@ func TestARestartRepeatsNoNonceAndTakesNoReplay(t *testing.T) {
 
 func TestOnlyASoundRecordOfALiveSessionIsResumed(t *testing.T) {
 	for name, spoil := range map[string]func(w *world, a, b *node){
-		"torn":                func(_ *world, _, b *node) { b.records.At(1)[46]++ },
+		"torn":                func(_ *world, _, b *node) { b.records.(*fake.Records).At(1)[46]++ },
 		"idle":                func(w *world, _, _ *node) { w.now += time.Hour },
 		"revoked":             func(_ *world, a, b *node) { b.Revoke(a.credential.ID) },
 		"another certificate": func(w *world, _, b *node) { b.credential = w.issue(member.Terms{Campus: "south"}) },
@@ -67,7 +67,7 @@ func TestOnlyASoundRecordOfALiveSessionIsResumed(t *testing.T) {
 			w := newWorld(t)
 			a, b := w.labs()
 			spoil(w, a, b)
-			if b.restart(); b.Stats().Sessions > 0 || *b.records.At(1) != (link.Record{}) {
+			if b.restart(); b.Stats().Sessions > 0 || b.records.Get(1) != (link.Record{}) {
 				t.Error("the session, or its key, is still there")
 			}
 		})

@@ -54,6 +54,7 @@ func (h *housekeeper) serveCampus() {
 
 // Follows implements follows.Host.
 func (n *Node) Follows(folder *pinned.Folder, ban func([]blob.Key), proofs func(blob.Label) map[blob.Key][]byte) {
+	folder.Queue = n.shelf
 	n.followed.Store(folder)
 	n.banFollowed.Store(&ban)
 	notes := func(from blob.Key) (page keyindex.Records) {

@@ -118,7 +118,7 @@ func (h *housekeeper) doChores() {
 
 func (h *housekeeper) reclaim() {
 	if !h.folder.fs.Hangs() {
-		_ = h.folder.fs.Do(func() error { return disk.Reclaim(h.folder.fs) }) // or else next time
+		_ = disk.Reclaim(h.folder.fs) // or else next time
 	}
 }
 
@@ -190,7 +190,7 @@ func (h *housekeeper) save() {
 		return
 	}
 	memory := h.memory // the save may outlast this call
-	if err := h.folder.fs.Do(func() error { return memory.save(h.folder.fs, time.Now()) }); err != nil {
+	if err := h.folder.fs.Save(memoryFile, func() error { return memory.save(h.folder.fs, time.Now()) }); err != nil {
 		h.log.Error("cannot write to the data folder", "err", err)
 		return
 	}

@@ -76,7 +76,7 @@ func (n *Node) rewriteOrders(peer.Time) {
 	for _, sheet := range n.core.Orders.Sheets() {
 		records = append(records, sheet)
 	}
-	n.orderFile.Rewrite(records)
+	n.orderFile.Compact(records)
 }
 
 // orderHost is the node's core.Host.

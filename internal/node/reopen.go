@@ -84,7 +84,7 @@ func (n *Node) IsCovered() bool {
 }
 
 // Disk is the open data folder, for what else is kept there.
-func (n *Node) Disk() vfs.FS { return n.folder.fs.FS }
+func (n *Node) Disk() *vfs.Watchdog { return n.folder.fs }
 
 // A legacy is what a node leaves to the one that reopens its data folder. The zero value is none.
 type legacy struct {
@@ -116,7 +116,7 @@ func (l legacy) handOver(to *folder) error {
 		return nil
 	}
 	from := l.folder.fs
-	covered := vfs.IsCovered(from.FS) && to.fs.CheckPath() == nil
+	covered := vfs.IsCovered(from) && to.fs.CheckPath() == nil
 	_ = to.store.List() // or else the start fails, when it tries again
 	to.store.Inherit(l.folder.store)
 	if from.Hangs() {

@@ -136,7 +136,7 @@ func (h *housekeeper) mendRun() {
 		}
 	})
 	if data := h.folder.fs; anchor != "" && !data.Hangs() {
-		_ = data.Do(func() error { // or else next time
+		_ = data.Save(runFile, func() error { // or else next time
 			if id, err := vfs.Identify(data, runFile); id != anchor && !spool.Passes(err) {
 				anchor, stale := replaceRunFile(data)
 				h.loop.enter(func(peer.Time) { h.run.bind(anchor, stale) })

@@ -13,13 +13,17 @@ type sessionRecords struct{ *runnote.Memory }
 
 const recordSize = len(link.Record{})
 
-func (r sessionRecords) Len() int { return len(r.Bytes) / recordSize }
+func (r sessionRecords) Len() int { return keptSessions }
 
-func (r sessionRecords) At(i int) *link.Record {
-	if i >= r.Len() {
-		return nil
+func (r sessionRecords) Get(i int) (record link.Record) {
+	r.Read(record[:], i*recordSize)
+	return record
+}
+
+func (r sessionRecords) Set(i int, record *link.Record) {
+	if i < keptSessions {
+		r.Write(record[:], i*recordSize)
 	}
-	return (*link.Record)(r.Bytes[i*recordSize:])
 }
 
 // openSessions has a lab machine keep its sessions for its next process. Without that, the next one only shakes hands again.

@@ -59,7 +59,7 @@ func (t *siteTakedowns) Add(key blob.Key) {
 	n := t.node
 	t.text = append(t.text[max(0, len(t.text)-(maxSiteTakedowns-1)*keySize):], key[:]...)
 	text := bytes.Clone(t.text) // a write that hangs outlives the lock
-	if err := n.folder.fs.Do(func() error { return vfs.WriteFile(n.folder.fs, siteTakedownsFile, text) }); err != nil {
+	if err := n.folder.fs.Save(siteTakedownsFile, func() error { return vfs.WriteFile(n.folder.fs, siteTakedownsFile, text) }); err != nil {
 		n.log.Error("cannot note a takedown in the data folder: check the disk", "key", key, "err", err)
 	}
 	t.mu.Lock()

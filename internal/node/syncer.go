@@ -52,6 +52,9 @@ func (s *syncer) open(fsys vfs.FS, restore func(record []byte)) (blank, damaged 
 	if s.Journal, lost, err = journal.Open(fsys, journalFile, old.Replay); err != nil {
 		return false, false, err
 	}
+	s.Uncompacted = func(why error) {
+		s.log.Warn("cannot write the journal anew, so it goes on growing: check the disk", "err", why)
+	}
 	s.inDoubt = s.Unmarked() && !old.MayPredateMarks()
 	if lost > 0 {
 		s.log.Warn("the journal was damaged: keeping the copies, and learning the rest anew from other nodes", "bytes", lost)

@@ -20,6 +20,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/names"
+	"driftwood/internal/due"
 )
 
 // maxCourses is a whole degree's worth, and bounds what one machine asks of the keepers of names.
@@ -92,12 +93,37 @@ func (f *Follower) Follow(ctx context.Context, ref string) (client.Follow, error
 	if err != nil {
 		return client.Follow{}, err
 	}
-	if err := f.turn.Acquire(ctx, 1); err != nil {
-		return client.Follow{}, err
+	return f.inTurn(ctx, func() (client.Follow, error) { return f.follow(name, path, wanted, !strings.Contains(ref, "@")) })
+}
+
+// inTurn makes a change to the courses, and waits for it no longer than a call may take. One that has begun goes on,
+// and keeps the turn, so a disk that hangs holds one goroutine and sees the changes in order.
+func (f *Follower) inTurn(ctx context.Context, change func() (client.Follow, error)) (client.Follow, error) {
+	ctx, cancel := context.WithTimeout(ctx, due.Step(ctx))
+	defer cancel()
+	if f.turn.Acquire(ctx, 1) != nil {
+		return client.Follow{}, fmt.Errorf("%w: this node is still writing an earlier change: check its disk", client.ErrRetryLater)
 	}
-	defer f.turn.Release(1)
+	var course client.Follow
+	done := make(chan error, 1)
+	f.running.Go(func() {
+		defer f.turn.Release(1)
+		var err error
+		course, err = change()
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return course, err
+	case <-ctx.Done():
+		return client.Follow{}, fmt.Errorf("%w: this node's disk has yet to take the change: `driftwood following` shows when it has", client.ErrRetryLater)
+	}
+}
+
+// follow needs the turn.
+func (f *Follower) follow(name, path string, wanted edition, byTitle bool) (client.Follow, error) {
 	if c := f.named(name); c != nil {
-		c, err = f.choose(c, c.snapshot().Wanted.Paths.with(path))
+		c, err := f.choose(c, c.snapshot().Wanted.Paths.with(path))
 		if err != nil {
 			return client.Follow{}, err
 		}
@@ -109,7 +135,7 @@ func (f *Follower) Follow(ctx context.Context, ref string) (client.Follow, error
 	}
 	wanted.Paths = only(path)
 	state := newSaved(wanted)
-	state.Hold.Had = !wanted.isKey() && !strings.Contains(ref, "@")
+	state.Hold.Had = !wanted.isKey() && byTitle
 	shelf, err := f.config.NewShelf(name)
 	if err != nil {
 		return client.Follow{}, diskError(err)
@@ -146,10 +172,11 @@ func (f *Follower) Unfollow(ctx context.Context, ref string) (client.Follow, err
 	if err != nil {
 		return client.Follow{}, err
 	}
-	if err := f.turn.Acquire(ctx, 1); err != nil {
-		return client.Follow{}, err
-	}
-	defer f.turn.Release(1)
+	return f.inTurn(ctx, func() (client.Follow, error) { return f.unfollow(ref, path) })
+}
+
+// unfollow needs the turn.
+func (f *Follower) unfollow(ref, path string) (client.Follow, error) {
 	c, err := f.meant(ref)
 	if err != nil {
 		return client.Follow{}, err

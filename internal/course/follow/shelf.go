@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -10,6 +11,7 @@ import (
 )
 
 // A Shelf is one course's place on the disk. Any number may read it, while one changes it.
+// An error is client.ErrRetryLater if the disk hangs or is busy. Only those who change it wait for one that hangs.
 type Shelf interface {
 	// Name is the course's full name, or its key.
 	Name() string
@@ -40,8 +42,8 @@ type Shelf interface {
 
 // diskError explains a failed write, if there was one.
 func diskError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, client.ErrRetryLater) {
+		return err
 	}
 	return fmt.Errorf("%w (%v): free some of it, or stop following a course", client.ErrNoRoom, err)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course/names"
 )
 
@@ -139,9 +140,7 @@ func (c *followed) inspect(ctx context.Context, work chore) (dropped bool, _ err
 		case gone:
 			dropped, err = true, c.shelf.Delete(key)
 		case work == scrub:
-			if body, err := c.shelf.Open(ctx, key); err == nil {
-				body.Close()
-			}
+			err = c.scrub(ctx, key)
 		}
 		if err != nil {
 			return false, err
@@ -151,4 +150,15 @@ func (c *followed) inspect(ctx context.Context, work chore) (dropped bool, _ err
 		c.change(func() { c.saved.Scrubbed = time.Now() })
 	}
 	return dropped, nil
+}
+
+// scrub has the shelf check a blob. It fails only if that could not be done just now.
+func (c *followed) scrub(ctx context.Context, key blob.Key) error {
+	body, err := c.shelf.Open(ctx, key)
+	if err == nil {
+		body.Close()
+	} else if errors.Is(err, client.ErrRetryLater) {
+		return err
+	}
+	return nil
 }

@@ -54,7 +54,7 @@ type Config struct {
 // Registry resolves names, and signs editions as one member. It is safe for concurrent use.
 type Registry struct {
 	Config
-	memory    memory
+	memory    *memory
 	lookups   singleflight.Group
 	recent    *memo.Table[Name, Name] // what lookups that were not confirmed have lately led to
 	lately    *memo.Table[Name, dated]

@@ -183,7 +183,7 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 		}
 	}
 	g.Follower.Sighted(found.resolved(found.newest))
-	if found.inDoubt && forgotten != nil {
+	if found.inDoubt && forgotten != nil || !found.confirmed && errors.Is(forgotten, errUnread) {
 		return sighting{}, forgotten
 	}
 	return found, nil

@@ -71,7 +71,7 @@ func (g *Registry) isMember(id ring.ID) bool { return g.Node.RevokedAt(id).IsZer
 func (g *Registry) servedOwner(ctx context.Context, title string, claims course.Listing) ([]ring.ID, error) {
 	note, err := g.memory.get(ctx, ownerSlot(title))
 	r := parseRecord(g.Self.Network, note)
-	if errors.Is(err, errForgotten) && claims.Final() {
+	if errors.Is(err, errForgotten) && claims.Final() && (claims.Complete || !errors.Is(err, errUnread)) {
 		return nil, nil
 	} else if !r.exists() {
 		return nil, err

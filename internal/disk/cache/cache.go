@@ -162,7 +162,7 @@ func (c *Cache) Peek(key blob.Key) ([]byte, bool) {
 // OpenCached is vfs.Watchdog.OpenCached for a copy.
 func (c *Cache) OpenCached(key blob.Key, size int64) (io.ReadCloser, bool) {
 	c.touch(key)
-	return vfs.Watch(c.fs).OpenCached(entry{key, size}.fileName())
+	return vfs.Watch(c.fs).OpenCached(entry{key, size}.fileName(), size)
 }
 
 // IsCached is vfs.Watchdog.IsCached for a copy.

@@ -12,6 +12,10 @@ import (
 // draftSuffix names the file of a draft, which is rubbish after a restart.
 const draftSuffix = ".draft" + vfs.TempSuffix
 
+// maxUnsynced is what a slow disk writes in a second or two. A draft is synced as it grows, or the Sync that
+// publishes it would outlast the patience of all who wait, and that failure would call for another draft.
+const maxUnsynced = 4 << 20
+
 // errDraftLost is the failure of every Sync after a Rewrite whose first records are no longer to be had.
 var errDraftLost = errors.New("the journal could not be written anew")
 
@@ -22,6 +26,7 @@ type draft struct {
 
 	// These belong to the Sync that is running.
 	written int64
+	synced  int64
 	tail    []byte
 	failure error
 }
@@ -70,7 +75,11 @@ func (j *Journal) writeDraft(d *draft) {
 	if d.tail, err = writeRecords(io.NewOffsetWriter(j.draftFile, d.written), d.written, d.tail, records, nil); err != nil {
 		j.closeDraft(err)
 	}
-	d.written += framedSize(records)
+	if d.written += framedSize(records); d.failure == nil && d.written-d.synced >= maxUnsynced {
+		if d.synced, err = d.written, j.draftFile.Sync(); err != nil {
+			j.closeDraft(err)
+		}
+	}
 }
 
 // closeDraft fails the draft that has the file, if any does, and gives its room back.

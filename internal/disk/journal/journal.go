@@ -29,6 +29,9 @@ var ErrGone = errors.New("the journal's file has gone from the data folder, or t
 
 // Journal is safe for concurrent use. Only Open, Sync, Check and Close touch the disk.
 type Journal struct {
+	// Uncompacted, if set, is told by a Sync why a Compact has come to nothing.
+	Uncompacted func(why error)
+
 	fs   vfs.FS
 	name string
 
@@ -49,7 +52,8 @@ type Journal struct {
 	backlog  []byte   // the frames that follow
 	overrun  bool
 	rewrites int
-	draft    *draft // for the next Rewrite
+	draft    *draft      // for the next Rewrite or Compact
+	compact  *compaction // or nil
 }
 
 // Open replays the records of the file with that name, making it if need be. A record is only valid
@@ -133,6 +137,9 @@ func (j *Journal) Append(record []byte) {
 	defer j.mu.Unlock()
 	if j.overrun = j.overrun || len(j.backlog) > maxBacklog; !j.overrun {
 		j.backlog = appendFrame(j.backlog, j.settled+int64(len(j.backlog)), record)
+		if c := j.compact; c != nil {
+			c.frames = appendFrame(c.frames, c.size+int64(len(c.frames)), record)
+		}
 	}
 }
 
@@ -141,6 +148,11 @@ func (j *Journal) Append(record []byte) {
 func (j *Journal) Rewrite(records [][]byte) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.rewrite(records)
+}
+
+func (j *Journal) rewrite(records [][]byte) {
+	j.compact = nil
 	j.replace, j.snapshot, j.settled, j.backlog, j.overrun = true, records, framedSize(records), nil, false
 	j.rewrites++
 	if j.head, j.draft = j.draft, nil; j.head != nil {
@@ -160,12 +172,13 @@ func (j *Journal) Size() int64 {
 func (j *Journal) Sync() error {
 	j.syncing.Lock()
 	defer j.syncing.Unlock()
+	j.tryCompaction()
 
 	j.mu.Lock()
 	replace, snapshot, offset, frames, overrun, rewrites := j.replace, j.snapshot, j.settled, j.backlog, j.overrun, j.rewrites
-	head, next := j.head, j.draft
+	head, next, isCompacting := j.head, j.draft, j.compact != nil
 	j.mu.Unlock()
-	if next != nil {
+	if next != nil && !isCompacting { // whose draft has the file
 		defer j.writeDraft(next)
 	}
 	var err error
@@ -269,6 +282,17 @@ func (j *Journal) checkName(end int64, tail []byte) error {
 		return ErrGone
 	}
 	return nil
+}
+
+// isInPlace reports whether the name is known to lead to the file that was synced up to end.
+func (j *Journal) isInPlace(end int64) bool {
+	file, err := j.fs.Open(j.name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	tail, err := readTail(file, end)
+	return err == nil && end > 0 && bytes.Equal(tail, j.tail)
 }
 
 func (j *Journal) checkTail(file vfs.File, end int64, tail []byte) error {

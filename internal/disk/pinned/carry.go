@@ -54,7 +54,7 @@ func Carry(from, to vfs.FS, isAhead func(state, other []byte) bool) error {
 			carried = fmt.Appendln(carried, set.dir)
 			err = vfs.WriteFile(to, carriedFile, carried)
 		}
-		if err == nil && twin.dir != set.dir && vfs.IsCovered(vfs.Watch(from).FS) { // no takedown would reach these, and they cannot be the twin's own files
+		if err == nil && twin.dir != set.dir && vfs.IsCovered(from) { // no takedown would reach these, and they cannot be the twin's own files
 			for _, key := range twin.Keys() {
 				err = errors.Join(err, set.Delete(key))
 			}

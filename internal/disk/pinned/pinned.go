@@ -3,6 +3,7 @@
 package pinned
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -27,10 +28,28 @@ const (
 	tagLength = 8
 )
 
-// Folder holds sets. It is safe for concurrent use.
+// A Queue gives the blobs of sets their turns among the disk's other work.
+type Queue interface {
+	// ReadInTurn gives up on a disk that hangs or is far behind.
+	ReadInTurn(ctx context.Context, size int64, load func() (*spool.Body, error)) (*spool.Body, error)
+	WriteInTurn(size int64, write func() error) error
+}
+
+// noQueue is for a disk that has no other work.
+type noQueue struct{ *vfs.Watchdog }
+
+func (q noQueue) ReadInTurn(_ context.Context, _ int64, load func() (*spool.Body, error)) (*spool.Body, error) {
+	return vfs.Await(q.Watchdog, load, func(late *spool.Body) { late.Close() })
+}
+
+func (noQueue) WriteInTurn(_ int64, write func() error) error { return write() }
+
+// Folder holds sets. It is safe for concurrent use. A reader never waits for a disk that hangs, but one who changes a set does.
 type Folder struct {
-	fs     vfs.FS // gives up on a disk that hangs
-	bulk   vfs.FS // waits: a queue of writes is no hang, and must not turn readers away
+	// Queue may be replaced before the sets are used.
+	Queue Queue
+
+	fs     *vfs.Watchdog
 	spool  *spool.Spool
 	limits disk.Limits
 
@@ -40,10 +59,10 @@ type Folder struct {
 
 // Open returns the sets in a data folder, and erases what is left of others. After an error the folder has no sets.
 func Open(fsys vfs.FS) (f *Folder, sets []*Set, err error) {
-	f = &Folder{fs: vfs.Watch(fsys), bulk: fsys, limits: disk.Limits{Floor: floor}}
-	f.spool = spool.ForLoading(f.fs, readMemory)
+	f = &Folder{fs: vfs.Watch(fsys), limits: disk.Limits{Floor: floor}}
+	f.Queue, f.spool = noQueue{f.fs}, spool.ForLoading(f.fs, readMemory)
 	var dirs []string
-	err = fsys.List(top, func(dir string) { dirs = append(dirs, dir) })
+	err = f.fs.List(top, func(dir string) { dirs = append(dirs, dir) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return f, nil, err
 	}
@@ -69,7 +88,7 @@ func Open(fsys vfs.FS) (f *Folder, sets []*Set, err error) {
 func (f *Folder) Create(name string) (*Set, error) {
 	set := f.set(rand.Text()[:tagLength] + "-" + name)
 	if err := set.makeDir(); err != nil {
-		return set, err
+		return set, explain(err)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -107,7 +126,7 @@ func (f *Folder) Size(key blob.Key) (int64, bool) {
 	return 0, false
 }
 
-// Load reads a checked blob of any set into the caller's spool.
+// Load reads a checked blob of any set into the caller's spool. The caller has the disk's turn.
 func (f *Folder) Load(key blob.Key, into *spool.Spool) (*spool.Body, error) {
 	for _, set := range f.all() {
 		if set.Has(key) {

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/spool"
@@ -54,10 +55,10 @@ func (s *Set) State() ([]byte, error) {
 
 // Save makes every blob so far durable, and then replaces the state.
 func (s *Set) Save(state []byte) error {
-	if err := s.folder.bulk.SyncDir(s.dir); err != nil {
-		return err
+	if err := s.folder.fs.SyncDir(s.dir); err != nil {
+		return explain(err)
 	}
-	return vfs.WriteFile(s.folder.bulk, path.Join(s.dir, stateFile), fmt.Appendf(nil, "%s\n%s", blob.KeyOf(state), state))
+	return explain(vfs.WriteFile(s.folder.fs, path.Join(s.dir, stateFile), fmt.Appendf(nil, "%s\n%s", blob.KeyOf(state), state)))
 }
 
 // Has reports whether a blob is there, without touching the disk.
@@ -82,17 +83,42 @@ func (s *Set) Used() int64 {
 
 // Room is how many more bytes the disk can spare.
 func (s *Set) Room() (int64, error) {
-	free, err := s.folder.bulk.Free(s.dir)
-	return max(0, free-floor), err
+	free, err := s.folder.fs.Free(s.dir)
+	return max(0, free-floor), explain(err)
 }
 
 // Open returns a blob that has been checked against its key. One that cannot be read, or has rotted, no longer counts as there.
 func (s *Set) Open(ctx context.Context, key blob.Key) (io.ReadSeekCloser, error) {
-	body, err := s.load(key, s.folder.spool)
+	size, ok := s.size(key)
+	if !ok {
+		return nil, fs.ErrNotExist
+	}
+	if body := s.glance(key, size); body != nil {
+		return lend(ctx, body)
+	}
+	body, err := s.folder.Queue.ReadInTurn(ctx, size, func() (*spool.Body, error) { return s.load(key, s.folder.spool) })
 	if err != nil {
-		return nil, err
+		return nil, explain(err)
 	}
 	return lend(ctx, body)
+}
+
+// glance returns a sound body that the system has in memory, or nil.
+func (s *Set) glance(key blob.Key, size int64) *spool.Body {
+	file, ok := s.folder.fs.OpenCached(s.fileName(key, size), size)
+	if !ok {
+		return nil
+	}
+	defer file.Close()
+	return s.folder.spool.Glance(file, key, size, false)
+}
+
+// explain marks an error that says nothing against the disk's contents or its room.
+func explain(err error) error {
+	if spool.Passes(err) {
+		return fmt.Errorf("%w: %w", client.ErrRetryLater, err)
+	}
+	return err
 }
 
 func (s *Set) load(key blob.Key, into *spool.Spool) (*spool.Body, error) {
@@ -148,7 +174,11 @@ func (l loan) Close() error { return l.end() }
 
 // Put adds a blob. Several may be put at once, if their keys differ.
 func (s *Set) Put(key blob.Key, body []byte) error {
-	fsys, size := s.folder.bulk, int64(len(body))
+	return explain(s.folder.Queue.WriteInTurn(int64(len(body)), func() error { return s.put(key, body) }))
+}
+
+func (s *Set) put(key blob.Key, body []byte) error {
+	fsys, size := s.folder.fs, int64(len(body))
 	if err := s.folder.limits.CheckFloor(fsys, s.dir, disk.Footprint(size)); err != nil {
 		return err
 	}
@@ -195,11 +225,11 @@ func (s *Set) Delete(key blob.Key) error {
 // Recount finds the blobs by their names, and clears away unfinished ones. No Put may be under way.
 func (s *Set) Recount() error {
 	sizes, used := map[blob.Key]int64{}, int64(0)
-	err := s.folder.bulk.List(s.dir, func(name string) {
+	err := s.folder.fs.List(s.dir, func(name string) {
 		if key, size, ok := disk.ParseCopyName(name); ok {
 			sizes[key], used = size, used+disk.Footprint(size)
 		} else if strings.HasSuffix(name, vfs.TempSuffix) {
-			_ = s.folder.bulk.Remove(path.Join(s.dir, name)) // else the next time
+			_ = s.folder.fs.Remove(path.Join(s.dir, name)) // else the next time
 		}
 	})
 	if errors.Is(err, fs.ErrNotExist) { // somebody has deleted it
@@ -223,18 +253,18 @@ func (s *Set) Abandon() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return errors.Join(err, s.folder.bulk.SyncDir(s.dir))
+	return errors.Join(err, s.folder.fs.SyncDir(s.dir))
 }
 
 // Erase frees the room of a set that was abandoned. What it cannot remove is tried again at the next Open.
 func (s *Set) Erase() {
 	s.folder.forget(s)
-	_ = s.folder.bulk.List(s.dir, func(name string) { _ = s.folder.bulk.Remove(path.Join(s.dir, name)) })
-	_ = s.folder.bulk.Remove(s.dir)
+	_ = s.folder.fs.List(s.dir, func(name string) { _ = s.folder.fs.Remove(path.Join(s.dir, name)) })
+	_ = s.folder.fs.Remove(s.dir)
 }
 
 func (s *Set) makeDir() error {
-	fsys := s.folder.bulk
+	fsys := s.folder.fs
 	return cmp.Or(fsys.Mkdir(top), fsys.Mkdir(s.dir), fsys.SyncDir(top), fsys.SyncDir("."))
 }
 

@@ -282,7 +282,7 @@ func (s *Store) Peek(key blob.Key) ([]byte, bool) {
 
 // OpenCached is vfs.Watchdog.OpenCached for a copy.
 func (s *Store) OpenCached(key blob.Key, size int64) (io.ReadCloser, bool) {
-	return vfs.Watch(s.fs).OpenCached(fileName(key, size))
+	return vfs.Watch(s.fs).OpenCached(fileName(key, size), size)
 }
 
 // IsCached is vfs.Watchdog.IsCached for a copy.

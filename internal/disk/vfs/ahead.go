@@ -11,7 +11,7 @@ const aheadLeast, aheadMost = 2 << 20, 8 << 20
 func ReadingWhole(file File, size int64) File {
 	switch f := file.(type) {
 	case watchedFile:
-		return watchedFile{ReadingWhole(f.File, size), f.w}
+		return watchedFile{ReadingWhole(f.File, size), f.w, f.name}
 	case osFile:
 		return &wholeFile{osFile: f, size: size}
 	}

@@ -88,14 +88,14 @@ func (o osFS) CheckPath() error {
 
 // IsCovered reports whether a folder is known to be where it was, beneath something that has been mounted since.
 func IsCovered(fsys FS) bool {
-	o, isReal := fsys.(osFS)
+	o, isReal := Watch(fsys).FS.(osFS)
 	return isReal && o.CheckPath() == ErrMoved && o.place != "" && whereIs(o.self) == o.place
 }
 
 // Hold opens a directory so that it stays in reach if a volume is mounted over it. It returns nil if it cannot.
 // A directory that is a volume already is busy while it is held, so that is left to Beneath if possible.
 func (w *Watchdog) Hold(dir string) FS {
-	defer w.lookups.end(w.lookups.begin())
+	defer w.lookups.end(w.lookups.begin(""))
 	o, isReal := w.FS.(osFS)
 	if !isReal || o.place == "" || mayBeVolume(o.self, dir) && SeesBeneath() {
 		return nil
@@ -122,7 +122,7 @@ func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
 	if size > maxPeek {
 		return nil, false
 	}
-	file, ok := w.OpenCached(name)
+	file, ok := w.OpenCached(name, size)
 	if !ok {
 		return nil, false
 	}
@@ -132,18 +132,18 @@ func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
 	return bytes, err == nil
 }
 
-// OpenCached opens a file that fails wherever it would have to wait for the disk. Close it once.
-func (w *Watchdog) OpenCached(name string) (io.ReadCloser, bool) {
+// OpenCached opens a file of that size if it is all in memory. A read fails where it would have to wait for the disk. Close it once.
+func (w *Watchdog) OpenCached(name string, size int64) (io.ReadCloser, bool) {
 	if folder, isReal := w.FS.(osFS); isReal {
-		return folder.peeker.open(name)
+		return folder.peeker.open(name, size)
 	}
 	return nil, false
 }
 
 // IsCached reports whether a file of that size can be read without the disk. It does not block.
 func (w *Watchdog) IsCached(name string, size int64) bool {
-	folder, isReal := w.FS.(osFS)
-	return isReal && folder.peeker.isCached(name, size)
+	file, ok := w.OpenCached(name, size)
+	return ok && file.Close() == nil
 }
 
 func (o osFS) Create(name string) (File, error) {

@@ -1,6 +1,12 @@
 package vfs
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
 
 func TestPeekGivesAllTheBytesOrFails(t *testing.T) {
 	folder, err := OS(t.TempDir())
@@ -20,5 +26,29 @@ func TestPeekGivesAllTheBytesOrFails(t *testing.T) {
 		if _, ok := w.Peek(name, size); ok {
 			t.Errorf("it read %d bytes of %s", size, name)
 		}
+	}
+}
+
+// A read of a page that is not in memory asks the disk for it even with RWF_NOWAIT, and sleeps if the disk's queue is full.
+func TestAFileThatIsNotAllInMemoryIsNotOpenedForAPeek(t *testing.T) {
+	dir, size := t.TempDir(), int64(8*os.Getpagesize())
+	folder, err := OS(dir)
+	if err == nil {
+		err = WriteFile(folder, "note", make([]byte, size))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, err := os.Open(filepath.Join(dir, "note"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	fd := int(file.Fd())
+	if err := unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED); err != nil || isResidentByMapping(fd, size) {
+		t.Skip("this file system keeps its files in memory", err)
+	}
+	if cached, ok := Watch(folder).OpenCached("note", size); ok {
+		t.Error("it was opened", cached.Close())
 	}
 }

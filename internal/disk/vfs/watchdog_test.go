@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -111,12 +112,91 @@ func TestASlowDiskHoldsOnlySoManyThreads(t *testing.T) {
 				}
 			}()
 		}
-		if synctest.Wait(); begun.Load() != maxThreads {
+		if synctest.Wait(); int(begun.Load()) != threadsOfAKind() {
 			t.Errorf("%d syncs were begun at once", begun.Load())
 		}
 		release()
 		if synctest.Wait(); synced.Load() != 3*maxThreads {
 			t.Errorf("only %d syncs were done", synced.Load())
 		}
+	})
+}
+
+func TestAFileThatHangsIsWaitedForOnlyOnceAndTheNextOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := NewMem(1 << 20)
+		files := SmallFiles{FS: Watch(mem), Dir: "dir"}
+		if err := errors.Join(files.Write("one", nil), files.Write("two", nil), files.Write("sound", nil)); err != nil {
+			t.Fatal(err)
+		}
+		var hangs atomic.Bool
+		defer mem.Hang(func(op Op) bool { return op == OpRead && hangs.Load() })()
+		for _, c := range []struct {
+			name string
+			wait time.Duration
+		}{{"one", Patience}, {"one", 0}, {"two", shortPatience}} {
+			open, _ := mem.Open("dir/sound")
+			hangs.Store(false)
+			_, _ = watchedFile{open, Watch(files.FS), "dir/sound"}.ReadAt(make([]byte, 1), 0) // as from the kernel's cache
+			hangs.Store(true)
+			began := time.Now()
+			if _, err := files.Read(c.name); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(began) != c.wait {
+				t.Errorf("%+v: %v after %v", c, err, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestASaveThatIsWalkedAwayFromIsNeitherJoinedNorOvertakenByTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := NewMem(1 << 20)
+		w := Watch(mem)
+		var writers atomic.Int32
+		save := func(text string) error {
+			return w.Save("file", func() error {
+				defer writers.Add(-1)
+				if writers.Add(1) > 1 {
+					t.Errorf("%q is written beside another", text)
+				}
+				return WriteFile(w, "file", []byte(text))
+			})
+		}
+		mem.Hang(func(Op) bool { time.Sleep(Patience + time.Second); return false })
+		if err := save("first"); !errors.Is(err, ErrHung) {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Second) // its next step is not yet overdue
+		_, _ = save("second"), save("third")
+		mem.Hang(func(Op) bool { return false })
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if text, err := ReadFile(w, "file", 10); string(text) != "third" || len(w.saving) > 0 {
+			t.Errorf("it has %q, %v, and %d saves", text, err, len(w.saving))
+		}
+	})
+}
+
+func TestNoUseOfAScratchFileWaitsForADiskThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := NewMem(1 << 20)
+		s := Scratch{Watch(mem)}
+		file, _ := s.Create("file")
+		got := make([]byte, 4)
+		if _, err := file.WriteAt([]byte("text"), 0); err != nil {
+			t.Fatal(err)
+		} else if _, err := file.ReadAt(got, 0); err != nil || string(got) != "text" {
+			t.Fatal(got, err)
+		}
+		defer mem.Hang(func(Op) bool { return true })()
+		_, created := s.Create("other")
+		_, measured := s.Free(".")
+		_, written := file.WriteAt(got, 0)
+		_, read := file.ReadAt(got, 0)
+		for i, err := range []error{created, measured, written, read, s.Remove("file")} {
+			if !errors.Is(err, ErrHung) {
+				t.Errorf("use %d: %v", i, err)
+			}
+		}
+		file.Close()
 	})
 }

@@ -228,6 +228,31 @@ func TestAPausedZipHoldsNoPartAndIsWholeHoursLater(t *testing.T) {
 	}
 }
 
+func TestASeekInAGapIsAnsweredThoughTheFilesTypeIsNotKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, server, began := coursetest.NewStore(), api.New(nil, ""), time.Now()
+		files.Register(server, files.NewCourses(names.Config{Store: store, Node: store}))
+		content := coursetest.Random(1, 2<<20)
+		file := store.AddFile(content, content[:1<<20], content[1<<20:])
+		store.CutOff(true)
+		store.Before(func(call coursetest.Call) error {
+			if call.Method == "Get" && call.Key != file.Key && time.Since(began) < 10*time.Minute {
+				return client.ErrRetryLater
+			}
+			return nil
+		})
+		player := connect(t, server)
+		fmt.Fprint(player, "GET /files/", file.Key, " HTTP/1.1\r\nHost: localhost\r\nIcy-MetaData: 1\r\nRange: bytes=1500000-\r\n\r\n")
+		answer, err := http.ReadResponse(bufio.NewReader(player), nil)
+		if err != nil || time.Since(began) > 10*time.Second {
+			t.Fatal(err, time.Since(began))
+		}
+		if got, _ := io.ReadAll(answer.Body); !bytes.Equal(got, content[1_500_000:]) {
+			t.Errorf("it got %d, and %d bytes", answer.StatusCode, len(got))
+		}
+	})
+}
+
 func TestASeekInAGapIsAnsweredInTimeAndGetsItsBytesAfterIt(t *testing.T) {
 	const ffmpeg, vlc = "Icy-MetaData: 1", "If-Match: *"
 	for _, c := range []struct {

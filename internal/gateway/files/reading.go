@@ -37,7 +37,7 @@ type reading struct {
 func (g *reading) Read(p []byte) (int, error) {
 	n, err := g.Reader.Read(p)
 	answer := g.answer.Load()
-	if !client.MayPass(err) || g.isInGap == nil || answer.status != http.StatusPartialContent || answer.sent.Load() || !g.isInGap() {
+	if !client.MayPass(err) || g.isInGap == nil || answer == nil || answer.status != http.StatusPartialContent || answer.sent.Load() || !g.isInGap() {
 		return n, err
 	}
 	answer.finish(nil)

@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 
+	"driftwood/client"
 	"driftwood/internal/course/manifest"
 )
 
@@ -76,6 +77,8 @@ func (c *Courses) sniffOnce(r *http.Request, file Found, content io.ReadSeeker) 
 	contentType, err := sniff(content)
 	if err == nil {
 		c.sniffed.Put(file.Entry, contentType, 1)
+	} else if client.MayPass(err) && isSeek(r) && !wantsStart(r, file.Entry) { // the player knows the type, and would take a refusal for the end
+		return "application/octet-stream", nil
 	}
 	return contentType, err
 }

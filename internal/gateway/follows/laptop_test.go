@@ -12,6 +12,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/follow"
 	"driftwood/internal/course/manifest"
@@ -21,7 +22,9 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/follows"
+	"driftwood/internal/gateway/lecturer"
 	"driftwood/internal/gateway/s3"
+	"driftwood/internal/gateway/search"
 	"driftwood/internal/member"
 )
 
@@ -35,6 +38,7 @@ type laptop struct {
 	issuer   member.Issuer
 	lecturer *names.Registry
 	editions names.Disk
+	lists    bool // it has the calls under /v1/courses, and their traffic
 
 	disk     vfs.FS
 	follower *follow.Follower
@@ -65,6 +69,11 @@ func (l *laptop) restart(disk vfs.FS) {
 	l.server = api.New(node, token)
 	files.Register(l.server, courses)
 	s3.Register(l.server, courses)
+	if l.lists {
+		courses.Catalogue = catalogue.Start(ctx, l.names)
+		lecturer.Register(l.server, courses)
+		search.Register(l.server, courses)
+	}
 	follows.Register(l.server, l.follower)
 	if err := follows.Start(ctx, memoryNode{}, l.follower, disk, store, courses.Names(), nil); err != nil {
 		l.t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +31,7 @@ func OpenMemory(dir, node string, size int, keep bool) (_ *Memory, err error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Truncate(0), file.Close())
 	}
-	return &Memory{Bytes: mapped[sha256.Size:], close: func() error { return errors.Join(unix.Munmap(mapped), file.Close()) }}, nil
+	return &Memory{bytes: mapped[sha256.Size:], close: func() error { return errors.Join(unix.Munmap(mapped), file.Close()) }}, nil
 }
 
 func mapFile(file *os.File, size int, keep bool) ([]byte, error) {
@@ -38,7 +39,7 @@ func mapFile(file *os.File, size int, keep bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// All its pages are taken now, since a write to one that finds the folder full would end the process.
+	// All its pages are taken now, since a write to one that finds the folder full would fail.
 	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
 		return nil, err
 	}
@@ -46,17 +47,25 @@ func mapFile(file *os.File, size int, keep bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !keep || !bytes.HasPrefix(mapped, expected) {
+	var unsealed error
+	if !unlessCutShort(func() { unsealed = sealAnew(file, mapped, keep && bytes.HasPrefix(mapped, expected)) }) {
+		unsealed = io.ErrUnexpectedEOF
+	}
+	if unsealed != nil {
+		return nil, errors.Join(unsealed, unix.Munmap(mapped))
+	}
+	return mapped, nil
+}
+
+func sealAnew(file *os.File, mapped []byte, keep bool) error {
+	if !keep {
 		clear(mapped)
 	}
 	// The first write to each page may count as a change of the file, so all of those are made before it is sealed.
 	copy(mapped, bytes.Clone(mapped))
 	seal, err := sealOf(file)
-	if err != nil {
-		return nil, errors.Join(err, unix.Munmap(mapped))
-	}
 	copy(mapped, seal)
-	return mapped, nil
+	return err
 }
 
 func sealOf(file *os.File) ([]byte, error) {

@@ -1,10 +1,12 @@
 package shelf
 
 import (
+	"context"
 	"io/fs"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/pinned"
+	"driftwood/internal/disk/schedule"
 	"driftwood/internal/disk/spool"
 )
 
@@ -17,6 +19,19 @@ func (s *Shelf) Followed() []blob.Key {
 		return folder.Keys()
 	}
 	return nil
+}
+
+// ReadInTurn implements pinned.Queue.
+func (s *Shelf) ReadInTurn(ctx context.Context, size int64, load func() (*spool.Body, error)) (*spool.Body, error) {
+	if backlog, _ := s.turns.outlook(size); backlog > longestBacklog[toRead] {
+		return nil, spool.ErrBusy
+	}
+	return s.read(ctx, schedule.Job{Class: schedule.Get, Size: size}, load)
+}
+
+// WriteInTurn implements pinned.Queue.
+func (s *Shelf) WriteInTurn(size int64, write func() error) error {
+	return s.turns.run(s.ctx, schedule.Job{Class: schedule.Put, Write: true, Size: size}, write)
 }
 
 // spareSize is that of a copy outside the store.

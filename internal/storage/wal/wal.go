@@ -68,7 +68,11 @@ type rewrite struct {
 	pages   [][]byte // that the journal has yet to be given
 	drafted int      // the bytes of those that it has
 	rest    [][]byte // the snapshots from when it began, and all that was appended since
+	isVital bool     // the old log does not say the same
 }
+
+// A compacter is a journal that can go on with the old records if the new ones, which mean the same, cannot be written.
+type compacter interface{ Compact(records [][]byte) }
 
 // Log is one node's.
 type Log struct {
@@ -186,7 +190,8 @@ func (l *Log) Tend(now peer.Time, ran time.Duration) {
 
 // Rewrite replaces the log with a snapshot at once, however long that takes.
 func (l *Log) Rewrite() {
-	for l.beginRewrite(); l.rewrite != nil; {
+	l.beginRewrite()
+	for l.rewrite.isVital = true; l.rewrite != nil; {
 		l.advanceRewrite()
 	}
 }
@@ -223,6 +228,11 @@ func (l *Log) advanceRewrite() {
 	records := append(append(w.pages, w.rest...), last)
 	l.bytes = w.drafted + sizeOf(records)
 	l.rewrite, l.rewritten, l.retryAt = nil, l.bytes, 0
+	if journal, compacts := l.journal.(compacter); compacts && !w.isVital {
+		l.journal.Append(last) // which counts, whichever records stay
+		journal.Compact(records)
+		return
+	}
 	l.journal.Rewrite(records)
 }
 
