@@ -42,7 +42,9 @@ type doorReport struct {
 	Moved int `json:"invitations_moved"`
 	// AwaitingRoot are the publishers and keepers whose credentials only the root can renew, and end within a year.
 	AwaitingRoot []string `json:"awaiting_root"`
-	firstEnd     member.Expiry
+	// Unlisted are the running keepers that members.log lacks, so that it cannot tell when their credentials end.
+	Unlisted []string `json:"unlisted,omitempty"`
+	firstEnd member.Expiry
 }
 
 func (c doorCommand) Run(ctx context.Context) error {
@@ -71,7 +73,25 @@ func (c doorCommand) Run(ctx context.Context) error {
 	} else if unheard != nil {
 		fmt.Fprintln(os.Stderr, "No node was asked or told. Nodes hear of a door from `driftwood authority serve --api`, or from the root's next order.")
 	}
-	return c.report(root, heard.Doors, made.Moved)
+	var unlisted []string
+	if unheard == nil {
+		if unlisted, err = unlistedKeepers(ctx, root, c.client()); err != nil {
+			fmt.Fprintln(os.Stderr, "Cannot tell whether members.log lacks some lab machines:", err)
+		}
+	}
+	return c.report(root, heard.Doors, made.Moved, unlisted)
+}
+
+// unlistedKeepers joined after the folder's backup. Each comes onto the list as the root renews it.
+func unlistedKeepers(ctx context.Context, root *authority.Authority, node *client.Client) ([]string, error) {
+	if root.IsOriginal() {
+		return nil, nil
+	}
+	roll, err := callRoll(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	return unlistedOn(client.Roll{Present: roll.Present, Replaced: roll.Replaced}, root)
 }
 
 func (c doorCommand) askNetwork(ctx context.Context, root *authority.Authority) (heard authority.Heard, err error) {
@@ -90,12 +110,10 @@ func awaitDoors(ctx context.Context, root *authority.Authority, node *client.Cli
 	return client.Retry(ctx, spreadTime, func() (member.Doors, error) { return doorsAt(ctx, root, node) })
 }
 
-var errDoorsUnknown = fmt.Errorf("%w: the node has not caught up with the orders, or is of an earlier version: wait, or name another with --api", client.ErrRetryLater)
-
 func doorsAt(ctx context.Context, root *authority.Authority, node *client.Client) (member.Doors, error) {
-	answer, err := node.CompareOrders(ctx, client.OrderNames{Network: root.Network().String()})
-	if err != nil || answer.Doors == nil {
-		return member.Doors{}, cmp.Or(err, errDoorsUnknown)
+	answer, err := ordersAt(ctx, root, node)
+	if err != nil {
+		return member.Doors{}, err
 	}
 	return member.Doors{Latest: answer.Doors.Latest, Ended: answer.Doors.Ended}, nil
 }
@@ -115,14 +133,14 @@ func (c doorCommand) checkWithout(root *authority.Authority, unheard error) erro
 	return nil
 }
 
-func (c doorCommand) report(root *authority.Authority, heard member.Doors, moved int) error {
+func (c doorCommand) report(root *authority.Authority, heard member.Doors, moved int, unlisted []string) error {
 	doors, doorsErr := root.Doors()
 	awaiting, firstEnd, err := root.AwaitingRoot(time.Now())
 	if err := cmp.Or(doorsErr, err); err != nil {
 		return err
 	}
 	doors = doors.Merge(heard)
-	report := doorReport{Doors: client.Doors{Latest: doors.Latest, Ended: doors.Ended}, Moved: moved, AwaitingRoot: []string{}, firstEnd: firstEnd}
+	report := doorReport{Doors: client.Doors{Latest: doors.Latest, Ended: doors.Ended}, Moved: moved, AwaitingRoot: []string{}, Unlisted: unlisted, firstEnd: firstEnd}
 	for _, id := range awaiting {
 		report.AwaitingRoot = append(report.AwaitingRoot, id.String())
 	}
@@ -144,6 +162,10 @@ func (c doorCommand) inWords(r doorReport) (text string) {
 	}
 	if r.Moved > 0 {
 		text += fmt.Sprintf("Open invitations for readers that have moved there: %d. Once the folder is in place, run `driftwood authority reopen` on it.\n", r.Moved)
+	}
+	if len(r.Unlisted) > 0 {
+		return text + fmt.Sprintf("members.log lacks %d running lab machines, such as %s, so this folder is an old copy, and they may need the root. "+
+			"Serve the root's folder until they have asked, unless their credentials came from `authority issue`.\n", len(r.Unlisted), r.Unlisted[0])
 	}
 	if len(r.AwaitingRoot) == 0 {
 		return text + "No member needs the root within a year, so it can stay offline.\n"

@@ -24,20 +24,34 @@ func readIDs(path string) (ids []ring.ID, err error) {
 	if err != nil {
 		return nil, err
 	}
+	heading := "" // only the first line that says anything can be one
 	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n") {
 		found, err := idsOn(line)
-		isHeading := len(ids) == 0 && !strings.ContainsFunc(line, unicode.IsDigit) && len(found) == 0
-		if err != nil && !isHeading {
+		switch {
+		case err == nil:
+			ids = append(ids, found...)
+		case i == 0 && strings.HasPrefix(line, "sep="): // Excel's note of its separator
+		case len(ids) == 0 && heading == "" && mayBeHeading(line):
+			heading = line
+			fmt.Fprintf(os.Stderr, "Line %d of %s is taken for the heading: %.60q\n", i+1, path, line)
+		default:
 			return nil, fmt.Errorf("line %d of %s: %w", i+1, path, err)
 		}
-		ids = append(ids, found...)
 	}
 	return ids, nil
 }
 
+// mayBeHeading tells a heading from a row whose id is mistyped, is a spreadsheet's error such as #N/A, or is missing from the last cell.
+func mayBeHeading(line string) bool {
+	isError := func(cell string) bool { return len(cell) > 1 && cell[0] == '#' }
+	cells := strings.FieldsFunc(line, isSeparator)
+	return !strings.ContainsFunc(line, unicode.IsDigit) && !slices.ContainsFunc(cells, isError) && !strings.ContainsAny(line[len(line)-1:], ",;\t")
+}
+
+func isSeparator(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",;\"'\ufeff", r) }
+
 // idsOn takes a line that has nothing but ids, or just one among other fields.
 func idsOn(line string) (ids []ring.ID, _ error) {
-	isSeparator := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",;\"'\ufeff", r) }
 	fields := strings.FieldsFunc(strings.ToLower(line), isSeparator)
 	if at := slices.IndexFunc(fields, beginsComment); at >= 0 {
 		fields = fields[:at]

@@ -100,6 +100,17 @@ func giveKept(ctx context.Context, issuer *authority.Authority, node *client.Cli
 	return node.SubmitOrder(ctx, writ.Marshal())
 }
 
+var errNotCaughtUp = fmt.Errorf("%w: the node has not caught up with the orders, or is of an earlier version: wait, or name another with --api", client.ErrRetryLater)
+
+// ordersAt returns what the network's orders come to, which a restored folder may not know. It fails at a node that is still catching up.
+func ordersAt(ctx context.Context, issuer *authority.Authority, node *client.Client) (client.OrderNames, error) {
+	answer, err := node.CompareOrders(ctx, client.OrderNames{Network: issuer.Network().String()})
+	if err == nil && answer.Doors == nil { // which a node tells only once it has caught up
+		err = errNotCaughtUp
+	}
+	return answer, err
+}
+
 // giveFounding tells a network whose keepers have lost their history that it was founded, if it was.
 func giveFounding(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
 	err := giveKept(ctx, issuer, node, member.Order{Kind: member.Found}.Name())

@@ -38,7 +38,9 @@ func (c *clerk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, `{"error":"no"}`, c.status)
 	case r.URL.Path == "/v1/orders/lacking":
 		_, _ = w.Write(body)
-	case r.Method == http.MethodPost && r.URL.Path != "/v1/ok-to-stop":
+	case r.URL.Path == "/v1/ok-to-stop":
+		_, _ = io.WriteString(w, `{"safety":"safe"}`)
+	case r.Method == http.MethodPost:
 		c.given = append(c.given, member.OrderKind(body[0]))
 		fallthrough
 	default:

@@ -7,8 +7,6 @@ import (
 	"math"
 	"os"
 
-	"github.com/dustin/go-humanize"
-
 	"driftwood/client"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
@@ -50,16 +48,15 @@ func (c quotaCommand) parse() (quota tag.Quota, err error) {
 		}
 	}
 	size := c.Words[len(c.Words)-1]
-	bytes, err := humanize.ParseBytes(size)
-	_, notID := ring.ParseID(size)
-	switch {
-	case size == "unlimited":
-		bytes = math.MaxInt64
-	case err != nil || bytes > math.MaxInt64 || notID == nil && len(c.Words) == 1:
+	if _, notID := ring.ParseID(size); notID == nil && len(c.Words) == 1 {
 		return quota, fmt.Errorf("%.40q is no size: want one such as 500GB, or \"unlimited\"", size)
 	}
+	bytes := byteSize(math.MaxInt64)
+	if size != "unlimited" {
+		err = bytes.UnmarshalText([]byte(size))
+	}
 	quota.Bytes = int64(bytes)
-	return quota, nil
+	return quota, err
 }
 
 func (c quotaCommand) Run(ctx context.Context) error {
@@ -106,7 +103,7 @@ func nextQuota(ctx context.Context, issuer *authority.Authority, node *client.Cl
 	if err != nil {
 		return 0, err
 	}
-	answer, err := node.CompareOrders(ctx, client.OrderNames{Network: issuer.Network().String()})
+	answer, err := client.Retry(ctx, spreadTime, func() (client.OrderNames, error) { return ordersAt(ctx, issuer, node) })
 	last := answer.LastQuota
 	for _, order := range signed {
 		last = max(last, order.Quota().Number)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -14,15 +13,6 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
-)
-
-const (
-	// revokePatience lets the keepers get over the last revocations.
-	revokePatience = 30 * time.Second
-	// spreadTime is how long an order takes to reach even the nodes that its rumour has missed.
-	spreadTime = 6 * time.Second
-	// rulingPatience is short, as the member that is to go need not answer.
-	rulingPatience = 2 * time.Second
 )
 
 type revokeCommand struct {
@@ -40,7 +30,7 @@ type revokeCommand struct {
 func (revokeCommand) Help() string {
 	return `No node talks to it again, and the copies that it held are made anew elsewhere. This cannot be undone.
 For a lecturer who has lost a laptop or has left, use "driftwood authority replace" instead: nobody can change the courses of a revoked id.
-The command leaves a few seconds between two keepers. While ok-to-stop calls it unsafe to lose the machine it waits, for half a minute at most,
+The command leaves a few seconds between two keepers. Until ok-to-stop calls it safe to lose the machine it waits, for half a minute at most,
 and then expels the member all the same. So to retire a lab machine, drain it first.
 Name many members in one command: their orders then spread many times as fast.
 
@@ -72,11 +62,8 @@ func (c revokeCommand) expel(ctx context.Context, issuer *authority.Authority, s
 		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", c.API)}
 	}
 	all, standings, unlisted := whoGoes(ctx, issuer, c.client(), ids)
-	if unlisted != nil && len(ids) > 1 && !c.Now {
-		return fmt.Errorf("nobody was revoked, since keepers must go one at a time, and the list of members cannot be read: %w", unlisted)
-	}
 	warnOfCourses(ids, standings)
-	if err := c.revoke(ctx, issuer, all, standings, len(ids) == 1); err != nil {
+	if err := c.revoke(ctx, issuer, all, standings); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(ids, func(id ring.ID) bool { return standings[id].MayPublish }) {
@@ -153,54 +140,34 @@ func (c revokeCommand) members() (ids []ring.ID, err error) {
 }
 
 // revoke leaves out those who are revoked already, so that a command can be repeated. Keepers go last, and one at a time.
-func (c revokeCommand) revoke(ctx context.Context, issuer *authority.Authority, ids []ring.ID, standings map[ring.ID]authority.Standing, namesOne bool) error {
+func (c revokeCommand) revoke(ctx context.Context, issuer *authority.Authority, ids []ring.ID, standings map[ring.ID]authority.Standing) error {
 	revoked, err := issuer.Revoked()
 	if err != nil {
 		return err
 	}
-	var keepers, others []ring.ID
-	for _, id := range ids {
-		switch standing, isListed := standings[id]; {
-		case revoked[id]:
-		case !c.Now && (standing.MayStore || !isListed && namesOne):
-			keepers = append(keepers, id)
-		default:
-			others = append(others, id)
-		}
-	}
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id ring.ID) bool { return revoked[id] })
 	node := c.client()
 	room, err := roomForOrders(ctx, issuer, node)
 	if err != nil {
 		return err
 	}
-	if count := len(keepers) + len(others); count > room.Revocations {
+	if len(ids) > room.Revocations {
 		return fmt.Errorf("nobody was revoked, since at most %d members can be revoked at one time, which leaves room for %d more and not for %d: a reader counts until its credential would have expired",
-			member.MaxOfKind, room.Revocations, count)
+			member.MaxOfKind, room.Revocations, len(ids))
 	}
+	var keepers []ring.ID
+	if !c.Now {
+		if keepers, err = keepersAmong(ctx, node, ids, standings); err != nil {
+			return fmt.Errorf("nobody was revoked, since keepers must go one at a time, and the network cannot tell who they are: try again, or add --now: %w", err)
+		}
+	}
+	others := slices.DeleteFunc(ids, func(id ring.ID) bool { return slices.Contains(keepers, id) })
 	for _, order := range authority.RevocationsOf(others, standings) {
 		if err := giveFinal(ctx, issuer, node, member.Writ{Order: order}); err != nil {
 			return err
 		}
 	}
 	return c.revokeInTurn(ctx, issuer, keepers)
-}
-
-func (c revokeCommand) revokeInTurn(ctx context.Context, issuer *authority.Authority, keepers []ring.ID) error {
-	if len(keepers) > 1 {
-		fmt.Fprintf(os.Stderr, "%d of them may store, and go one at a time, %v apart or more. --now does not wait.\n", len(keepers), spreadTime)
-	}
-	for _, id := range keepers {
-		if err := pause(ctx, timeToSpread(issuer, id)); err != nil {
-			return err
-		}
-		if err := c.awaitSafety(ctx, id); err != nil {
-			return err
-		}
-		if err := giveFinal(ctx, issuer, c.client(), member.Writ{Order: member.Revocation(id)}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // endRevocations has the nodes drop the revocations of readers whose credentials have expired by a time. The node's peers say
@@ -237,43 +204,4 @@ func revokedUnawares(ctx context.Context, issuer *authority.Authority, node *cli
 		}
 	}
 	return ids, err
-}
-
-// timeToSpread is how long a ruling on a keeper may still count on another that has just been revoked.
-func timeToSpread(issuer *authority.Authority, id ring.ID) (wait time.Duration) {
-	byCampus, unlisted := issuer.MayStore()
-	earlier, unread := issuer.Revocations()
-	if unlisted != nil || unread != nil {
-		return spreadTime
-	}
-	keepers := slices.Concat(slices.Collect(maps.Values(byCampus))...)
-	isKeeper := func(id ring.ID) bool { return slices.Contains(keepers, id) }
-	for _, order := range earlier {
-		if left := spreadTime - time.Since(order.Time()); left > wait && slices.ContainsFunc(order.Nodes(), isKeeper) && isKeeper(id) {
-			wait = min(left, spreadTime)
-		}
-	}
-	return wait
-}
-
-// awaitSafety delays a revocation and never prevents it, since the ruling rests on the word of the very member that is to go.
-func (c revokeCommand) awaitSafety(ctx context.Context, id ring.ID) error {
-	for began, told := time.Now(), false; ; told = true {
-		asking, cancel := context.WithTimeout(ctx, rulingPatience)
-		ruling, _ := c.client().OkToStop(asking, client.Outage{Machines: []string{id.String()}}) // with no ruling it is neither safe nor unsafe
-		cancel()
-		switch {
-		case ruling.Safety == client.Safe, ruling.Safety != client.Unsafe && !told:
-			return nil
-		case time.Since(began) >= revokePatience:
-			fmt.Fprintln(os.Stderr, "It is still not safe. Revoking it all the same: see `driftwood health` afterwards.")
-			return nil
-		case !told:
-			printFindings(os.Stderr, ruling.Findings)
-			fmt.Fprintf(os.Stderr, "Waiting up to %v for that to pass, and then revoking it. Ctrl-C revokes nobody, and --now does not wait.\n", revokePatience)
-		}
-		if err := pause(ctx, askingGap); err != nil {
-			return err
-		}
-	}
 }

@@ -82,6 +82,100 @@ func TestARevocationWaitsWhileItIsUnsafeUnlessItIsUrgent(t *testing.T) {
 	}
 }
 
+// answering is a clerk with its own answers to some paths. Each has the answers in turn, and then repeats the last. nil is a 503.
+type answering struct {
+	clerk
+	answers map[string][]any
+	calls   []string
+}
+
+func (a *answering) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	a.mu.Lock()
+	answers := a.answers[r.URL.Path]
+	if len(answers) > 1 {
+		a.answers[r.URL.Path] = answers[1:]
+	}
+	if len(answers) > 0 || r.URL.Path == "/v1/orders" && r.Method == http.MethodPost {
+		a.calls = append(a.calls, strings.TrimPrefix(r.URL.Path, "/v1/"))
+	}
+	a.mu.Unlock()
+	switch {
+	case r.URL.Path == "/v1/orders" && r.Method == http.MethodGet:
+		_ = json.NewEncoder(w).Encode([]client.Order{})
+	case len(answers) == 0:
+		a.clerk.ServeHTTP(w, r)
+	case answers[0] == nil:
+		http.Error(w, `{"error":"too slow"}`, http.StatusServiceUnavailable)
+	default:
+		_ = json.NewEncoder(w).Encode(answers[0])
+	}
+}
+
+func TestAKeeperIsRevokedOnlyOnSomebodysYesThoughTheListLacksIt(t *testing.T) {
+	t.Parallel()
+	a, b := ring.ID(0xa).String(), ring.ID(0xb).String()
+	safe, unsafe := client.Ruling{Safety: client.Safe}, client.Ruling{Safety: client.Unsafe}
+	silent := client.Ruling{Safety: client.Unknown, Findings: []client.Finding{{Code: "silent"}}}
+	well, needy := client.Health{Verdict: client.Well}, client.Health{Verdict: client.Failing, Blobs: client.BlobHealth{Lost: 1, Awaited: 1}}
+	for name, c := range map[string]struct {
+		roll            client.Roll
+		rulings, health []any
+		want            string
+	}{
+		"keepers":       {client.Roll{Present: []string{a}, Down: []string{b}}, []any{safe}, nil, "roll ok-to-stop orders ok-to-stop orders"},
+		"draining":      {client.Roll{}, []any{unsafe, safe}, nil, "roll ok-to-stop ok-to-stop orders ok-to-stop orders"},
+		"readers":       {client.Roll{}, []any{silent}, nil, "roll ok-to-stop orders"},
+		"no ruling":     {client.Roll{Present: []string{a, b}}, []any{nil, client.Ruling{Safety: client.Unknown}, safe}, nil, "roll ok-to-stop ok-to-stop ok-to-stop orders ok-to-stop orders"},
+		"off, and kept": {client.Roll{Silent: []string{a, b}}, []any{silent}, []any{needy, well}, "roll ok-to-stop health ok-to-stop health orders ok-to-stop health orders"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := members{localtest.Start(t, 0), t}
+			desk := &answering{answers: map[string][]any{"/v1/roll": {c.roll}, "/v1/ok-to-stop": c.rulings, "/v1/health": c.health}}
+			node := httptest.NewServer(desk)
+			m.expect(exitFailed, "members.log lacks 2", "authority", "revoke", m.AuthorityDir(), a, b, "--api", node.URL)
+			if node.Close(); strings.Join(desk.calls, " ") != c.want {
+				t.Errorf("the calls were %v, want %s", desk.calls, c.want)
+			}
+		})
+	}
+}
+
+func TestARestoredAuthorityTakesItsLaterLabsFromTheNetwork(t *testing.T) {
+	t.Parallel()
+	m := members{localtest.Start(t, 0), t}
+	listed, later, elsewhere, silent := m.admit().String(), ring.ID(0xa).String(), ring.ID(0xb).String(), ring.ID(0xc).String()
+	restored := filepath.Join(t.TempDir(), "restored")
+	if err := os.CopyFS(restored, os.DirFS(m.AuthorityDir())); err != nil {
+		t.Fatal(err)
+	}
+	node := httptest.NewServer(&answering{answers: map[string][]any{
+		"/v1/roll":           {client.Roll{Present: []string{elsewhere}, Replaced: []string{listed, later}, Silent: []string{silent}}},
+		"/v1/keepers":        {[]client.Peer{{ID: later, Campus: "north"}, {ID: elsewhere, Campus: "south"}}},
+		"/v1/orders/lacking": {client.OrderNames{Doors: &client.Doors{}}},
+	}})
+	defer node.Close()
+	m.expect(0, "members.log lacks 2 running lab machines", "authority", "door", restored, "--api", node.URL)
+	writeOff := []string{"authority", "write-off", restored, "--campus", "north", "--they-are-gone", "--api", node.URL}
+	m.expect(0, later+"\n"+listed+"\n", writeOff...)
+	m.expect(0, "with their ids too:\n  "+silent+"\n", writeOff...)
+}
+
+func TestAQuotaIsReadLikeAnySizeAndNumberedOnlyByANodeThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	m := members{localtest.Start(t, 0), t}
+	behind := client.OrderNames{}
+	node := httptest.NewServer(&answering{answers: map[string][]any{
+		"/v1/health":         {client.Health{Campuses: []client.CampusHealth{{Keepers: 4, LimitBytes: 1 << 40}}}},
+		"/v1/orders/lacking": {behind, behind, client.OrderNames{Doors: &client.Doors{}, LastQuota: 6}},
+	}})
+	defer node.Close()
+	for _, size := range []string{"1,5GB", "500.000"} {
+		m.expect(exitUsage, size, "authority", "quota", m.AuthorityDir(), size, "--api", node.URL)
+	}
+	m.expect(0, "quota 7 for all", "authority", "quota", m.AuthorityDir(), "1.5GB", "--api", node.URL)
+}
+
 func TestAListOfIDsIsReadAsPeopleSaveItOrRefused(t *testing.T) {
 	const a, b = "00c1e09a4b2d37f6", "d7f92f929b7171ac"
 	utf16 := func(text string) string { return "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
@@ -95,13 +189,18 @@ func TestAListOfIDsIsReadAsPeopleSaveItOrRefused(t *testing.T) {
 		"Name;Node ID\r\n\"Ann Lee\";\"" + a + "\"\r\nBo;" + b + "\r\n;\r\n":                                        true,
 		"2027-01-10T05:00:00Z node=" + a + " campus=\"north\" publish=false store=false expires=never issued\n" + b: true,
 		"#" + ring.ID(9).String() + "\n##\n" + a + ",#N/A\nRoom #4," + b:                                            true,
-		"#N/A," + a + "\nBo," + b:        false, // a formula has failed
-		a + "\n#N/A\n" + b:               false,
-		a + ",#4," + b:                   false,
-		a[2:] + "\n" + b:                 false, // a spreadsheet has taken its zeros
-		a + "\n1.23457E+15\n" + b:        false,
-		a + "\nAnn Lee,\n" + b:           false,
-		"Ann," + a + ",1234567890123456": false,
+		"sep=;\nname;id\nAnn;" + a + "\nBo;" + b:                                                                    true,
+		"name,id\nAda,#N/A\n" + a + "\n" + b:                                                                        false,
+		"name,id\nAda\n" + a + "\n" + b:                                                                             false,
+		"Ada,#N/A\n" + a + "\n" + b:                                                                                 false,
+		"Ada,\n" + a + "\n" + b:                                                                                     false,
+		"#N/A," + a + "\nBo," + b:                                                                                   false, // a formula has failed
+		a + "\n#N/A\n" + b:                                                                                          false,
+		a + ",#4," + b:                                                                                              false,
+		a[2:] + "\n" + b:                                                                                            false, // a spreadsheet has taken its zeros
+		a + "\n1.23457E+15\n" + b:                                                                                   false,
+		a + "\nAnn Lee,\n" + b:                                                                                      false,
+		"Ann," + a + ",1234567890123456":                                                                            false,
 	} {
 		path := filepath.Join(t.TempDir(), "leavers")
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {

@@ -41,6 +41,20 @@ func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err e
 	}
 }
 
+// everybodyOn returns the keepers that a roll names, in reach or not.
+func everybodyOn(roll client.Roll) []string {
+	return union(roll.Present, roll.Replaced, roll.Silent, roll.Down)
+}
+
+// unlistedOn returns the keepers on a roll that the list of members lacks, as that of a folder which was restored does.
+func unlistedOn(roll client.Roll, issuer *authority.Authority) ([]string, error) {
+	byCampus, err := issuer.MayStore()
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return without(everybodyOn(roll), idStrings(slices.Concat(slices.Collect(maps.Values(byCampus))...))), err
+}
+
 // takeStatements hears those of some machines that answer. It fails only if the node does.
 func takeStatements(ctx context.Context, node *client.Client, call *rollcall.Call, ids []ring.ID) error {
 	const atOnce = 32

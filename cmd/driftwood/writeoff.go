@@ -122,7 +122,7 @@ func (c writeOffCommand) rehearse(ctx context.Context) error {
 	if err := listOutOfReach(os.Stderr, r.issuer, r.keepers); err != nil {
 		return err
 	}
-	named, err := c.machines(r.issuer, status, r.keepers)
+	named, err := c.machinesOn(ctx, r.issuer, status, r.keepers)
 	if err != nil {
 		return err
 	}
@@ -174,7 +174,7 @@ func (c writeOffCommand) order(ctx context.Context, r *replacement) error {
 		return err
 	}
 	roll, rollErr := callRoll(ctx, node)
-	gone, err := c.machines(issuer, status, roll)
+	gone, err := c.machinesOn(ctx, issuer, status, roll)
 	if err != nil {
 		return err
 	}
@@ -245,6 +245,30 @@ func giveWriteOffs(ctx context.Context, issuer *authority.Authority, node *clien
 		}
 	}
 	return err
+}
+
+// machinesOn is machines, with those keepers of the campus that a restored folder lacks. Only one that runs can tell its campus.
+func (c writeOffCommand) machinesOn(ctx context.Context, issuer *authority.Authority, status client.Status, roll client.Roll) ([]ring.ID, error) {
+	if c.Campus == "" {
+		return c.machines(issuer, status, roll)
+	}
+	unlisted, err := unlistedOn(roll, issuer)
+	if err != nil {
+		return nil, err
+	} else if len(unlisted) == 0 {
+		return c.machines(issuer, status, roll)
+	}
+	running, _ := client.Retry(ctx, spreadTime, func() ([]client.Peer, error) { return c.client().Keepers(ctx) }) // or else all are reported
+	for _, keeper := range running {
+		if keeper.Campus == c.Campus && slices.Contains(unlisted, keeper.ID) {
+			c.IDs = append(slices.Clip(c.IDs), keeper.ID)
+		}
+		unlisted = without(unlisted, []string{keeper.ID})
+	}
+	if unlisted = without(unlisted, c.IDs); len(unlisted) > 0 {
+		fmt.Fprintf(os.Stderr, "members.log lacks these keepers, so --campus cannot name them. If they are on that campus, give the write-off again with their ids too:\n  %s\n", strings.Join(unlisted, " "))
+	}
+	return c.machines(issuer, status, roll)
 }
 
 // machines returns those that the command names, in ring order.
