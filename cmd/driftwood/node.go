@@ -205,6 +205,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, config no
 	data, follower := running.Disk(), follow.New()
 	reader := follows.Before(running, follower)
 	server := api.New(reader, token)
+	server.NoteChange = running.NoteChange
 	api.RegisterOperator(server, running)
 	api.RegisterFleet(server, running)
 	courses := files.NewCourses(names.Config{

@@ -56,6 +56,9 @@ type Door struct {
 	// Searches counts the node's searches that have had no answer in the given time, and its others.
 	Searches func(now peer.Time, limit time.Duration) (stuck, others int)
 
+	Pauses     Pauses
+	Precedence Precedence
+
 	// A class's overload lasts for as long as some of its own calls have to be refused. Not so that of puts:
 	// a machine that is merely busy would turn its publisher away for good after one pause.
 	overloadEnds [Stream]peer.Time

@@ -99,7 +99,7 @@ func (n *Node) share(now peer.Time, r *Reader) {
 		r.search, s.readers = s, append(s.readers, r)
 		return
 	}
-	if len(n.searches) >= maxSearches || !n.Storage.Blobs.Door.Admit(now, r.Class) {
+	if door := &n.Storage.Blobs.Door; len(n.searches) >= maxSearches || !door.Admit(now, r.Class) && !door.Precedence.Take(now) {
 		r.answer(now, blobs.Got{Err: ErrOverloaded})
 		return
 	}

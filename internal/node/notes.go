@@ -55,6 +55,9 @@ func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
 	return page, explain(err)
 }
 
+// NoteChange lets the node's next few calls go before the readers of the course that its user is changing.
+func (n *Node) NoteChange() { n.loop.enter(n.core.Storage.Blobs.Door.Precedence.Begin) }
+
 type eagerKey struct{}
 
 // Eagerly has a listing pass on its first note's key once one keeper has named it, and not only when the slowest has answered.

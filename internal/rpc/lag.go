@@ -192,6 +192,9 @@ func (l *lag) noteKeeper(now peer.Time, id ring.ID, told time.Duration) {
 // Swamped reports whether so many keepers are behind, or this machine is, that gets are being turned away.
 func (p *Peers) Swamped(now peer.Time) bool { return p.Lag(now) > staleRequest/2 }
 
+// KeepersBehind is Swamped, by the word of the keepers that have lately answered, and whatever this machine's own lag.
+func (p *Peers) KeepersBehind(now peer.Time) bool { return p.lag.keepers.median(now) > staleRequest/2 }
+
 func (s *samples) add(now peer.Time, wait time.Duration) {
 	copy(s.goneAt[1:], s.goneAt[:])
 	s.goneAt[0] = now + fade*wait

@@ -33,6 +33,9 @@ func (e *kindError) Unwrap() []error { return []error{e.kind, e.error} }
 
 // WriteError refuses a request with the status of err's kind, and its text as JSON.
 func WriteError(w http.ResponseWriter, err error) {
+	if errors.Is(err, ErrUnconfirmed) {
+		w.Header().Set(client.ConfirmedHeader, "false")
+	}
 	refuse(w, client.Error{
 		Status: client.StatusOf(err), Message: err.Error(),
 		Gap: client.GapOf(err), Lost: errors.Is(err, client.ErrLost), Freed: errors.Is(err, client.ErrFreed),
@@ -155,3 +158,6 @@ func sendBuffered(w io.Writer, r io.Reader) (sent int64, err error) {
 type copyBuffer [2 * blob.BlockSize]byte
 
 var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
+
+// ErrUnconfirmed marks a refusal that rests on an edition which may not be the newest.
+var ErrUnconfirmed = errors.New("this node cannot tell whether that has changed")

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -36,6 +37,8 @@ var errManyLines = Errorf(client.ErrInvalid, "a request may have %d header lines
 type Server struct {
 	// PublicURL is where people who have no node can open courses, if that is known. Set it before Serve.
 	PublicURL string
+	// NoteChange, if it is set before Serve, is called as the node's user begins a call that changes a course.
+	NoteChange func()
 
 	node       *timedNode
 	token      string
@@ -104,12 +107,19 @@ func (s *Server) Query(pattern string, answer Func) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		err := RefuseEmbedding(w, r)
 		if err == nil {
+			s.noteChange(r)
 			err = answer(w, r)
 		}
 		if err != nil {
 			s.turnAway(w, r, err)
 		}
 	})
+}
+
+func (s *Server) noteChange(r *http.Request) {
+	if s.NoteChange != nil && !IsRead(r) && strings.HasPrefix(r.URL.Path, "/v1/courses/") && s.AdmitChange(r) == nil {
+		s.NoteChange()
+	}
 }
 
 // Mount is Call for a handler that writes its own refusals.

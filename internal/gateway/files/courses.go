@@ -24,6 +24,7 @@ import (
 	"driftwood/internal/course/restrict"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
+	"driftwood/internal/gateway/api"
 	"driftwood/internal/room"
 )
 
@@ -144,6 +145,8 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
 	found, err := c.findIn(ctx, edition.Edition, path)
 	if errors.Is(err, client.ErrNotFound) && !edition.Confirmed {
 		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, edition.Number, path)
+	} else if refusal, isShut := errors.AsType[restrict.Refusal](err); isShut && !edition.Confirmed {
+		err = fmt.Errorf("%w, but in the newest edition in reach, %w", api.ErrUnconfirmed, refusal)
 	}
 	found.Edition, found.asked = &edition, name
 	return found, err

@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"errors"
 	"slices"
 
 	"driftwood/internal/peer"
@@ -17,9 +18,10 @@ import (
 // the list of the key's block as they themselves see it, and everybody on their lists must have been asked. Two of the
 // three are then honest, and any keeper that has the key overrules all who have not.
 type census struct {
-	tally   quorum.Tally
-	keepers int          // voters that are on their own lists
-	named   rpc.Contacts // by those
+	metBacklog bool // keepers have said that they are behind
+	tally      quorum.Tally
+	keepers    int          // voters that are on their own lists
+	named      rpc.Contacts // by those
 }
 
 // add counts a ballot, and reports whether it is its voter's first.
@@ -54,6 +56,8 @@ func (c *census) refusal() string {
 // doubt says why a census is not complete.
 func (c *census) doubt() string {
 	switch {
+	case c.metBacklog && !c.tally.HasUnvouched(): // busy is not gone
+		return errKeepersBusy.Error()
 	case c.tally.Len() < quorum.MinMembers:
 		return "fewer than three of the machines that keep this key can be reached"
 	case c.tally.History.Empty():
@@ -63,3 +67,5 @@ func (c *census) doubt() string {
 	}
 	return env.NoQuorum.String()
 }
+
+var errKeepersBusy = errors.New("the machines that keep this key are too busy to answer: try again in a moment")

@@ -41,6 +41,17 @@ func (s *Service) List(now peer.Time, from blob.Key, patience time.Duration, don
 
 // ListEagerly is List, but passes the first key that any keeper names to rumoured, which may be nil. That is only one keeper's word.
 func (s *Service) ListEagerly(now peer.Time, from blob.Key, patience time.Duration, rumoured func(blob.Key), done func(peer.Time, Page, error)) {
+	switch wait := s.Door.Pauses.Ends(from.Label()) - now; {
+	case wait <= 0 || s.Door.Precedence.Lasts(now):
+		s.listNow(now, from, patience, rumoured, done)
+	case wait+budget.Call <= patience:
+		s.Alarms.Set(now+wait, func(now peer.Time) { s.listNow(now, from, patience-wait, rumoured, done) })
+	default:
+		done(now, Page{}, errKeepersBusy)
+	}
+}
+
+func (s *Service) listNow(now peer.Time, from blob.Key, patience time.Duration, rumoured func(blob.Key), done func(peer.Time, Page, error)) {
 	var followed []blob.Key
 	var asked, awaitsLabs, over bool
 	until, finish := now+min(patience-budget.Answer, timeLimit), func(peer.Time) {}
@@ -57,6 +68,7 @@ func (s *Service) ListEagerly(now peer.Time, from blob.Key, patience time.Durati
 	}
 	s.Alarms.SetUnless(now+budget.Call/2, func() bool { return over }, askLabs)
 	s.list(now, listing{first: from}, until, rumoured, func(now peer.Time, page Page, err error) {
+		s.Door.Pauses.Note(now, from.Label(), s.Peers.KeepersBehind(now), s.Rand)
 		if over = page.Complete || page.Gap != nil; over {
 			done(now, page, err)
 			return

@@ -109,6 +109,7 @@ func (p *poll) askLost(now peer.Time, list rpc.Contacts) {
 
 // step widens the poll once all who were asked have had their time: to the reserve, and after that to the members.
 func (p *poll) step(now peer.Time) {
+	p.metBacklog = p.metBacklog || p.Peers.KeepersBehind(now)
 	if p.lull() {
 		p.ask(now, p.reserve)
 		p.reserve = nil

@@ -118,7 +118,7 @@ func (s *Service) PutFor(now peer.Time, key blob.Key, size int64, note bool, cla
 
 // takeTurn refuses a put at once in a flood, so that it ties up none of its client's connections.
 func (p *put) takeTurn(now peer.Time, granted bool) {
-	if !granted {
+	if !granted && !p.goesFirst(now) {
 		p.finish(now, admission.ErrOverloaded)
 	} else if !p.over {
 		p.knock(now)
@@ -128,7 +128,7 @@ func (p *put) takeTurn(now peer.Time, granted bool) {
 // knock waits at the door for a moment, so that a busy spell delays a put and only an overload refuses it.
 func (p *put) knock(now peer.Time) {
 	switch p.knocks++; {
-	case p.Door.Admit(now, admission.Put):
+	case p.Door.Admit(now, admission.Put), p.goesFirst(now):
 		p.admitted = true
 		if p.puts++; now < p.wary.until {
 			p.inquire(now, p.joinLine)
@@ -140,6 +140,11 @@ func (p *put) knock(now peer.Time) {
 	default:
 		p.finish(now, admission.ErrOverloaded)
 	}
+}
+
+// goesFirst reports whether a put that would be turned away may be part of a change of a course.
+func (p *put) goesFirst(now peer.Time) bool {
+	return p.size <= chainAbove && p.Door.Precedence.Take(now)
 }
 
 func (p *put) joinLine(now peer.Time) {

@@ -18,8 +18,9 @@ export function shutOut([ref, ...beneath], refusal, sealedEdition, signal) {
     if (code.length === codeLength) location.hash = courseLink([`${withoutCode(ref)}~${code}`, ...beneath]);
     else show(problem, `A code has ${codeLength} letters and digits, and this has ${code.length}.`);
   };
-  return notice(isSealed(refusal) ? 'This is not open yet' : 'This course is restricted',
-    isSealed(refusal) ? 'Its lecturer has sealed it. This page shows it as soon as it is opened.' : `${refusal.message.replace(/^./, first => first.toUpperCase())}.`,
+  const isInDoubt = refusal.message.includes('cannot tell');
+  return notice(isSealed(refusal) ? (isInDoubt ? 'This may not be open yet' : 'This is not open yet') : 'This course is restricted',
+    isSealed(refusal) ? `${isInDoubt ? 'This machine cannot tell whether its lecturer has opened it' : 'Its lecturer has sealed it'}. This page shows it as soon as it is opened.` : `${refusal.message.replace(/^./, first => first.toUpperCase())}.`,
     sealedEdition && followBar(sealedEdition.key, sealedEdition, signal),
     !isPublic && form({ label: 'The code, if you were given one', placeholder: 'Have a code?', action: html('button', {}, 'Open') }, useCode), problem);
 }
