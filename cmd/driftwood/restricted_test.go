@@ -325,6 +325,9 @@ func TestASealedExamOpensByItsLecturerOrOnACampusThatIsCutOffByItsCode(t *testin
 	}
 	lab := s.student("stranger")
 	s.expect(lab, "/files/exam"+paper, 403, "sealed")
+	if answer, body := s.ask("GET", lab.Client.URL("/files/exam"+paper)); answer.Header.Get(client.ConfirmedHeader) != "false" || !bytes.Contains(body, []byte("cannot tell")) {
+		t.Errorf("a machine that is cut off says with no doubt that an opened exam is sealed: %s", body)
+	}
 	s.expect(lab, "/files/exam~"+strings.ToUpper(exam.Code)+paper, 200, "corrected")
 	s.readsAll(lab, "exam~"+exam.Code)
 }
