@@ -242,3 +242,27 @@ func TestARepairThatWaitsInLineIsSeldomAskedAfterAndHandledOnce(t *testing.T) {
 		t.Errorf("answered %t, handled %d times, with %d datagrams", answered, handled, m.datagrams[2])
 	}
 }
+
+// Two keepers that are short of room are each beyond the other's share, so package mux hears each as if the ceiling were full.
+// Their own requests say that they have room. See journal/bugs/two-labs-refuse-each-other-for-ever.md.
+func TestTwoKeepersThatRefuseEachOtherDoNotKeepAsking(t *testing.T) {
+	const span = 40 * time.Second
+	m := newMesh(2, Check, atOnce)
+	m.shut = true
+	m.run(time.Minute)
+	refusals := 0
+	for range span / (time.Second / 4) {
+		for i, e := range m.nodes {
+			e.Ceiling.Charge(m.now, max(0, e.Ceiling.Room(m.now, upkeep.Routine)))
+			Maintain(e, m.now, m.nodes[1-i].Self.Contact, Check, upkeep.Holders, Raw{}, 2*trifle, func(_ peer.Time, _ Raw, reply Reply) {
+				if reply.Later {
+					refusals++
+				}
+			})
+			m.run(time.Second / 8)
+		}
+	}
+	if refusals == 0 || refusals > 10 {
+		t.Errorf("they refused each other %d times in %v", refusals, span)
+	}
+}

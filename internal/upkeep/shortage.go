@@ -39,6 +39,8 @@ func shortOf(p Priority) Shortage {
 type hold struct {
 	Shortage
 	toldAt peer.Time
+	// refusedUntil outlasts later words, which cannot show that the peer finds this node beyond its share.
+	refusedUntil peer.Time
 }
 
 // Shortage is what the node tells others with each message.
@@ -70,17 +72,23 @@ func (c *Ceiling) NoteShortage(now peer.Time, id ring.ID, s Shortage) {
 			clear(c.holds)
 		}
 	}
-	c.holds[id] = hold{s, now}
+	c.holds[id] = hold{s, now, c.holds[id].refusedUntil}
 }
 
 // HoldBack keeps work of a priority from a peer for a while, as if that had said that it has no room.
 func (c *Ceiling) HoldBack(now peer.Time, id ring.ID, p Priority) {
 	c.NoteShortage(now, id, max(c.holds[id].Shortage, shortOf(p)))
+	if p == Holders {
+		c.holds[id] = hold{exhausted, now, now + watchHold}
+	}
 }
 
 // Welcomes reports whether a peer is thought to have room for work of a priority.
 func (c *Ceiling) Welcomes(now peer.Time, id ring.ID, p Priority) bool {
 	h := c.holds[id]
+	if p > Ring && now < h.refusedUntil {
+		return false
+	}
 	if p <= Ring || h.Shortage < shortOf(p) {
 		return true
 	}

@@ -175,3 +175,18 @@ func TestAFullNodeKeepsEvenUrgentChangesAway(t *testing.T) {
 		t.Error("it is still called")
 	}
 }
+
+// Two keepers that are beyond each other's share both refuse, and both say that they have room for the watch on the copies.
+func TestARefusalOutlastsThePeersNextRequest(t *testing.T) {
+	const callee = 7
+	var mine, theirs Ceiling
+	theirs.Charge(0, theirs.Room(0, Routine))
+	mine.HoldBack(0, callee, Holders)
+	mine.NoteShortage(time.Second, callee, theirs.Shortage(0))
+	if mine.Welcomes(time.Second, callee, Holders) {
+		t.Error("a peer that has just refused is asked again at once")
+	}
+	if !mine.Welcomes(time.Second, callee, Ring) || !mine.Welcomes(watchHold, callee, Holders) {
+		t.Error("the ring must not wait, nor the watch for longer than its hold")
+	}
+}

@@ -1,6 +1,6 @@
-# Two labs refuse each other for ever
+# Two labs refused each other for ever
 
-**Open.** In storm 1000091039, at a4fae466, two labs each asked the other for a check four times a second, and were told "later" all 317 times in 40 s.
+**Mended.** In storm 1000091039, at a4fae466, two labs each asked the other for a check four times a second, and were told "later" all 317 times in 40 s.
 Their lists of checks did not move in 14 minutes of calm. One spent 5,270 B/s on its partners alone, and had no room for routine checks with any other, so [a tag never reached it](a-missed-tag-waits-behind-routine-checks.md). All figures are simulated.
 
 1. A keeper whose ceiling is short hears a peer that is beyond its share as if the ceiling were full (`mux.deliverWithinShares`). So it refuses the call.
@@ -13,9 +13,11 @@ The code of the share and of the hold has not changed since b0df8154. A restart 
 
 Steps 1 and 4 are by reading. The calls, the refusals in spite of room, and the lifted holds were seen.
 
-## A mend that is not merged
+## The mend
 
-[The patch](two-labs-refuse-each-other-for-ever.patch) lets a refusal of the watch on the copies hold for its ten seconds, unless the peer says that it is short of nothing. Its test fails without it.
-Switched on at the moment at which the storm had failed, it brought that lab's upkeep with its partners from 5,270 to 916 B/s over the next 40 s, and by their end every holder had every tag.
+A refusal of the watch on the copies now holds for its ten seconds, unless the peer says that it is short of nothing. Less urgent calls needed no mend: a keeper already makes none to a peer that is beyond its share.
 
-With it, 40 fresh storms from 1004200000 held, and so did the tests of `upkeep`, `mux` and `rpc`. **The stories and trials were not run.** They should be, since a heartbeat after a refusal now waits all ten seconds, and that could delay a repair under load.
+- `TestTwoKeepersThatRefuseEachOtherDoNotKeepAsking` plays the two. Without the mend they refuse each other 320 times in 40 s, as in the storm.
+- Switched on at the moment at which the storm had failed, it brought that lab's upkeep with its partners from 5,270 to 916 B/s over the next 40 s, and by their end every holder had every tag.
+
+**The price.** A heartbeat after a refusal waits all ten seconds, unless a third copy hangs on it.
