@@ -18,6 +18,7 @@ type mesh struct {
 	nodes     []*Endpoint
 	dead      map[ring.ID]bool
 	datagrams map[ring.ID]int // sent to each
+	shut      bool            // every sender is beyond its share
 }
 
 type meshSender struct {
@@ -30,8 +31,12 @@ func (s meshSender) Send(now peer.Time, to peer.Contact, message []byte) int {
 	if s.datagrams[to.ID]++; !s.dead[to.ID] {
 		shortage := s.nodes[s.from.ID-1].Ceiling.Shortage(now) // which package mux carries
 		s.Set(now+10*time.Millisecond, func(now peer.Time) {
-			s.nodes[to.ID-1].Ceiling.NoteShortage(now, s.from.ID, shortage)
-			s.nodes[to.ID-1].Receive(now, s.from, message)
+			e := s.nodes[to.ID-1]
+			if e.Ceiling.NoteShortage(now, s.from.ID, shortage); s.shut {
+				e.Ceiling.Shut(func() { e.Receive(now, s.from, message) })
+			} else {
+				e.Receive(now, s.from, message)
+			}
 		})
 	}
 	return s.from.Cost

@@ -81,7 +81,7 @@ func TestTheReadersOfABusyNameBackOffUntilItsKeepersHaveCaughtUp(t *testing.T) {
 }
 
 func TestAChangeOfACourseGoesBeforeItsReadersButItsFilesDoNot(t *testing.T) {
-	b, exam := newBench(), blob.LabelFor("exam")
+	b, exam := benchOf(12, 4), blob.LabelFor("exam")
 	b.run(time.Minute)
 	lecturer := b.hosts[0]
 	b.lag(400 * time.Millisecond)
