@@ -27,7 +27,7 @@ type publishCommand struct {
 	// AllowEmpty lets a course be emptied; there is no gain to measure. It is off because an empty folder is mostly a disk that is not mounted, and
 	// readers' copies would be emptied too. Turn it on to close a course (the same entry).
 	AllowEmpty bool   `help:"Let an edition with nothing in it replace the course."`
-	Readers    string `type:"path" placeholder:"FILE" help:"Encrypt the course, for these readers only: a login name on each line, or a spreadsheet's CSV. They last until you give others."`
+	Readers    string `type:"path" once:"" placeholder:"FILE" help:"Encrypt the course, for these readers only: a login name on each line, or a spreadsheet's CSV. They last until you give others."`
 	// Sealed holds an exam back from its readers too; there is no gain to measure. It is off because a course is there to be read.
 	// Turn it on to spread an exam beforehand (journal/decisions/restricted-courses.md).
 	Sealed bool `help:"Keep it from its readers too, until \"driftwood course open\"."`
@@ -89,6 +89,9 @@ func (c publishCommand) Run(ctx context.Context) error {
 	}
 	readers, err := c.restriction(c.Readers)
 	if err != nil {
+		return err
+	}
+	if err := c.checkListStaysOut(what); err != nil {
 		return err
 	}
 	what.remarks.print()

@@ -82,14 +82,14 @@ func (c takedownCommand) expand(ctx context.Context, sources []string) (expanded
 			return nil, err
 		}
 		for _, v := range versions {
-			complete = complete && v.Unread == nil
+			complete = complete && !client.MayPass(v.Unread)
 			expanded = append(expanded, v.Edition.Key+"/"+ref.Path)
 		}
 		switch listed := describeVersions(versions, ref.Path); {
 		case !complete:
 			return nil, fmt.Errorf("%w: nothing was taken down, since not every edition of %s can be read; leave out --all-editions, and name those that can: %s", client.ErrRetryLater, ref.Top, listed)
-		case slices.ContainsFunc(versions, func(v takedown.Version) bool { return v.Nameless }):
-			return nil, fmt.Errorf("nothing was taken down, since an edition of %s may or may not be that file; leave out --all-editions, and name those that must go: %s", ref.Top, listed)
+		case slices.ContainsFunc(versions, func(v takedown.Version) bool { return v.Nameless || v.Unread != nil }):
+			return nil, fmt.Errorf("nothing was taken down, since an edition of %s may or may not have that file; leave out --all-editions, and name those that must go: %s", ref.Top, listed)
 		case len(versions) == 0:
 			return nil, fmt.Errorf("%w: no edition of %s has %q", client.ErrNotFound, ref.Top, ref.Path)
 		default:

@@ -124,15 +124,21 @@ func (l *Library) rootOf(ctx context.Context, key blob.Key, body Body) (manifest
 // ErrNoSuchPath says that a folder was read, and lacks a name.
 var ErrNoSuchPath = fmt.Errorf("%w in this edition", client.ErrNotFound)
 
+// ErrEncrypted is what a path gets in a restricted edition that was opened, and not entered. What cannot be read is not absent.
+var ErrEncrypted = fmt.Errorf("%w: this edition is restricted, and this command cannot see its paths: name the whole edition, or a file by the key that a reader's `driftwood ls --json` shows", client.ErrForbidden)
+
 // Descend follows a slash-separated path down from entry.
 func (l *Library) Descend(ctx context.Context, entry manifest.Entry, path string) (manifest.Entry, error) {
+	isRoot := entry.Secret == ""
 	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
 		folder, err := l.List(ctx, entry)
 		if err != nil {
 			return manifest.Entry{}, err
 		}
 		var found bool
-		if entry, found = folder.Find(name); !found {
+		if entry, found = folder.Find(name); !found && isRoot && isEnvelope(folder) {
+			return manifest.Entry{}, fmt.Errorf("%q: %w", path, ErrEncrypted)
+		} else if isRoot = false; !found {
 			return manifest.Entry{}, fmt.Errorf("%q: %w", path, ErrNoSuchPath)
 		}
 	}

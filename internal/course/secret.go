@@ -22,8 +22,12 @@ type Unlock func(ctx context.Context, library *Library, edition manifest.Entry) 
 // IsRestricted reports whether a root is that of a restricted edition.
 func (l *Library) IsRestricted(ctx context.Context, root manifest.Entry) (bool, error) {
 	entries, err := l.List(ctx, root)
-	entry, _ := entries.Find(manifest.RestrictedFolder)
-	return entry.IsFolder(), err
+	return isEnvelope(entries), err
+}
+
+func isEnvelope(root manifest.Folder) bool {
+	entry, _ := root.Find(manifest.RestrictedFolder)
+	return entry.IsFolder()
 }
 
 // Enter is Open for one who wants the content. Of a restricted edition it returns the tree within, and Open the folder of its ciphertexts.

@@ -118,16 +118,25 @@ func plan(ctx context.Context, store course.Store, root blob.Key, path string, w
 // CheckUnchanged fails unless each edition is seen to have key at path, or nothing. Its publisher may have swapped the two since the operator looked.
 func CheckUnchanged(ctx context.Context, store course.Store, editions []names.Edition, path string, key blob.Key) error {
 	library := course.NewLibrary(heedless{store})
+	hasSameBytes := twinsOf(ctx, library, key)
 	for _, edition := range editions {
 		file, isThere, err := entryAt(ctx, library, edition.Key, path)
 		switch {
 		case err != nil:
 			return fmt.Errorf("edition %d cannot be read: %v", edition.Number, err)
-		case isThere && file.Key != key:
+		case isThere && file.Key != key && !hasSameBytes(file):
 			return fmt.Errorf("edition %d has another file there (%s/%s)", edition.Number, edition.Key, path)
 		}
 	}
 	return nil
+}
+
+// twinsOf recognises the other manifests of a large file, as an earlier program cut it. Any manifest can state any sum, so both must prove theirs.
+func twinsOf(ctx context.Context, library *course.Library, key blob.Key) func(manifest.Entry) bool {
+	file, err := library.Open(ctx, key)
+	return func(other manifest.Entry) bool {
+		return err == nil && file.IsCut() && other.IsCut() && other.Sum == file.Sum && library.Prove(ctx, file) == nil && library.Prove(ctx, other) == nil
+	}
 }
 
 // A Version is what some editions of a course have at one path.

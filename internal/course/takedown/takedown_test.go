@@ -1,6 +1,7 @@
 package takedown
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -155,5 +156,29 @@ func TestAnEditionThatIsDownMayHaveBeenSeen(t *testing.T) {
 		if store.TakeDown(down); CheckUnchanged(t.Context(), store, editions, "week/a", victim.Key) == nil {
 			t.Errorf("it is passed over once %s is down", down)
 		}
+	}
+}
+
+func TestAFileThatWasOnlyCutAnewIsUnchangedButOneThatClaimsItsSumIsNot(t *testing.T) {
+	store, half := coursetest.NewStore(), coursetest.Random(1, 3<<20)
+	whole := slices.Concat(half, half)
+	file := store.AddFile(whole, half, half)
+	for isSame, earlier := range map[bool]manifest.Entry{true: store.AddFile(whole, whole[:2<<20], whole[2<<20:]), false: store.AddFile(whole, half, coursetest.Random(2, 3<<20))} {
+		earlier.Name = "a"
+		editions := []names.Edition{{Number: 1, Key: store.AddFolder("", earlier).Key}}
+		if err := CheckUnchanged(t.Context(), store, editions, "a", file.Key); (err == nil) != isSame {
+			t.Errorf("with the same bytes %t, it gives %v", isSame, err)
+		}
+	}
+}
+
+func TestARestrictedEditionIsNotTakenToLackAPath(t *testing.T) {
+	store := coursetest.NewStore()
+	root := store.AddFolder("", store.AddFolder(manifest.RestrictedFolder, store.AddSmallFile("0", "ciphertext"))).Key
+	if versions := Versions(t.Context(), store, []client.Edition{{Key: root.String()}}, "marks.csv"); len(versions) != 1 || versions[0].Unread == nil {
+		t.Errorf("its versions are %+v", versions)
+	}
+	if _, err := Alone(t.Context(), store, root, "marks.csv"); !errors.Is(err, client.ErrForbidden) {
+		t.Errorf("its takedown gives %v", err)
 	}
 }

@@ -4,6 +4,7 @@ package classlist
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -22,10 +23,14 @@ import (
 
 // headings are those of a column of login names, as simplified spells them. An earlier group wins over a later one.
 var headings = [][]string{
-	strings.Fields("login loginname loginid sisloginid username netid uid readerkey reader readers benutzername anmeldename kennung identifiant nomdutilisateur usuario nombredeusuario gebruikersnaam"),
+	strings.Fields("login loginname loginid sisloginid username netid uid readerkey benutzername anmeldename kennung identifiant nomdutilisateur usuario nombredeusuario gebruikersnaam"),
+	strings.Fields("reader readers"),
 	strings.Fields("user userid account"),
 	strings.Fields("email emailaddress mail emailadresse courriel adressedecourriel correo correoelectrónico"),
 }
+
+// surnames are the headings that a person may be called too.
+var surnames = strings.Fields("reader readers user account")
 
 // loneHeadings say nothing of which column to take, but at the top of the only one they are nobody's name.
 var loneHeadings = strings.Fields("name names student students logins usernames users emails id class")
@@ -38,8 +43,9 @@ type List struct {
 }
 
 type row struct {
-	line  int
-	cells []string
+	line    int
+	cells   []string
+	written int // cells, with the empty ones at its end
 }
 
 // Parse takes the column that is given by its heading or number, or else finds it.
@@ -59,15 +65,18 @@ func Parse(saved []byte, column string) (List, error) {
 	if err != nil {
 		return List{}, err
 	}
-	list := List{Column: column}
+	list, top := List{Column: column}, row{written: narrowest(rows, at)}
+	if header >= 0 {
+		top = rows[header]
+	}
 	if header >= 0 && width(rows) > 1 {
-		list.Column = rows[header].cells[at]
+		list.Column = top.cells[at]
 	}
 	for _, r := range rows[header+1:] {
-		if header >= 0 && slices.Equal(r.cells, rows[header].cells) { // the next page's, or that of a list which was appended
+		if slices.Equal(r.cells, top.cells) { // the next page's, or that of a list which was appended
 			continue
 		}
-		if err := list.add(r, at, header < 0 || len(r.cells) <= len(rows[header].cells)); err != nil {
+		if err := cmp.Or(r.checkFits(top, at), list.add(r, at)); err != nil {
 			return List{}, fmt.Errorf("line %d: %w", r.line, err)
 		}
 	}
@@ -84,9 +93,33 @@ var (
 	memberID      = regexp.MustCompile(`^[0-9a-f]{16}$`)
 	// Some exports write a text as a formula, to keep its leading zeros.
 	textFormula = regexp.MustCompile(`^="(.*)"$`)
+	// A spreadsheet's errors, such as #N/A, #NV or #DIV/0!, begin as comments do.
+	cellError = regexp.MustCompile(`^#[\p{Lu}¡¿][\p{Lu}/0!?._]+$`)
 )
 
-func (l *List) add(r row, at int, fitsHeader bool) error {
+// narrowest is how many cells a row of a table with no headings should have.
+func narrowest(rows []row, at int) int {
+	least := math.MaxInt
+	for _, r := range rows {
+		if len(r.cells) > at {
+			least = min(least, r.written)
+		}
+	}
+	return least
+}
+
+// checkFits fails if the readers' column may be another in this row than under the headings.
+func (r row) checkFits(top row, at int) error {
+	if top.cells != nil && len(r.cells) > len(top.cells) || at > 0 && r.written > top.written {
+		return errors.New("it has more columns than the lines above it: put quotes around a cell that has a comma or a semicolon")
+	}
+	if len(top.cells) > 1 && at < len(top.cells) && slices.ContainsFunc(r.cells, func(cell string) bool { return cell == top.cells[at] }) {
+		return errors.New("these seem to be the headings of another list: put all its columns in the order of the first")
+	}
+	return nil
+}
+
+func (l *List) add(r row, at int) error {
 	if at >= len(r.cells) || r.cells[at] == "" {
 		l.Skipped = append(l.Skipped, r.line)
 		return nil
@@ -94,8 +127,6 @@ func (l *List) add(r row, at int, fitsHeader bool) error {
 	name := member.FoldName(r.cells[at])
 	bare := name[strings.LastIndex(name, "/")+1:] // a campus may have spaces
 	switch {
-	case !fitsHeader:
-		return errors.New("it has more columns than the headings: put quotes around a cell that has a comma or a semicolon")
 	case !utf8.ValidString(r.cells[at]):
 		return fmt.Errorf(`%+q is not in UTF-8: save the file as "CSV UTF-8"`, r.cells[at])
 	case roundedNumber.MatchString(name):
@@ -149,9 +180,13 @@ func splitBy(text string, separator rune) (rows []row, doubt error) {
 		return reader
 	}
 	_, strictErr := newReader(false).ReadAll()
+	var hashed int // the first line that may be a comment, or a row whose first cell begins with #
 	for reader := newReader(true); ; {
 		cells, err := reader.Read()
 		if err == io.EOF {
+			if hashed > 0 && (width(rows) > 1 || len(rows) == 0) {
+				doubt = cmp.Or(doubt, fmt.Errorf("line %d may be a comment or a student: take the # out of its cells, or put a space after a comment's", hashed))
+			}
 			return rows, doubt
 		} else if err != nil {
 			return nil, err
@@ -160,8 +195,12 @@ func splitBy(text string, separator rune) (rows []row, doubt error) {
 		if strictErr != nil && doubt == nil && strings.Contains(strings.Join(cells, ""), "\n") {
 			doubt = fmt.Errorf("line %d: a quote there is not closed, or another is out of place", line)
 		}
-		if cells = trimmed(cells); len(cells) > 0 && !isComment(cells) {
-			rows = append(rows, row{line, cells})
+		switch r := (row{line, trimmed(cells), len(cells)}); {
+		case len(r.cells) == 0:
+		case !isComment(r.cells):
+			rows = append(rows, r)
+		case len(r.cells) > 1 && !strings.HasPrefix(r.cells[0], "# "):
+			hashed = cmp.Or(hashed, line)
 		}
 	}
 }
@@ -176,9 +215,9 @@ func trimmed(cells []string) []string {
 	return cells
 }
 
-// isComment spares a column of numbers that is headed "#".
+// isComment spares a column of numbers that is headed "#", and a formula that has failed.
 func isComment(cells []string) bool {
-	return strings.HasPrefix(cells[0], "#") && (cells[0] != "#" || len(cells) == 1)
+	return strings.HasPrefix(cells[0], "#") && (cells[0] != "#" || len(cells) == 1) && !cellError.MatchString(cells[0])
 }
 
 func width(rows []row) (most int) {
@@ -234,6 +273,9 @@ func findHeading(rows []row, wanted []string) (header, at int, _ error) {
 			if other := slices.IndexFunc(r.cells[at+1:], isWanted); other >= 0 {
 				return i, at, fmt.Errorf("line %d: both %q and %q could have the login names: say which with --column", r.line, r.cells[at], r.cells[at+1+other])
 			}
+			if isTable && slices.Contains(surnames, simplified(r.cells[at])) && hasSurnames(rows[i+1:], at) {
+				return i, at, fmt.Errorf("line %d: %q may be a heading or a student's name: give the table a first line in which Username heads the login names", r.line, r.cells[at])
+			}
 			return i, at, nil
 		}
 		if !isTitle(r, rows[len(rows)/2:]) {
@@ -247,3 +289,16 @@ func findHeading(rows []row, wanted []string) (header, at int, _ error) {
 func isTitle(r row, below []row) bool {
 	return len(r.cells) < width(below) || slices.Contains(r.cells, "") || len(r.cells) == 1 && strings.ContainsFunc(r.cells[0], isBlank) && !strings.Contains(r.cells[0], "/")
 }
+
+// hasSurnames reports whether most of a column is written as names are, and as login names seldom are.
+func hasSurnames(rows []row, at int) bool {
+	count := 0
+	for _, r := range rows {
+		if at < len(r.cells) && capitalised.MatchString(r.cells[at]) {
+			count++
+		}
+	}
+	return 2*count > len(rows)
+}
+
+var capitalised = regexp.MustCompile(`^\p{Lu}[\p{L}' -]*\p{Ll}$`)

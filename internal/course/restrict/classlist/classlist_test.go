@@ -24,6 +24,9 @@ var sameClass = map[string]struct{ saved, column string }{
 	"a login and mail":     {saved: "#,Email address,Username\n1,a@example.edu,ada\n2,e@example.edu,emmy\n#,Email address,Username\n3,z@example.edu,\"=\"\"zoë\"\"\"\n"},
 	"a gradebook":          {saved: "Student,ID,SIS Login ID\n    Points Possible,,\n\"Lovelace, Ada\",7,ada\n\"Noether,\nEmmy\",8,emmy\nZ,9,zoë\n"},
 	"two rows of headings": {saved: "Student,,Result\nName,Login,Mark\nA,ada,1\nE,emmy,2\nZ,zoë,3\n"},
+	"a failed formula":     {saved: "Group,Login\nA,ada\n#N/A,emmy\n# late, and added by hand\n#NV,zoë\n"},
+	"comments":             {saved: "#autumn, group 1\nada\n#carl\nemmy\nzoë\n"},
+	"headed Reader":        {saved: "Name,Reader\nAda,ada\nEmmy,emmy\nZ,zoë\n"},
 	"by heading":           {"Who,Kürzel\nA,ada\nE,emmy\nZ,zoë\n", "kürzel"},
 	"by number":            {"Lovelace,ada\nNoether,emmy\nZ,zoë\n", "2"},
 	"number and header":    {"Email,Kürzel\nA,ada\nE,emmy\nZ,zoë\n", "2"},
@@ -57,15 +60,26 @@ func TestWhatCouldBeMisreadIsRefusedWithItsCause(t *testing.T) {
 		"Login,Name\nada,\"Ada\nemmy,Emmy\n": "not closed",
 		"```\nada\n```\n":                    "line 1",
 		"Login\n1.23457E+11\n":               "as text",
-		"ada\nzo\xeb\n":                      "UTF-8",
-		"PK\x03\x04\x00\x00":                 "CSV",
-		"1dc940ec46c42d10\n":                 "reader-key",
-		"Name,Login\nAda,#N/A\n":             "no login name",
-		"ada\n\"emmy\ncarl\n":                "line 2",
+		"Name,Login,Group\nAda,ada,A\nNoether, Emmy,emmy,\n": "line 3",
+		"ada\n#N/A\n":                                  "line 2",
+		"Id,Login\n1,ada\n#002,emmy\n":                 "line 3",
+		"Sam,Reader,sreader\nAda,Lovelace,ada\n":       "line 1",
+		"Name,Login\nAda,ada\nLogin,Name\nemmy,Emmy\n": "line 3",
+		"ada\nzo\xeb\n":                                "UTF-8",
+		"PK\x03\x04\x00\x00":                           "CSV",
+		"1dc940ec46c42d10\n":                           "reader-key",
+		"Name,Login\nAda,#N/A\n":                       "no login name",
+		"ada\n\"emmy\ncarl\n":                          "line 2",
 	} {
 		if list, err := Parse([]byte(saved), ""); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: %+v, %v", saved, list, err)
 		}
+	}
+}
+
+func TestARowThatHasShiftedIsRefusedInATableWithNoHeadings(t *testing.T) {
+	if list, err := Parse([]byte("Ada,ada\nNoether, Emmy,emmy\n"), "2"); err == nil || !strings.Contains(err.Error(), "line 2") {
+		t.Errorf("%+v, %v", list, err)
 	}
 }
 
