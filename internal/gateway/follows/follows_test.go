@@ -334,11 +334,17 @@ func TestWatchingCostsAListingEveryTenMinutesAndAReaderHastensIt(t *testing.T) {
 		l.publish(l.lecture("one ", "old"))
 		l.follow("algebra")
 		l.after(time.Hour, client.FollowWhole, 1)
-		var calls atomic.Int64
-		l.network.Before(func(coursetest.Call) error { calls.Add(1); return nil })
+		var calls, titles atomic.Int64
+		l.network.Before(func(call coursetest.Call) error {
+			if calls.Add(1); strings.HasPrefix(call.Label, blob.ExclusivePrefix) {
+				titles.Add(1)
+			}
+			return nil
+		})
 		l.after(24*time.Hour, client.FollowWhole, 1)
-		if calls.Load() < 115 || calls.Load() > 193 { // the longest pauses, and the shortest
-			t.Errorf("%d calls in a day", calls.Load())
+		// The pauses are drawn at random, so a day has 144 rounds, with a standard deviation under two. The hourly look at the title takes two listings.
+		if rounds := calls.Load() - 2*titles.Load(); rounds < 130 || rounds > 158 || titles.Load() > 24 {
+			t.Errorf("%d calls in a day, with %d looks at the title", calls.Load(), titles.Load())
 		}
 		l.publish(l.lecture("two ", "new"))
 		l.call("GET", "/v1/courses/algebra")
