@@ -24,7 +24,7 @@
 ## Runs
 
 - **6,000 real nodes** [do not pass](six-thousand.md#the-answer). The last run was the worst under churn, probably from starved hosts.
-- **A livelock between two labs** has [a patch](../bugs/two-labs-refuse-each-other-for-ever.patch) that owes the stories and trials.
+- **A livelock between two labs** has [a patch](../bugs/two-labs-refuse-each-other-for-ever.md) that owes the stories and trials.
 - **A lab of v0.3.1 that joins later** makes `health` [count freed blobs as lost](deleting-what-is-live.md). It has no marked test.
 - **P12 broke once,** [probably by the judge's fault](cases-and-promises-with-freeing.md). `everything-at-once.py` has not run since 854f7b1f, when it missed the 99% of 404s in a calm on shared cores.
 - **A thousand storms** on one tree, and `make soak`.
