@@ -17,8 +17,6 @@ func (a authority) Honours(c member.Certificate) bool {
 
 func (a authority) IsRevoked(id ring.ID) bool { return !a.Orders.RevokedAt(id).IsZero() }
 
-func (a authority) OrdersAt(now peer.Time) peer.Time { return a.Orders.CompleteAt(now) }
-
 func (a authority) Warranted(now peer.Time, id ring.ID, warrant []byte) bool {
 	return a.config.Authority.Warranted(warrant, id, a.Link.Wall(now))
 }

@@ -118,7 +118,7 @@ func (n *Node) storageMetrics(p *metricsPage) {
 	p.metric("repair_message_bytes_total", "IP bytes of key records, and of the messages that arrange repairs.").value(s.RepairBytes)
 	p.metric("bad_copies_total", "Durable copies that were found corrupt.").value(n.core.Storage.Inventory.Bad)
 	p.metric("deleted_copies_total", "Copies deleted to make room, or in a drain.").value(s.Repair.Deleted)
-	p.metric("freed_copies_total", "Copies deleted because nobody wanted them any more.").value(s.FreedCopies)
+	p.metric("freed_copies_total", "Copies deleted because nobody wanted them any more.").value(0) // see freeing.IsOff
 	p.metric("configurations_opened_total", "Configurations that this node has opened.").value(s.Reconfig.Opened)
 	p.metric("configurations_refounded_total", "Those that it has started afresh, after a write-off.").value(s.Reconfig.Refounded)
 }

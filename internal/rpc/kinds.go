@@ -63,8 +63,8 @@ const (
 	Release               // keep these releases
 	Releases              // your releases on this arc, but for those that I have
 	Pending               // what is about to be freed?
-	Consent               // may these blobs be freed?
-	Free                  // they may: delete your copies
+	_                     // ff820281 asks whether blobs may be freed, and frees none without an answer
+	_                     // and then tells holders to delete
 	Claim                 // as our campus's usher: this is what I move through the uplink (no reply)
 	Allow                 // and this is what you may (no reply)
 	Turn                  // may I begin a put, or a proof?
@@ -197,8 +197,6 @@ var rules = [kinds]rule{
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Tags:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Releases:  {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Consent:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Free:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Sift:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Statement: {mayAsk: anybody, mayAnswer: keeper, work: sweeping, patient: true},

@@ -4,7 +4,7 @@
 //
 //	outage                            tells whether machines can be stopped
 //	health       usage                sums up the fleet for its operator; and who pays for its copies
-//	freeing                           deletes the copies that nobody wants any more
+//	freeing                           knows which tags have ended
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
 //	exchange                          swaps and merges reports: key records first, then histories
 //	belief                            judges which reports may be merged
@@ -141,14 +141,9 @@ func New(c Config) *Node {
 	})
 	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir})
 	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role, MayRecord: n.reconfig.MayRecord, Quotas: &n.Quotas})
-	n.Freeing = freeing.New(freeing.Parts{
-		Env: e, Log: n.log, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Relay: n.relay, Role: n.Role, Directory: dir,
-		InDoubt: func() bool { inDoubt, _ := n.Troubles(); return inDoubt },
-		Heed:    func(now peer.Time, key blob.Key) { n.repair.Heed(now, key) },
-	})
+	n.Freeing = freeing.New(freeing.Parts{Env: e, Log: n.log, Inventory: n.Inventory, Role: n.Role, Directory: dir})
 	n.repair = repair.New(repair.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
-		Spares: n.Freeing.Spares,
 	})
 	n.Campus = campus.New(campus.Parts{Env: e, Inventory: n.Inventory, Fetcher: fetcher, Directory: dir, Role: n.Role, Private: c.Private})
 	n.Blobs = blobs.New(blobs.Parts{
@@ -436,7 +431,7 @@ func (n *Node) Released() bool { return !n.Role.KeptLately() && n.reconfig.Relea
 // or it was taken down, or never acknowledged.
 func (n *Node) Secured(now peer.Time, key blob.Key, done func(peer.Time, bool)) {
 	n.Blobs.Where(now, key, func(now peer.Time, holders []blobs.Holder, err error) {
-		if env.NeedsNoCopy(err) && (err != env.ErrFreed || !n.Inventory.Has(key) || n.Freeing.IsDead(key)) { // a record may lag behind a new tag
+		if env.NeedsNoCopy(err) && (err != env.ErrFreed || !n.Inventory.Has(key)) { // a copy that is left is repaired, and takes the mark off
 			done(now, true)
 			return
 		}
@@ -466,7 +461,6 @@ type Stats struct {
 	Repair   repair.Stats
 
 	RepairedCopies, RepairedBytes int64
-	FreedCopies                   int64
 	// MaintenanceBytes and RepairBytes are the IP bytes of messages, sent and received, without the bodies.
 	MaintenanceBytes, RepairBytes int64
 	// Upkeep is the largest parts of MaintenanceBytes.
@@ -480,13 +474,13 @@ type Upkeep struct{ Holders, Configurations, Pulls, Relays, Copies int64 }
 func (n *Node) Stats() Stats {
 	return Stats{
 		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
-		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes, FreedCopies: n.Freeing.Freed,
+		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
 		Upkeep: Upkeep{
 			Holders:        n.env.Calls.UpkeepOf(rpc.Heartbeat, rpc.Compare, rpc.Sift, rpc.Check, rpc.Share, rpc.Tags),
 			Configurations: n.env.Calls.UpkeepOf(rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet),
 			Pulls:          n.env.Calls.UpkeepOf(rpc.Split, rpc.List),
 			Relays:         n.env.Calls.UpkeepOf(rpc.Relay, rpc.Publish),
-			Copies:         n.env.Calls.UpkeepOf(rpc.Copy, rpc.Vouch, rpc.Releases, rpc.Consent, rpc.Free),
+			Copies:         n.env.Calls.UpkeepOf(rpc.Copy, rpc.Vouch, rpc.Releases),
 		},
 		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance),
 		RepairBytes:      n.env.Calls.Bytes(rpc.Repair),

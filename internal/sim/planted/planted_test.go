@@ -96,8 +96,6 @@ var stormPlants = map[string]stormPlant{
 		[]bug{{"storage/freeing/book.go", "b.odometer += ran;", "b.odometer += 4 * ran;"}}, whole.OnlyTheDeadGo, ""},
 	"honour a replaced key's release": {
 		[]bug{{"core/authority.go", "a.Link.Keys.IsCurrent(c) && ", ""}}, whole.OnlyTheDeadGo, ""},
-	"give a dead stamp no wait of its own": {
-		[]bug{{"storage/freeing/freeing.go", "if !s.isEmpty() && s.judge(tags).isDead {", "if false {"}}, whole.OnlyTheDeadGo, ""},
 	"never merge rings": {
 		[]bug{{"overlay/round.go", "o.knock(now)", ""}}, storm.OneRing, "cut"},
 	"take a history without its records": {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -39,16 +38,13 @@ type book struct {
 	byOwner  map[ring.ID][]*release // by title
 	reviewed []ring.ID              // the owners whose releases may be void
 	closures map[tag.Course]*closure
-	// late has the copies that a publisher gave a tag which was dead already.
-	late keyset.Table[reading]
 }
 
 // A release is the highest of its course, which stands for the earlier ones.
 type release struct {
 	member.Release
-	steps     []step // rising, up to its own
-	isVoid    bool   // by an order, and so about to be dropped
-	isDoubted bool   // the calendar says that its wait is over, and other keepers have said that it is not
+	steps  []step // rising, up to its own
+	isVoid bool   // by an order, and so about to be dropped
 }
 
 // A step is a release's arrival.
@@ -65,7 +61,6 @@ type closure struct {
 	tag.Closure
 	signed    int64
 	isRevoked bool // its owner is
-	isDoubted bool
 	// The log remembers since when the order of some number has counted. The orders themselves come back after it.
 	counted uint32
 	since   time.Duration
@@ -74,11 +69,6 @@ type closure struct {
 func (c *closure) isInForce() bool {
 	return c.Number > 0 && !c.Undone && (c.Title != "" || c.isRevoked)
 }
-
-type reading time.Duration
-
-// Hash implements keyset.Value. No digest is taken of this table.
-func (reading) Hash() uint64 { return 0 }
 
 func newBook(log *wal.Log) book {
 	return book{log: log, byOwner: map[ring.ID][]*release{}, closures: map[tag.Course]*closure{}}
@@ -196,7 +186,7 @@ func (b *book) closureOf(course tag.Course) *closure {
 
 func (b *book) close(order tag.Closure, signed int64, isRevoked bool) {
 	if c := b.closureAbout(order.Course); order.Outranks(c.Closure) {
-		c.Closure, c.signed, c.isRevoked, c.isDoubted = order, signed, isRevoked, false
+		c.Closure, c.signed, c.isRevoked = order, signed, isRevoked
 		b.beginWait(c)
 	}
 }
@@ -218,12 +208,7 @@ func (b *book) beginWait(c *closure) {
 // A fate is what the book says of some tags.
 type fate struct {
 	isDead bool
-	// These are of the last of them to end.
-	age       time.Duration // by the odometer
-	signed    int64         // by its signer's calendar
-	isDoubted bool
-	// released is the earliest date of the releases that it rests on. A closure needs no tag to have been raised, and so has none.
-	released int64
+	age    time.Duration // of the last of them to end, by the odometer
 }
 
 // judge finds a set dead if each of its tags is, and it is not permanent.
@@ -238,7 +223,7 @@ func (b *book) judge(tags tag.Set) (all fate) {
 		case i == 0:
 			all = f
 		default:
-			all = fate{true, min(all.age, f.age), max(all.signed, f.signed), all.isDoubted || f.isDoubted, min(all.released, f.released)}
+			all.age = min(all.age, f.age)
 		}
 	}
 	return all
@@ -246,19 +231,19 @@ func (b *book) judge(tags tag.Set) (all fate) {
 
 // judgeTag goes by whatever has ended it first. No release ends a stamp that is for ever, since none is above that.
 func (b *book) judgeTag(t tag.Tag) (f fate) {
-	endedBy := func(since time.Duration, signed, released int64, isDoubted bool) {
+	endedBy := func(since time.Duration) {
 		if age := b.odometer - since; !f.isDead || age > f.age {
-			f = fate{true, age, signed, isDoubted, released}
+			f = fate{true, age}
 		}
 	}
 	for _, c := range b.closuresOf(t) {
 		if c != nil {
-			endedBy(c.since, c.signed, math.MaxInt64, c.isDoubted)
+			endedBy(c.since)
 		}
 	}
 	if _, r := b.find(t.Course); r != nil && !r.isVoid && t.Stamp < r.Below {
 		first := slices.IndexFunc(r.steps, func(s step) bool { return t.Stamp < s.below })
-		endedBy(r.steps[first].since, r.Issued, r.Issued, r.isDoubted)
+		endedBy(r.steps[first].since)
 	}
 	return f
 }
@@ -271,29 +256,9 @@ func (b *book) closuresOf(t tag.Tag) [2]*closure {
 	return [2]*closure{b.closureOf(t.Course), b.closureOf(tag.Course{Owner: t.Owner})}
 }
 
-// doubt has the calendar no longer consulted about some tags.
-func (b *book) doubt(tags tag.Set) {
-	for _, t := range tags.Tags() {
-		for _, c := range b.closuresOf(t) {
-			if c != nil {
-				c.isDoubted = true
-			}
-		}
-		if _, r := b.find(t.Course); r != nil {
-			r.isDoubted = true
-		}
-	}
-}
-
-func (b *book) setLate(key blob.Key, since time.Duration) {
-	if had, is := b.late.Get(key); !is || since > time.Duration(had) {
-		b.late.Put(key, reading(since))
-		b.log.Append(b.lateEntry(key, since))
-	}
-}
-
 // The second byte of the book's records. Each then has the odometer's reading, and how long before that its wait began.
-const anOdometer, aRelease, aClosure, aLateCopy = 0, 1, 2, 3
+// Format 7 has a fourth sort, which is passed over.
+const anOdometer, aRelease, aClosure = 0, 1, 2
 
 func (b *book) entry(of uint8, since time.Duration) wire.Writer {
 	w := wire.Writer{wal.Freeing, of}
@@ -321,10 +286,6 @@ func (b *book) closureEntry(c *closure) wire.Writer {
 	return w
 }
 
-func (b *book) lateEntry(key blob.Key, since time.Duration) wire.Writer {
-	return append(b.entry(aLateCopy, since), key[:]...)
-}
-
 // Restore implements wal.Keeper.
 func (b *book) Restore(kind wal.Kind, r *wire.Reader) {
 	if kind != wal.Freeing {
@@ -346,10 +307,6 @@ func (b *book) Restore(kind wal.Kind, r *wire.Reader) {
 	case aClosure:
 		c := b.closureAbout(tag.Course{Owner: ring.ID(r.U64()), Title: string(r.Bytes())})
 		c.counted, c.since = r.U32(), since
-	case aLateCopy:
-		var key blob.Key
-		r.Fill(key[:])
-		b.late.Put(key, reading(since))
 	}
 }
 
@@ -360,9 +317,6 @@ func (b *book) Snapshot(emit func(wire.Writer)) {
 	}
 	for _, c := range b.sortedClosures() {
 		emit(b.closureEntry(c))
-	}
-	for key, since := range b.late.On(ring.Whole) {
-		emit(b.lateEntry(key, time.Duration(since)))
 	}
 }
 

@@ -2,6 +2,7 @@ package freeing
 
 import (
 	"fmt"
+	"math/bits"
 	"testing"
 	"time"
 
@@ -150,6 +151,31 @@ func TestOnlyAPublishersOwnSignatureMakesARelease(t *testing.T) {
 	}
 }
 
+func TestWhoeverHasRetiredACopyThatStaysIsNotChargedForIt(t *testing.T) {
+	b := open(t, new(journal))
+	b.add(ann.Release("algebra", 5, time.Now()))
+	tooMany := tag.Nothing
+	for i := range tag.MaxTags + 1 {
+		title := fmt.Sprint("junk-", i)
+		b.add(ben.Release(title, 5, time.Now()))
+		tooMany = tooMany.Merge(tag.Of(ben.ID, tag.Claim{Course: tag.Course{Owner: ben.ID, Title: title}, Stamp: 1}))
+	}
+	for tags, want := range map[tag.Set]int{
+		stamped(4).Merge(tag.Untagged): 1, stamped(4).Merge(tag.Of(ben.ID, tag.Claim{})): 1,
+		stamped(5).Merge(tag.Untagged): 0, stamped(4): 0, tag.Untagged: 0, tooMany: 0,
+	} {
+		if got := bits.OnesCount8(b.excused(tags)); got != want {
+			t.Errorf("of %v, %d tags are excused, want %d", tags, got, want)
+		}
+	}
+}
+
+func TestALateTagOfFormat7DoesNotDamageTheLog(t *testing.T) {
+	const aLateCopy = 3
+	b := open(t, new(journal))
+	open(t, &journal{records: [][]byte{append(b.entry(aLateCopy, 0), make([]byte, 32)...)}})
+}
+
 func TestAnAnswerCountsMoreRetirementsThanItNames(t *testing.T) {
 	var w wire.Writer
 	var got Pending
@@ -169,7 +195,7 @@ func FuzzMessagesAndRecords(f *testing.F) {
 		for _, m := range []interface {
 			Read(*wire.Reader)
 			Write(*wire.Writer)
-		}{new(releases), new(probe), new(difference), new(Question), new(Pending), new(plea), new(opinions), new(outcome)} {
+		}{new(releases), new(probe), new(difference), new(Question), new(Pending)} {
 			m.Read(wire.NewReader(text))
 			m.Write(new(wire.Writer))
 		}

@@ -76,7 +76,7 @@ func (s *Service) Send(now peer.Time, release member.Release, done func(now peer
 	})
 }
 
-// serveReleases hears an owner, or a holder that shows why it would free a copy.
+// serveReleases hears an owner, or a keeper that passes its releases on.
 func (s *Service) serveReleases(now peer.Time, from peer.Identity, m releases, respond rpc.Respond) {
 	if slices.ContainsFunc(m, func(r member.Release) bool { return r.Author().ID != from.ID }) {
 		respond = s.Calls.AsUpkeep(from, respond)
@@ -200,11 +200,8 @@ func (s *Service) compare(now peer.Time) {
 		return
 	}
 	last := len(c.arcs) - 1
-	arc, priority := c.arcs[last], upkeep.Routine
-	if !s.hasCaughtUp() && s.Inventory.Len() > 0 { // repair may be about to bring back what was freed
-		priority = upkeep.Holders
-	}
-	c.calling = rpc.Maintain(s.Calls, now, c.with, rpc.Releases, priority, s.probeOf(arc), replyBytes, func(now peer.Time, m difference, reply rpc.Reply) {
+	arc := c.arcs[last]
+	c.calling = rpc.Maintain(s.Calls, now, c.with, rpc.Releases, upkeep.Routine, s.probeOf(arc), replyBytes, func(now peer.Time, m difference, reply rpc.Reply) {
 		s.Budget.Charge(now, s.Self.ID, budget.Comparisons, reply.Cost)
 		if c.calling, c.arcs = false, c.arcs[:last]; !reply.OK {
 			c.arcs, c.nextAt = nil, min(c.nextAt, now+budget.Call)

@@ -48,10 +48,6 @@ const logged, loggedAsGivenUp = 1, 2
 type Inventory struct {
 	// Bad counts the copies that were found corrupt.
 	Bad int64
-	// Grown, if set, is told of each copy that has gained a tag.
-	Grown func(blob.Key)
-	// Claimed, if set, is told of each tag that a publisher gives a copy, even again. It reports whether it has logged something that must be synced with the tag.
-	Claimed func(blob.Key, tag.Set) (isLogged bool)
 
 	bodies   env.Bodies
 	log      *wal.Log

@@ -48,9 +48,7 @@ func (v *Inventory) Keep(now peer.Time, keys keyset.Keys, tags func(place int) t
 				v.setTags(key, merged)
 				v.logTags(key, merged)
 				delete(v.leaving, key)
-				if grown = append(grown, key); v.Grown != nil {
-					v.Grown(key)
-				}
+				grown = append(grown, key)
 			}
 		}
 	}
@@ -72,11 +70,6 @@ func (v *Inventory) Keep(now peer.Time, keys keyset.Keys, tags func(place int) t
 
 // Claim is Keep for a publisher's own word, in a put or a verification.
 func (v *Inventory) Claim(now peer.Time, keys keyset.Keys, tags tag.Set, done func(now peer.Time, kept keyset.Bits)) (grown keyset.Keys) {
-	for _, key := range keys {
-		if v.Claimed != nil && v.Has(key) && v.Claimed(key, tags) {
-			v.tagsDue = v.log.Appended()
-		}
-	}
 	return v.Keep(now, keys, func(int) tag.Set { return tags }, done)
 }
 

@@ -373,7 +373,6 @@ func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 func (p *partner) agree(now peer.Time, digest keyset.Digest) {
 	p.restarted, p.DiskGone, p.checks = false, false, keyset.Table[keyset.None]{}
 	p.accord.renew(now, digest)
-	p.staleness = staleness{hasAgreed: true}
 }
 
 func (w watcher) missed(now peer.Time, p *partner) {

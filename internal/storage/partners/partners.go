@@ -44,8 +44,6 @@ type Table struct {
 	ChangedAt peer.Time
 	// SettleAt is when the repair of the copies that the node started with may begin.
 	SettleAt peer.Time
-	// Expiry is to be set before the start.
-	Expiry Expiry
 
 	list       []*partner // by id
 	revoked    map[ring.ID]bool
@@ -70,7 +68,6 @@ type partner struct {
 
 	pulse
 	books
-	staleness
 }
 
 const (
@@ -84,7 +81,6 @@ func New(parts Parts) *Table {
 	t := &Table{Parts: parts, gap: leastGap, revoked: map[ring.ID]bool{}}
 	t.presence = presence.Table{Peers: t.peers, OutAfter: t.OutAfter}
 	t.Log.Attach(t)
-	t.Inventory.Grown = t.noteGrown
 	rpc.Handle(t.Calls, rpc.Heartbeat, watcher{t}.serve)
 	rpc.Handle(t.Calls, rpc.Compare, reconciler{t}.serveCompare)
 	rpc.Handle(t.Calls, rpc.Sift, reconciler{t}.serveSift)
@@ -289,7 +285,7 @@ func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Cop
 			live++
 		}
 		if p.Worth != placement.Out {
-			copies = append(copies, placement.Copy{Info: p.Info, State: t.worthOf(p, key)})
+			copies = append(copies, placement.Copy{Info: p.Info, State: p.Worth})
 		}
 	}
 	if len(unsure) == 0 {

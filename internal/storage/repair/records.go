@@ -85,7 +85,7 @@ func (r *Repairer) mendRecords() {
 // relocate sends the key's keepers a new record, unless the old one is sound.
 func (r *Repairer) relocate(key blob.Key) {
 	copies := r.assess(key).copies
-	if g := r.guidanceOf(key, copies); !r.Inventory.Has(key) || g == sound || g == frail && r.seemsRefused(key) || r.Spares(key, copies) {
+	if g := r.guidanceOf(key, copies); !r.Inventory.Has(key) || g == sound || g == frail && r.seemsRefused(key) {
 		return
 	}
 	// So few copies with no record may be all that a refused put has left. Those on the key's own keepers are found without one, and others by a tentative one.

@@ -40,8 +40,6 @@ type Parts struct {
 	Relay     *antientropy.Relay
 	Role      *role.Role
 	Directory *directory.Directory
-	// Spares reports whether a blob with these copies is freed, or is about to be. It then needs neither a copy nor a record.
-	Spares func(blob.Key, []placement.Copy) bool
 }
 
 // Stats is a snapshot for status pages and metrics.
@@ -270,7 +268,7 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 		if s.mistrusts && r.Role.Ranges().At(partition.Of(key)) == nil {
 			r.Index.Mistrust(key)
 		}
-		r.Heed(now, key)
+		r.heed(now, key)
 		a := r.assess(key)
 		if s.exposure.Add(a.copies, r.roomOf(key)); needsCandidates {
 			s.candidates.add(key, r.sacrificeOf(key, a.copies, takers), r.roomOf(key))
@@ -338,7 +336,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	}
 	var sure bool
 	a.copies, sure = r.Partners.Others(key, append(make([]placement.Copy, 0, placement.Copies+1), self))
-	if !sure || r.Inventory.Putting(key) || !r.Inventory.Has(key) || r.Spares(key, a.copies) {
+	if !sure || r.Inventory.Putting(key) || !r.Inventory.Has(key) {
 		return a
 	}
 	a.need, a.sure = placement.NeedOf(a.copies, r.choice), true
@@ -420,7 +418,7 @@ func (r *Repairer) claimFrom(now peer.Time, p priority, looks *int) (keys []blob
 		key := nextIn(queue, r.next[p])
 		r.next[p] = key
 		queue.Remove(key)
-		r.Heed(now, key)
+		r.heed(now, key)
 		if a := r.assess(key); a.priority >= p && r.mayClaim(key, a.priority) {
 			r.claim(key, a.priority)
 			keys = append(keys, key)
@@ -494,10 +492,10 @@ func (r *Repairer) claim(key blob.Key, p priority) {
 	}
 }
 
-// Heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
+// heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
 // on the other side of a cut. It does so once for each record, or a holder that has said no would be believed again.
 // Each is asked at once, for the record may be old.
-func (r *Repairer) Heed(now peer.Time, key blob.Key) {
+func (r *Repairer) heed(now peer.Time, key blob.Key) {
 	if record, _ := r.Index.Get(key); r.Inventory.Heed(key, record.Location.Hash()) {
 		for _, id := range record.Holders() {
 			r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
