@@ -150,6 +150,9 @@ func (c *Client) send(ctx context.Context, method, path string, body io.Reader) 
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
+	if IsBeyondQuota(ctx) {
+		request.Header.Set(BeyondQuotaHeader, "1")
+	}
 	if tag := TagOf(ctx); tag != "" {
 		request.Header.Set(TagHeader, tag)
 	}

@@ -13,6 +13,9 @@ const (
 	NoTag = "none"
 	// Unread may follow a tag, to have a verification add it without hashing the copies.
 	Unread = ";unread"
+	// BeyondQuotaHeader, with the value 1, marks a put by which a publisher looks after what it has stored already, as an undo does.
+	// No quota refuses it, within a daily allowance.
+	BeyondQuotaHeader = "Driftwood-Beyond-Quota"
 )
 
 type tagKey struct{}
@@ -27,6 +30,16 @@ func TagOf(ctx context.Context) string {
 	tag, _ := ctx.Value(tagKey{}).(string)
 	return tag
 }
+
+type beyondQuotaKey struct{}
+
+// BeyondQuota has the puts that are made with the result send a BeyondQuotaHeader.
+func BeyondQuota(ctx context.Context) context.Context {
+	return context.WithValue(ctx, beyondQuotaKey{}, true)
+}
+
+// IsBeyondQuota reports whether a context comes from BeyondQuota.
+func IsBeyondQuota(ctx context.Context) bool { return ctx.Value(beyondQuotaKey{}) != nil }
 
 // NextTag is the TagHeader that a course's next edition will most likely need.
 type NextTag struct {

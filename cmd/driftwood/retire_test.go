@@ -202,7 +202,7 @@ func (d department) expectAnswer(address string, status int, want string, header
 	}
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
-	if response.StatusCode != status || !bytes.Contains(body, []byte(want)) || response.Header.Get("Retry-After") != "" {
+	if response.StatusCode != status || !bytes.Contains(body, []byte(want)) || (response.Header.Get("Retry-After") != "") != (status == http.StatusServiceUnavailable) {
 		d.Errorf("%s: %s %v %.300s, want %d and %q", address, response.Status, response.Header, body, status, want)
 	}
 }

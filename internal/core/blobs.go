@@ -12,7 +12,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/tag"
 )
 
 const (
@@ -35,10 +34,10 @@ var (
 	errCancelled = errors.New("nobody waits for the blob any more")
 )
 
-// Put is blobs.Service.PutFor, once the node can hear the answers.
-func (n *Node) Put(now peer.Time, key blob.Key, size int64, isNote bool, claim tag.Claim, done func(peer.Time, []ring.ID, error)) {
+// Put is blobs.Service.PutAs, once the node can hear the answers.
+func (n *Node) Put(now peer.Time, key blob.Key, size int64, isNote bool, aim blobs.Aim, done func(peer.Time, []ring.ID, error)) {
 	// Until the node is briefed, storage would not hear the answers. If that takes long, the put's own retries cover it.
-	n.awaitOrders(now, putsPatience, n.Orders.Briefed, func(now peer.Time, _ error) { n.Storage.Blobs.PutFor(now, key, size, isNote, claim, done) })
+	n.awaitOrders(now, putsPatience, n.Orders.Briefed, func(now peer.Time, _ error) { n.Storage.Blobs.PutAs(now, key, size, isNote, aim, done) })
 }
 
 // A Reader is one client that waits for a blob.

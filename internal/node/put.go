@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/tag"
 )
@@ -27,7 +28,7 @@ func (n *Node) Put(ctx context.Context, body io.Reader, size int64, want *blob.K
 	if err != nil {
 		return client.Receipt{}, err
 	}
-	return n.put(ctx, body, size, aim.Claim, func(sum blob.Key) (blob.Key, error) {
+	return n.put(ctx, body, size, aim, func(sum blob.Key) (blob.Key, error) {
 		if want != nil && *want != sum {
 			return sum, api.Errorf(client.ErrWrongHash, "the body's SHA-256 is %v, not %v: put it under that key, or send it again", sum, *want)
 		}
@@ -46,11 +47,11 @@ func (n *Node) PostNote(ctx context.Context, label blob.Label, serial uint32, te
 		return client.Receipt{}, err
 	}
 	aim.Claim.Stamp = tag.ForEver // whichever course it is for
-	return n.put(ctx, bytes.NewReader(note), int64(len(note)), aim.Claim, func(blob.Key) (blob.Key, error) { return blob.NoteKey(note), nil })
+	return n.put(ctx, bytes.NewReader(note), int64(len(note)), aim, func(blob.Key) (blob.Key, error) { return blob.NoteKey(note), nil })
 }
 
 // put stores a body under the key that keyFor gives for its hash.
-func (n *Node) put(ctx context.Context, source io.Reader, size int64, claim tag.Claim, keyFor func(sum blob.Key) (blob.Key, error)) (client.Receipt, error) {
+func (n *Node) put(ctx context.Context, source io.Reader, size int64, aim blobs.Aim, keyFor func(sum blob.Key) (blob.Key, error)) (client.Receipt, error) {
 	if !n.config.Credential.MayPublish {
 		return client.Receipt{}, errMayNotPublish
 	}
@@ -73,7 +74,7 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, claim tag.
 	isNote := key != body.Sum()
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
-		n.core.Put(now, key, receipt.Size, isNote, claim, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
+		n.core.Put(now, key, receipt.Size, isNote, aim, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
 	})
 	if err != nil {
 		if n.counts.refusedPuts.Add(1); errors.Is(err, env.ErrOverQuota) {

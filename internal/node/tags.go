@@ -10,9 +10,10 @@ import (
 	"driftwood/internal/tag"
 )
 
-// aimOf reads what client.WithTag has put in a call's context.
+// aimOf reads what client.WithTag and client.BeyondQuota have put in a call's context.
 func aimOf(ctx context.Context) (aim blobs.Aim, err error) {
 	text := client.TagOf(ctx)
+	aim.BeyondQuota = client.IsBeyondQuota(ctx)
 	if aim.Untagged = text == client.NoTag; aim.Untagged || text == "" {
 		return aim, nil
 	}

@@ -9,6 +9,8 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/usage"
 	"driftwood/internal/tag"
@@ -72,6 +74,28 @@ func TestAQuotaBindsAPublisherThatStoresOnceItIsSet(t *testing.T) {
 	b.setQuota(b.hosts[0].self.ID, 2, 0) // which comes late
 	if taken, refusal := b.putAtOnce(b.hosts[0], 20); taken != 20 {
 		t.Errorf("once its own quota is lifted: %v", refusal)
+	}
+}
+
+func TestAQuotaRefusesNoUndoWithinTheAllowance(t *testing.T) {
+	b := benchOf(8, 4)
+	b.run(20 * time.Second)
+	b.setQuota(0, 1, 0)
+	by := b.hosts[0]
+	put := func(aim blobs.Aim) (err error) {
+		err = errors.New("no answer")
+		by.Blobs.PutAs(b.now, blob.KeyOf(fmt.Append(nil, b.now)), 1, false, aim, func(_ peer.Time, _ []ring.ID, e error) { err = e })
+		b.run(10 * time.Second)
+		return err
+	}
+	for _, claim := range []tag.Claim{{}, algebra(1)} {
+		if plain, undo := put(blobs.Aim{Claim: claim}), put(blobs.Aim{Claim: claim, BeyondQuota: true}); !errors.Is(plain, env.ErrOverQuota) || undo != nil {
+			t.Errorf("for %v a new blob gets %v, and an undo's %v", claim, plain, undo)
+		}
+	}
+	each(b.hosts, func(h *host) { h.env.Budget.Charge(b.now, by.self.ID, budget.Allowance, 65<<20) })
+	if err := put(blobs.Aim{BeyondQuota: true}); !errors.Is(err, env.ErrOverQuota) {
+		t.Errorf("beyond the allowance it gets %v", err)
 	}
 }
 

@@ -64,7 +64,13 @@ func ParseClaim(text string) (Claim, error) {
 // Write appends an optional last field, which a raw put leaves out.
 func (c Claim) Write(w *wire.Writer) {
 	if !c.IsRaw() {
-		w.Bytes([]byte(c.Title))
+		c.WriteInFull(w)
+	}
+}
+
+// WriteInFull is Write where more follows.
+func (c Claim) WriteInFull(w *wire.Writer) {
+	if w.Bytes([]byte(c.Title)); !c.IsRaw() {
 		w.U64(uint64(c.Owner))
 		w.Uvarint(uint64(c.Stamp))
 	}
@@ -74,7 +80,11 @@ func (c *Claim) Read(r *wire.Reader) {
 	if *c = (Claim{}); !r.More() {
 		return
 	}
-	title, owner, stamp := r.Bytes(), r.U64(), r.Uvarint()
+	title := r.Bytes()
+	if len(title) == 0 {
+		return
+	}
+	owner, stamp := r.U64(), r.Uvarint()
 	if *c = (Claim{Course{ring.ID(owner), string(title)}, Stamp(stamp)}); stamp == 0 || stamp > uint64(ForEver) || !IsTitle(c.Title) {
 		r.Fail()
 	}

@@ -11,8 +11,10 @@
 
 **Cause.** The design. A holder deleted once no other holder objected. A history in which nobody wanted the blob again, and one in which the three disks that knew are gone, leave the same survivors. More waiting adds nothing.
 
-**Fix.** All freeing is stopped. `freeing.IsOff` has every wait count as `never`, also one that is on the disks with retirements under way. So no node deletes a dead copy or holds back its repair, and each objects when an earlier program asks for its consent.
+**Fix.** All freeing is stopped. `freeing.IsOff` has every wait count as `never`, also one that is on the disks with retirements under way. So no node deletes a dead copy or holds back its repair.
 `free-after` refuses a wait and says why. `never` still works, for machines that have yet to be upgraded. That ends the loss, and is not the cure.
+The rule itself was then deleted: its rounds, consent, guards for restores, late tags, doubts and the calendar. An earlier program that asks for consent gets no answer, and so frees no blob of which an upgraded node has a copy.
+No node marks a record as freed any more, which ends the case in which old holders marked a blob that had been put again (`TestHoldersThatMissedALaterPutDoNotMarkItsBlobAsFreed`).
 
 **Cost.** Space does not come back, and retired editions stay charged. That is a known issue. The tests that need freeing are marked, and run up to that point.
 

@@ -95,9 +95,17 @@ func (s *Server) putBlob(w http.ResponseWriter, r *http.Request, key blob.Key) e
 
 func (s *Server) postBlob(w http.ResponseWriter, r *http.Request) error { return s.store(w, r, nil) }
 
-// tagged passes a request's client.TagHeader on to the node.
+// tagged passes a request's client.TagHeader and client.BeyondQuotaHeader on to the node.
 func tagged(r *http.Request) context.Context {
-	return client.WithTag(r.Context(), r.Header.Get(client.TagHeader))
+	return client.WithTag(excused(r), r.Header.Get(client.TagHeader))
+}
+
+// excused passes on only the latter.
+func excused(r *http.Request) context.Context {
+	if r.Header.Get(client.BeyondQuotaHeader) == "1" {
+		return client.BeyondQuota(r.Context())
+	}
+	return r.Context()
 }
 
 func (s *Server) store(w http.ResponseWriter, r *http.Request, want *blob.Key) error {

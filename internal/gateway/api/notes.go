@@ -45,7 +45,7 @@ func (s *Server) postNote(w http.ResponseWriter, r *http.Request) error {
 			return cmp.Or(err, errMayBeClaimed)
 		}
 	}
-	receipt, err := s.node.PostNote(r.Context(), label, serial, text)
+	receipt, err := s.node.PostNote(excused(r), label, serial, text)
 	if err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func writeRefusal(w http.ResponseWriter, status int, message string) {
 
 func refuse(w http.ResponseWriter, refusal client.Error) {
 	switch {
-	case refusal.Status == http.StatusServiceUnavailable && !refusal.Freed:
+	case refusal.Status == http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", retryAfterSeconds)
 	case refusal.Status == http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", TokenPrompt)

@@ -247,7 +247,7 @@ func TestAVisitorIsToldThatAFileWasFreedAndNothingElse(t *testing.T) {
 	})
 	for gateway, want := range map[string]string{"files": `"freed":true`, "dav": `"freed":true`, "s3": "<Code>Freed"} {
 		got := site.Do("GET", "/"+gateway+"/"+strings.Repeat("0", 64)+"/a.txt", "")
-		if got.StatusCode != 503 || !strings.Contains(got.Text, want) || strings.Contains(got.Text, "ada") || got.Header.Get("Retry-After") != "" {
+		if got.StatusCode != 503 || !strings.Contains(got.Text, want) || strings.Contains(got.Text, "ada") || got.Header.Get("Retry-After") == "" {
 			t.Errorf("at /%s/ a visitor is told %s %v %s", gateway, got.Status, got.Header, got.Text)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/freeing"
 	"driftwood/internal/storage/health"
@@ -430,4 +431,19 @@ func TestADeadTagOnABlobThatStaysIsNotCharged(t *testing.T) {
 	if s.mustFree([]*whole.Blob{alone}, 2*month); before != 2 || waiting != 1 || charged(payer) != 0 || charged(other) != 1 {
 		t.Errorf("it pays for %d blobs, then %d and then %d, and the other for %d", before, waiting, charged(payer), charged(other))
 	}
+}
+
+func TestACourseIsTaggedWithoutAPutAfterTheNetworkHasGrown(t *testing.T) {
+	s := school(t, 8, whole.Spec{})
+	c := s.courses[0]
+	all := s.lecture(c, 20)
+	s.enrol(100, whole.Spec{AlwaysOn: true})
+	s.Run(2 * time.Minute)
+	waiting := 1
+	s.Machines[len(s.Machines)-1].Tag(all, blobs.Aim{Claim: c.nextClaim(), Unread: true}, func(tagged int) {
+		if waiting--; tagged != len(all) {
+			t.Errorf("%d of %d blobs were tagged", tagged, len(all))
+		}
+	})
+	s.awaitAnswers(&waiting)
 }

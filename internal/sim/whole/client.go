@@ -106,7 +106,7 @@ func (m *Machine) PutFor(b *Blob, claim tag.Claim, done func(Answer)) {
 	p, answer, began := m.Process, m.call("put", b, done), m.w.now
 	p.bodies.spooled = append(p.bodies.spooled, b)
 	p.accept(func(now peer.Time) {
-		p.Put(now, b.Key, b.Size, false, claim, func(_ peer.Time, holders []ring.ID, err error) {
+		p.Put(now, b.Key, b.Size, false, blobs.Aim{Claim: claim}, func(_ peer.Time, holders []ring.ID, err error) {
 			i := slices.Index(p.bodies.spooled, b)
 			p.bodies.spooled = slices.Delete(p.bodies.spooled, i, i+1)
 			if err == nil {

@@ -18,7 +18,7 @@ var errUnconfirmed = errors.New("the blob was stored, but not all of its holders
 func (p *put) confirm(now peer.Time, next func(peer.Time)) {
 	p.stage++
 	asks := &rpc.Canvass[intake.Receipt, *intake.Receipt]{
-		Endpoint: p.Calls, Kind: rpc.Confirm, Request: func(peer.Contact) rpc.Message { return intake.Confirmation{Key: p.key, Claim: p.claim} },
+		Endpoint: p.Calls, Kind: rpc.Confirm, Request: func(peer.Contact) rpc.Message { return intake.Confirmation{Key: p.key, Claim: p.aim.Claim} },
 		Heard: func(now peer.Time, holder peer.Info, receipt intake.Receipt, reply rpc.Reply) {
 			if reply.OK && receipt == intake.Stored {
 				p.heardAt[holder.ID] = now

@@ -57,7 +57,7 @@ type put struct {
 	key   blob.Key
 	size  int64
 	note  bool
-	claim tag.Claim
+	aim   Aim
 	began peer.Time
 	done  func(peer.Time, []ring.ID, error)
 	over  bool
@@ -78,6 +78,7 @@ type put struct {
 
 	doubters []peer.Info // keepers that will store it only if it insists
 	insists  bool
+	metQuota []ring.ID     // keepers that are asked again, on the allowance. Earlier programs could not read that request
 	delayed  time.Duration // before it joined the line
 	obstacle env.Obstacle  // as the leaders last said
 
@@ -102,7 +103,12 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 
 // PutFor is Put for a blob that may be wanted for a course, and not for ever. Each of the holders has the claim among its tags.
 func (s *Service) PutFor(now peer.Time, key blob.Key, size int64, note bool, claim tag.Claim, done func(peer.Time, []ring.ID, error)) {
-	p := &put{Service: s, key: key, size: size, note: note, claim: claim, began: now, moved: now, done: done, heardAt: map[ring.ID]peer.Time{}, lentAt: map[ring.ID]peer.Time{}}
+	s.PutAs(now, key, size, note, Aim{Claim: claim}, done)
+}
+
+// PutAs is PutFor for a put that may be beyond its publisher's quota.
+func (s *Service) PutAs(now peer.Time, key blob.Key, size int64, note bool, aim Aim, done func(peer.Time, []ring.ID, error)) {
+	p := &put{Service: s, key: key, size: size, note: note, aim: aim, began: now, moved: now, done: done, heardAt: map[ring.ID]peer.Time{}, lentAt: map[ring.ID]peer.Time{}}
 	if s.Inventory.Banned(key) {
 		p.finish(now, env.ErrGone)
 		return
@@ -317,6 +323,9 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 				}
 			case receipt == intake.Doubtful:
 				p.doubters = append(p.doubters, keeper)
+			case receipt == intake.OverQuota && p.aim.BeyondQuota && !slices.Contains(p.metQuota, keeper.ID):
+				p.metQuota = append(p.metQuota, keeper.ID)
+				p.stores.Again(keeper.Contact)
 			case receipt != intake.Stored:
 				p.refusals[receipt]++
 			case !placement.Includes(p.holders, keeper.ID):
@@ -419,7 +428,7 @@ func (p *put) storeRequest(to peer.Contact) rpc.Message {
 			request.Holders = append(request.Holders, fetch.Referral{Contact: h.Contact})
 		}
 	}
-	return intake.Put{Request: request, Claim: p.claim}
+	return intake.Put{Request: request, Claim: p.aim.Claim, BeyondQuota: slices.Contains(p.metQuota, to.ID)}
 }
 
 // record asks the holders first, for the record also tells them of each other.

@@ -3,6 +3,7 @@ package blobs
 import (
 	"errors"
 	"maps"
+	"net/netip"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -35,19 +36,22 @@ var errManyVerifications = errors.New("this node is too busy to have copies chec
 // It gives up on a blob easily, since a put does the rest.
 type verification struct {
 	*Service
-	aim   Aim
-	blobs []*examined // in the order of their keys
-	over  bool
-	done  func(peer.Time)
+	aim    Aim
+	blobs  []*examined      // in the order of their keys
+	sought map[ring.ID]bool // the holders that it has looked up
+	over   bool
+	done   func(peer.Time)
 }
 
-// An Aim says how much of a put a verification stands in for. The zero Aim is all of a raw put.
+// An Aim says what a put is for, or how much of one a verification stands in for. The zero Aim is all of a raw put.
 type Aim struct {
 	Claim tag.Claim
 	// Unread has the holders take the tag without hashing their copies.
 	Unread bool
 	// Untagged has them only hash. It is for one who looks for damage, and does not come to rely on the blobs.
 	Untagged bool
+	// BeyondQuota lets a put draw on budget.Allowance, where its publisher is at its quota.
+	BeyondQuota bool
 }
 
 // examined is what is known of one blob.
@@ -69,7 +73,7 @@ func (s *Service) Verify(now peer.Time, keys []blob.Key, aim Aim, done func(now 
 		done(now, nil, errManyVerifications)
 		return
 	}
-	v := &verification{Service: s, aim: aim}
+	v := &verification{Service: s, aim: aim, sought: map[ring.ID]bool{}}
 	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), blob.Key.Compare)) {
 		if !key.IsNote() {
 			v.blobs = append(v.blobs, &examined{key: key, tally: quorum.Tally{Orders: s.Index.Orders}})
@@ -216,6 +220,10 @@ func (v *verification) countVotes(now peer.Time, e *errand, m ballots, from peer
 
 // rehash asks as many holders of each recorded blob as it still lacks sound copies.
 func (v *verification) rehash(now peer.Time) {
+	if steps := v.searches(now); len(steps) > 0 {
+		v.inTurns(now, steps, v.rehash)
+		return
+	}
 	asks := round{}
 	for _, b := range v.blobs {
 		lacking := placement.SafeCopies - b.sound
@@ -244,6 +252,43 @@ func (v *verification) rehash(now peer.Time) {
 	v.inTurns(now, callsOf(v, asks, rpc.Rehash, request, countSound), v.rehash)
 }
 
+// searches looks up the holders that a blob cannot do without. Once a network has grown, they are neither on the key's list nor in view.
+func (v *verification) searches(now peer.Time) (steps []step) {
+	for _, b := range v.blobs {
+		unasked := slices.DeleteFunc(slices.Clone(b.location.Holders()), func(id ring.ID) bool { return slices.Contains(b.rehashed, id) })
+		unknown := slices.DeleteFunc(slices.Clone(unasked), func(id ring.ID) bool { return id == v.Self.ID || v.addressOf(now, b, id).IsValid() })
+		if !b.recorded || b.sound+len(unasked)-len(unknown) >= placement.SafeCopies {
+			continue
+		}
+		for _, id := range unknown {
+			if !v.sought[id] {
+				v.sought[id], steps = true, append(steps, v.search(id))
+			}
+		}
+	}
+	return steps
+}
+
+// search leaves the address with the directory, for the verifications that follow too.
+func (v *verification) search(id ring.ID) step {
+	return func(now peer.Time, ended func(peer.Time)) {
+		v.Directory.Seek(now, id, func(now peer.Time, at peer.Contact) {
+			if at.Addr.IsValid() {
+				v.Directory.NoteAddress(now, at)
+			}
+			ended(now)
+		})
+	}
+}
+
+func (v *verification) addressOf(now peer.Time, b *examined, id ring.ID) netip.AddrPort {
+	if at := slices.IndexFunc(b.keepers, func(k peer.Info) bool { return k.ID == id }); at >= 0 {
+		return b.keepers[at].Addr
+	}
+	addr, _ := v.Directory.Address(now, id)
+	return addr
+}
+
 func countSound(_ peer.Time, e *errand, sound keyset.Bits, _ peer.Identity) {
 	for i, b := range e.blobs {
 		if sound.Has(i) {
@@ -262,11 +307,7 @@ func (v *verification) unaskedHolders(now peer.Time, b *examined) (holders []pee
 		if slices.Contains(ids[:i], id) || slices.Contains(b.rehashed, id) || v.Peers.Silent(now, id) {
 			continue
 		}
-		addr, _ := v.Directory.Address(now, id)
-		if at := slices.IndexFunc(b.keepers, func(k peer.Info) bool { return k.ID == id }); at >= 0 {
-			addr = b.keepers[at].Addr
-		}
-		if addr.IsValid() || id == v.Self.ID {
+		if addr := v.addressOf(now, b, id); addr.IsValid() || id == v.Self.ID {
 			holders = append(holders, peer.Contact{ID: id, Addr: addr})
 		}
 	}

@@ -56,6 +56,8 @@ const (
 	Signatures
 	// Comparisons is the bytes that this node itself spends on finding the releases that it lacks.
 	Comparisons
+	// Allowance is the bytes that a publisher at its quota still has stored, for an undo, a retirement or a catalogue's entry.
+	Allowance
 	// Complaints and Remarks are the times that a member is named in the log.
 	Complaints
 	Remarks
@@ -93,6 +95,7 @@ var quotaRules = [quotas]struct {
 	Releases:      {peer.Allowance{Rate: 0.05, Burst: 2048}, "it signs too many releases"},
 	Signatures:    {peer.Allowance{Rate: 4, Burst: 2048}, ""},
 	Comparisons:   {peer.Allowance{Rate: 300, Burst: 30_000}, ""},
+	Allowance:     {peer.Allowance{Rate: (64 << 20) / 86400.0, Burst: 64 << 20}, "it stores too much beyond its quota"},
 	Remarks:       {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 }
 

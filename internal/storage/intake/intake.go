@@ -154,7 +154,7 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, put Put, respond rp
 	switch refusal := n.refusal(r); {
 	case r.Reason != placement.Put || !from.MayPublish || !n.Index.MayFile(r.Key, from.ID):
 		respond(now, NoRight)
-	case (refusal == Stored || refusal == NoRoom) && !n.isWithinQuota(from, r.Key):
+	case (refusal == Stored || refusal == NoRoom) && !n.isWithinQuota(from, r.Key) && !n.isAllowed(now, from.ID, put):
 		respond(now, OverQuota)
 	case refusal != Stored:
 		respond(now, refusal)
@@ -182,6 +182,11 @@ func (n *Intake) isWithinQuota(from peer.Identity, key blob.Key) bool {
 	_, limit := n.Bodies.Space()
 	isRepeat := slices.ContainsFunc(n.arriving[key], func(a *arrival) bool { return a.sender == from.ID })
 	return n.Inventory.Has(key) || isRepeat || n.Quotas.Of(from.ID, from.MayStore).Admits(limit, charged, key.IsNote())
+}
+
+// isAllowed charges the allowance for a put that says it is no new data. Nobody can check that, so the allowance bounds a cheat.
+func (n *Intake) isAllowed(now peer.Time, publisher ring.ID, put Put) bool {
+	return put.BeyondQuota && n.Budget.Grant(now, publisher, budget.Allowance, int(placement.Footprint(put.Size)))
 }
 
 // expect notes the room of a publisher's new copy, until the result is called.

@@ -41,10 +41,25 @@ type Request struct {
 type Put struct {
 	Request
 	Claim tag.Claim
+	// BeyondQuota has the copy taken out of the publisher's budget.Allowance, if it is at its quota. It is an optional last field.
+	BeyondQuota bool
 }
 
-func (m Put) Write(w *wire.Writer) { m.Request.Write(w); m.Claim.Write(w) }
-func (m *Put) Read(r *wire.Reader) { m.Request.Read(r); m.Claim.Read(r) }
+func (m Put) Write(w *wire.Writer) {
+	if m.Request.Write(w); m.BeyondQuota {
+		m.Claim.WriteInFull(w)
+		w.Flags(true)
+	} else {
+		m.Claim.Write(w)
+	}
+}
+
+func (m *Put) Read(r *wire.Reader) {
+	m.Request.Read(r)
+	if m.Claim.Read(r); r.More() {
+		r.Flags(&m.BeyondQuota)
+	}
+}
 
 // Confirmation asks a holder whether it still has the copy of a Put.
 type Confirmation struct {
