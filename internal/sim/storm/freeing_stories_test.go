@@ -437,8 +437,10 @@ func TestACourseIsTaggedWithoutAPutAfterTheNetworkHasGrown(t *testing.T) {
 	s := school(t, 8, whole.Spec{})
 	c := s.courses[0]
 	all := s.lecture(c, 20)
-	s.enrol(100, whole.Spec{AlwaysOn: true})
+	s.enrol(150, whole.Spec{AlwaysOn: true})
 	s.Run(2 * time.Minute)
+	s.enrol(1, whole.Spec{}) // which has met none of the holders
+	s.Run(10 * time.Second)
 	waiting := 1
 	s.Machines[len(s.Machines)-1].Tag(all, blobs.Aim{Claim: c.nextClaim(), Unread: true}, func(tagged int) {
 		if waiting--; tagged != len(all) {
