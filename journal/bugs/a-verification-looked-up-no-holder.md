@@ -8,6 +8,8 @@
 
 **Fix.** Before each round it looks up the holders that the record names, for the blobs that cannot get three answers without them. The directory keeps the addresses for the next batches.
 
+A list that is in the middle of a change has no quorum for a moment, and the verification then still gives up. The put that follows is [beyond the quota](a-quota-refused-an-undo.md).
+
 **Cost.** One lookup for each such holder. None where the addresses are known.
 
 **Test.** `TestACourseIsTaggedWithoutAPutAfterTheNetworkHasGrown` (simulated).

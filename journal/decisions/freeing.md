@@ -52,7 +52,7 @@ The publisher's stamps are safe with no wait at all. The wait and the consent gu
 | Real processes | **A full fleet could retire nothing,** since it refused the notes. | Notes may take half of the reserve. |
 | The same | An emptied fleet stayed full, since its reserve counted freed records as blobs to come. | They are left out. |
 | Full weight | Nobody could ask what waits, if that was more retirements than the reply had bytes. | The count is read as a number. |
-| An independent test | **A file of a standing edition was freed** after three holders were restored from before a retirement, and the fourth was emptied. | [`restored.go`](../../internal/storage/freeing/restored.go). To make all of a restored lab's copies permanent would have cost a thousandth of the catalogue each time. |
+| An independent test | **A file of a standing edition was freed** after three holders were restored from before a retirement, and the fourth was emptied. | `restored.go`. To make all of a restored lab's copies permanent would have cost a thousandth of the catalogue each time. |
 | The same | **So was a reverted edition,** after all four holders were restored from within the wait. | A holder that has rebooted also objects for an hour after its start. |
 | The same | A record that named the holders of a later put was marked without their being asked. | They are asked, if the record has reached the caller. |
 
