@@ -43,17 +43,17 @@ test-real:
 # A simulated clock waits for the processor, so these take only what the tests on the real clock leave.
 test-simulated:
 	nice -n 19 go test -count=1 -timeout=80m -skip '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
-	nice -n 19 go test -count=1 -timeout=80m -v -run StormsAreSafeOnEverySeed $(TESTFLAGS) ./internal/sim/storm -storms 300
+	nice -n 19 go test -count=1 -timeout=80m -v -run StormsAreSafeOnEverySeed $(TESTFLAGS) ./internal/sim/storm -storms 300 -retiring 60
 	CGO_ENABLED=1 nice -n 19 go test -race -count=1 -run TestASeedReplaysItsRun $(TESTFLAGS) ./internal/sim/scenario
 
 quick: ## the tests that take seconds
 	go test -short $(TESTFLAGS) ./...
 
-soak: ## the sweeps, all 40 seeds of each rated test, and STORMS storms: for a change of protocol
+soak: ## the sweeps, all 40 seeds of each rated test, and STORMS storms each without and with retirements: for a change of protocol
 	go test -count=1 -timeout=8h -run '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
 	DRIFTWOOD_THOROUGH=1 go test -count=1 -timeout=8h -run '^($(RATED))$$' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
 	go test -count=1 -timeout=8h ./internal/sim/storm -run TwoNeighboursInACrashLoop/700 -seeds 36
-	go run ./cmd/driftwood-sim storm --seeds $(STORMS)
+	go test -count=1 -timeout=8h -v -run StormsAreSafeOnEverySeed ./internal/sim/storm -storms $(STORMS) -retiring $(STORMS)
 
 bench: build ## what each call costs, on real processes; BENCHFLAGS may name another build to time in turn
 	go run ./cmd/driftwood-bench $(BENCHFLAGS) ./driftwood

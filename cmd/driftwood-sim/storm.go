@@ -34,10 +34,7 @@ func (c *stormCommand) Run() error { return profiled(c.Profile, c.play) }
 
 func (c *stormCommand) play() error {
 	if c.Seeds == 1 {
-		if broken := storm.Run(c.Seed, c.MaxEvents, os.Stdout).Broken; broken != nil {
-			return broken
-		}
-		return nil
+		return storm.Run(c.Seed, c.MaxEvents, os.Stdout).Err()
 	}
 	debug.SetGCPercent(800) // a seed's heap is a few megabytes, and collecting it took a third of the time
 	summary := storm.Sweep(c.Seed, c.Seeds, cmp.Or(c.Threads, runtime.GOMAXPROCS(0)), os.Stderr)

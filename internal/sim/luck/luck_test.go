@@ -56,7 +56,7 @@ func TestTheVerdictOnARunOfSeeds(t *testing.T) {
 
 func TestOneSeedThatIsUnsafeOrFailsInAnotherWayFailsTheTest(t *testing.T) {
 	outputs := []string{"late\npanic: nil map", "the blob has one copy", "late\na key was denied"}
-	for _, promise := range []whole.Promise{whole.RightBytes, whole.NoFalse404, whole.NothingLost, whole.SafeDeletion, "one that is added later"} {
+	for _, promise := range []whole.Promise{whole.RightBytes, whole.NoFalse404, whole.NothingLost, whole.SafeDeletion, whole.OneAnswer, "one that is added later"} {
 		outputs = append(outputs, fmt.Sprint(&whole.Breach{Promise: whole.AnswerInTime}, "late\n", &whole.Breach{Promise: promise}))
 	}
 	for _, output := range outputs {

@@ -39,7 +39,7 @@ var (
 	breach = regexp.MustCompile(`"([^"\n]+)" broken at`)
 	// timed are the promises of the simulators' judges that set a limit of time or bytes. Any other is one of safety.
 	timed = []string{
-		"one answer, in time", "one ring", "full copies", "gets work again", "same records", "surplus copies make room",
+		"an answer in time", "one ring", "full copies", "gets work again", "same records", "surplus copies make room",
 		"a drain ends", "puts and 404s work again", "traffic dies down", "no needless operator", "dead copies go",
 	}
 )

@@ -118,7 +118,7 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 				t.Fatalf("%v\n%s", err, out)
 			}
 			const seeds, maxEvents = 1000, 300_000 // about two core-seconds. Larger storms are passed over
-			caught := regexp.MustCompile(fmt.Sprintf(`(?m)^sim\.exe: error: "%s" broken at .*`, p.breaks))
+			caught := regexp.MustCompile(fmt.Sprintf(`"%s" broken at .*`, p.breaks))
 			first := uint64(1)
 			if p.breaks == whole.OnlyTheDeadGo {
 				first = storm.RetiringSeeds

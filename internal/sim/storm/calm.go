@@ -21,6 +21,8 @@ const (
 	serviceTime = 75 * time.Second
 	// Keepers compare their records, and holders sweep their stores, once a minute. Some news takes two turns.
 	mendTime = 150 * time.Second
+	// recoveryTime is how long a fleet that is late has besides, before it counts as broken for good.
+	recoveryTime = 20 * time.Minute
 	// probes is how many puts and absent keys must work at once.
 	probes = 8
 	// sampled is how many blobs of a large catalogue are read.
@@ -35,10 +37,10 @@ func (s *storm) calm() {
 	s.addRoom()
 	s.readLost()
 	s.restoreService()
-	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+	s.expect(FullCopies, mendTime, s.checkCopies)
 	s.readLost()
-	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
-	s.demand(SameRecords, s.Await(mendTime, s.checkRecords()))
+	s.expect(GetsWork, mendTime, s.checkGets())
+	s.expect(SameRecords, mendTime, s.checkRecords())
 	s.finishTakedowns()
 	s.demand(whole.TagsHold, s.Await(mendTime, s.CheckTags))
 	s.finishRetirements()
@@ -53,7 +55,8 @@ func (s *storm) calm() {
 	if s.lastLoad != nil {
 		s.lastLoad()
 	}
-	s.demand(Rests, s.Await(restTime, s.checkRest))
+	s.expect(Rests, restTime, s.checkRest)
+	s.awaitAnswers(&s.Overdue)
 }
 
 // addRoom adds machines until three that are due to be keepers have room for any blob, which is the condition of the promise that puts work.
@@ -92,12 +95,18 @@ func (s *storm) endFaults() {
 	}
 	s.Weather = whole.Weather{}
 	s.dismissTheUnjudged()
-	s.demand(OneRing, s.Await(whole.RingTime, s.CheckRing))
+	s.expect(OneRing, whole.RingTime, s.CheckRing)
 }
 
 // finishVouch demands that the operator can end whatever call for a vouch is left, as after a blow that was not judged.
 func (s *storm) finishVouch() {
-	if s.Broken == nil && s.AsksForAVouch() {
+	if s.AsksForAVouch() {
+		s.callTheOperator()
+	}
+}
+
+func (s *storm) callTheOperator() {
+	if s.Broken == nil {
 		s.endFaults() // the drill's cut, behind which puts must be refused and a vouch would be cut short
 		s.addRoom()
 		s.restoreService()
@@ -120,20 +129,43 @@ func (s *storm) retireOne() {
 	}
 	s.counts["calm: a keeper was drained"]++
 	m.Process.Drain()
-	s.demand(DrainEnds, s.Await(mendTime, func() error {
+	s.expect(DrainEnds, mendTime, func() error {
 		if !m.Process.Drained() {
 			return fmt.Errorf("%v still has %d copies, or a vote", m, m.Process.Storage.Inventory.Len())
 		}
 		return nil
-	}))
+	})
 	m.Destroy()
-	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	s.expect(PutsWork, serviceTime, s.checkService)
 }
 
 func (s *storm) demand(promise whole.Promise, complaint error) {
 	if complaint != nil {
 		s.Break(promise, "%v", complaint)
 	}
+}
+
+// expect demands that check has no complaint within a limit.
+func (s *storm) expect(promise whole.Promise, limit time.Duration, check func() error) {
+	s.outwait(promise, s.Await(limit, check), check)
+}
+
+// outwait takes the complaint, if any, that check had when its time was up. A patient world then runs on, and must recover.
+func (s *storm) outwait(promise whole.Promise, complaint error, check func() error) {
+	if complaint == nil {
+		return
+	}
+	s.Miss(promise, "%v", complaint)
+	if s.Broken != nil {
+		return
+	}
+	if complaint = s.Await(recoveryTime, check); complaint != nil {
+		s.giveUp(promise, complaint)
+	}
+}
+
+func (s *storm) giveUp(promise whole.Promise, complaint error) {
+	s.Break(Recovers, "%v after the limit of %s: %v", recoveryTime, promise, complaint)
 }
 
 // awaitService is not content with a first success if some list waits for disks that are lost. The probes can

@@ -1,8 +1,11 @@
 package storm
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -55,4 +58,22 @@ func TestTheLastVouchDemandsNo404sOfListsThatNeedAnOrder(t *testing.T) {
 			t.Errorf("it takes one vouch and one write-off, and the judge has counted %v", s.Excused)
 		}
 	})
+}
+
+func TestALateFleetMustStillRecover(t *testing.T) {
+	t.Parallel()
+	for at, recovers := range map[time.Duration]bool{2 * time.Minute: true, time.Hour: false} {
+		s := &storm{World: whole.New(1)}
+		s.Patient = true
+		s.expect(FullCopies, time.Minute, func() error {
+			if s.Now() < at {
+				return errors.New("not yet")
+			}
+			return nil
+		})
+		verdict := Outcome{Verdict: s.Verdict}.Err()
+		if len(s.Missed) != 1 || (luck.Play{Output: verdict.Error()}.Unsafe() == "") != recovers {
+			t.Errorf("of a fleet that is whole after %v the verdict is %v", at, verdict)
+		}
+	}
 }

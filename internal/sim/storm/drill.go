@@ -74,14 +74,16 @@ func (s *storm) bear(b blow, lists whole.Lists) {
 	}
 	s.counts["drill: "+b.name]++
 	complaint := s.Await(serviceTime, func() error { return s.checkUnaidedServiceAt(outside) })
-	if complaint != nil {
-		if b.margin > 0 && !s.MustBear(append(lists, s.RetiredUntold(struck, outside)...), outside) {
-			s.counts["drill: not judged, for it destroyed hand-offs that were under a second old"]++
-			return
-		}
-		s.TellDoubt()
+	if complaint == nil {
+		return
 	}
-	s.demand(NoOperator, complaint)
+	if b.margin > 0 && !s.MustBear(append(lists, s.RetiredUntold(struck, outside)...), outside) {
+		s.counts["drill: not judged, for it destroyed hand-offs that were under a second old"]++
+		return
+	}
+	s.TellDoubt()
+	s.Miss(NoOperator, "%v", complaint)
+	s.callTheOperator()
 }
 
 func (s *storm) restartAll([]*whole.Machine) {
@@ -113,16 +115,17 @@ func (s *storm) rebootInTurn(machines []*whole.Machine, limit time.Duration) {
 
 // awaitVotes waits as `/readyz?voting` lets an operator wait.
 func (s *storm) awaitVotes(m *whole.Machine, limit time.Duration) {
-	complaint := s.Await(limit, func() error {
+	check := func() error {
 		if !m.Serving() || !m.Process.Storage.Voting() {
 			return fmt.Errorf("%v has no votes", m)
 		}
 		return nil
-	})
+	}
+	complaint := s.Await(limit, check)
 	if complaint != nil {
 		m.TellFormerSeats()
 	}
-	s.demand(NoOperator, complaint)
+	s.outwait(NoOperator, complaint, check)
 }
 
 func (s *storm) lose(machines []*whole.Machine) { each(machines, (*whole.Machine).CutPower) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 )
@@ -47,9 +48,9 @@ func (s *storm) vouchTruly(desk *whole.Machine) {
 }
 
 // restoreService waits for puts and 404s. The operator gives at most one vouch and one write-off of the missing, and
-// only where the contract lets the fleet wait for them.
+// only where the contract lets the fleet wait for them. To need more is a miss, after which they are given again.
 func (s *storm) restoreService() {
-	vouched, wroteOff := false, false
+	vouched, wroteOff, deadline := false, false, peer.Never
 	for s.Broken == nil {
 		began, complaint := s.Now(), s.awaitService()
 		excusable := complaint == nil || s.DoubtIsFinal()
@@ -64,9 +65,13 @@ func (s *storm) restoreService() {
 			wroteOff = true
 			s.Excused[NeededWriteOff]++
 			s.writeOffMissing()
+		case complaint != nil && s.Now() >= deadline:
+			s.TellDoubt()
+			s.giveUp(PutsWork, complaint)
 		case complaint != nil:
 			s.TellDoubt()
-			s.demand(PutsWork, complaint)
+			s.Miss(PutsWork, "%v", complaint)
+			vouched, wroteOff, deadline = false, false, min(deadline, s.Now()+recoveryTime)
 		default:
 			s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
 			return

@@ -21,6 +21,13 @@ const RetiringSeeds = 1_000_000_000
 // SpaceReturns is the promise that dead copies go.
 const SpaceReturns whole.Promise = "dead copies go"
 
+const (
+	// MarkDestroyed is no more than befalls any record.
+	MarkDestroyed whole.Excuse = "freed blobs that look lost, since every disk that had their mark was destroyed"
+	// NothingFreed is no limit of the promises, but a row of docs/known-issues.md.
+	NothingFreed whole.Excuse = "calms in which dead copies stayed since freeing is off, which is a known issue"
+)
+
 // A course is published and retired by the rules of docs/design/space.md. Its records are a number here, which is the promise of the names.
 type course struct {
 	*whole.Owner
@@ -46,7 +53,7 @@ func (s *storm) openCourses(count int, wait time.Duration) {
 	for i := range count {
 		s.courses = append(s.courses, &course{Owner: s.NewOwner(ring.ID(10 + i)), title: fmt.Sprint("course-", i)})
 	}
-	s.wait = wait
+	s.wait, s.MustKeepAll = wait, freeing.IsOff
 	s.Pick(member).Process.SetWait(wait)
 }
 
@@ -216,23 +223,25 @@ func (s *storm) finishRetirements() {
 	for _, release := range s.Releases() {
 		desk.Repeat(release)
 	}
-	if s.Run(s.wait); freeing.IsOff { // the stories show that as a known issue
-		if s.FreedCopies > 0 {
-			s.Break(whole.OnlyTheDeadGo, "%d copies were freed while freeing is off", s.FreedCopies)
+	if s.Run(s.wait); freeing.IsOff { // then any freeing has failed the storm already
+		if s.checkFreed() != nil {
+			s.Excused[NothingFreed]++
 		}
 		return
 	}
-	s.demand(SpaceReturns, s.Await(2*mendTime, s.checkFreed))
-	s.demand(SpaceReturns, s.Await(mendTime, s.checkFreedAnswers))
+	s.expect(SpaceReturns, 2*mendTime, s.checkFreed)
+	s.expect(SpaceReturns, mendTime, s.checkFreedAnswers)
 	s.counts["freeing: copies were freed"] += s.FreedCopies
 	for _, b := range s.Blobs {
 		switch {
 		case !b.MayGo() || b.TakenDown():
+		case len(b.Holders()) == 0 && b.HasLostItsMark():
+			s.Excused[MarkDestroyed]++
 		case len(b.Holders()) == 0:
 			s.counts["freeing: retired blobs that are gone"]++
 		case b.IsPermanent():
 			s.counts["freeing: retired blobs that have become permanent"]++
-		case b.IsDue():
+		case len(b.DueOn()) > 0:
 			s.counts["freeing: retired blobs that wait for a holder"]++
 		default:
 			s.counts["freeing: retired blobs that have another tag, or whose release is void"]++
@@ -241,21 +250,18 @@ func (s *storm) finishRetirements() {
 }
 
 // checkFreed spares a blob while a holder waits for a lab that is silent, since all that repair counts must agree.
-// And it spares one on a machine that was written off, which may have been restored from before the blob was tagged again.
 func (s *storm) checkFreed() error {
 	if len(s.Keepers()) < placement.SafeCopies {
 		return nil
 	}
 	for _, b := range s.Blobs {
-		holders := slices.DeleteFunc(b.Holders(), func(m *whole.Machine) bool { return !member(m) })
-		if len(holders) > 0 && b.IsDue() && !slices.ContainsFunc(holders, func(m *whole.Machine) bool { return s.awaitsALab(m, b) || wasWrittenOff(m) }) {
-			return fmt.Errorf("%v is dead, and still on %v", b, holders)
+		due := slices.DeleteFunc(b.DueOn(), func(m *whole.Machine) bool { return !member(m) })
+		if len(due) > 0 && !slices.ContainsFunc(b.Holders(), func(m *whole.Machine) bool { return member(m) && s.awaitsALab(m, b) }) {
+			return fmt.Errorf("%v is dead, and still on %v", b, due)
 		}
 	}
 	return nil
 }
-
-func wasWrittenOff(m *whole.Machine) bool { return m.Process.Storage.Index.Obeyed() != 0 }
 
 func (s *storm) awaitsALab(holder *whole.Machine, b *whole.Blob) bool {
 	isSilent := func(id ring.ID) bool {
@@ -268,14 +274,7 @@ func (s *storm) awaitsALab(holder *whole.Machine, b *whole.Blob) bool {
 func (s *storm) checkFreedAnswers() (complaint error) {
 	waiting := 0
 	for _, b := range s.Blobs {
-		isMarked := func(m *whole.Machine) bool { record, _ := m.Process.Storage.Index.Get(b.Key); return record.IsFreed() }
-		if !b.WasFreed() || len(b.Holders()) > 0 || b.TakenDown() || !b.MayGo() {
-			continue
-		}
-		isKnown := func(m *whole.Machine) bool { _, known := m.Process.Storage.Index.Get(b.Key); return known }
-		if !slices.ContainsFunc(s.Keepers(), isMarked) {
-			s.Tell("%v was freed, and no keeper has that on record", b)
-			s.counts[fmt.Sprint("freeing: the record of a freed blob was lost, and an older one is left: ", slices.ContainsFunc(s.Keepers(), isKnown))]++
+		if !b.WasFreed() || len(b.Holders()) > 0 || b.TakenDown() || !b.MayGo() || b.HasLostItsMark() {
 			continue
 		}
 		waiting++

@@ -2,10 +2,11 @@
 //
 // A seed picks a fleet and a mix of faults. While the storm lasts, clients put and get on every side
 // and only safety is judged. Then all is healed, and the fleet must become whole again,
-// with an operator only where the contract asks for one.
+// with an operator only where the contract asks for one. If it is late, the storm goes on.
 package storm
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -29,6 +30,8 @@ const (
 	PutsWork    whole.Promise = "puts and 404s work again"
 	Rests       whole.Promise = "traffic dies down"
 	NoOperator  whole.Promise = "no needless operator"
+	// Recovers is broken by a fleet that has missed one of those limits, and is not merely late.
+	Recovers whole.Promise = "the fleet recovers"
 )
 
 // Outcome is what one seed showed.
@@ -38,6 +41,18 @@ type Outcome struct {
 	// Counts says how often each fault struck and each answer was given, to show what was tested.
 	Counts map[string]int
 	Digest uint32 // see whole.World
+}
+
+// Err joins all that the storm missed or broke.
+func (o Outcome) Err() error {
+	var all []error
+	for _, miss := range o.Missed {
+		all = append(all, miss)
+	}
+	if o.Broken != nil {
+		all = append(all, o.Broken)
+	}
+	return errors.Join(all...)
 }
 
 type storm struct {
@@ -79,7 +94,7 @@ const (
 // Run plays one seed. It gives up after maxEvents, unless that is zero, and tells the story to trace, which may be nil.
 func Run(seed, maxEvents uint64, trace io.Writer) (outcome Outcome) {
 	s := &storm{World: whole.New(seed), seed: seed, counts: map[string]int{}}
-	s.MaxEvents, s.Trace = maxEvents, trace
+	s.MaxEvents, s.Trace, s.Patient = maxEvents, trace, true
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.Break(NoPanic, "%v\n%s", cause, debug.Stack())
@@ -163,7 +178,7 @@ func (s *storm) assemble() {
 // stock gives the fleet a catalogue that would take minutes to repair if keys or copies were paced like gossip.
 // A tight store is then nearly full.
 func (s *storm) stock() {
-	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	s.expect(PutsWork, serviceTime, s.checkService)
 	s.acked = s.Stock(s.Catalogue, stockedBlob)
 	s.counts["fleet: with a large catalogue"]++
 	s.Run(s.Between(5*time.Second, 20*time.Second))

@@ -15,13 +15,16 @@ import (
 // usualMisses is the share of fresh storms that missed a limit of time or traffic in v0.3.1: see docs/known-issues.md.
 const usualMisses = 1.0 / 150
 
-// storms is off because each costs five core-seconds. `make test` sets it. See journal/decisions/tests-on-many-seeds.md.
-var storms = flag.Int("storms", 0, "how many of the usual storms to play, beside two in fifteen with later kinds of network and three with retirements")
+// These are off because each storm costs five core-seconds. `make test` sets them. See journal/decisions/tests-on-many-seeds.md.
+var (
+	storms   = flag.Int("storms", 0, "how many of the usual storms to play, beside two in fifteen with later kinds of network")
+	retiring = flag.Int("retiring", 0, "how many storms with retirements to play beside those")
+)
 
-// missesIn fails the test for each storm that was unsafe, and returns all that broke a promise.
+// missesIn fails the test for each storm that was unsafe or never recovered, and returns all that broke a promise.
 func missesIn(t *testing.T, sweep Summary) (misses []string) {
 	for _, failure := range sweep.Failures {
-		line := fmt.Sprintf("seed %d: %v", failure.Seed, failure.Broken)
+		line := fmt.Sprintf("seed %d: %v", failure.Seed, failure.Err())
 		if misses = append(misses, line); (luck.Play{Output: line}).Unsafe() != "" {
 			t.Error(line)
 		}
@@ -41,16 +44,23 @@ func judgeStorms(t *testing.T, sweeps ...Summary) (misses []string) {
 	return misses
 }
 
+func skipIfLate(t *testing.T, misses []string) {
+	if len(misses) > 0 && !t.Failed() {
+		t.Skipf("known issue, at its usual rate:\n%s", strings.Join(misses, "\n"))
+	}
+}
+
 func TestAFewSeedsKeepEveryPromise(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	summary := Sweep(1, 8, runtime.GOMAXPROCS(0), t.Output())
-	judgeStorms(t, summary)
+	misses := judgeStorms(t, summary)
 	for _, answer := range []string{"put acknowledged", "get served", "get not found"} {
 		if summary.Counts["answer: "+answer] == 0 {
 			t.Errorf("there was no %s", answer)
 		}
 	}
+	skipIfLate(t, misses)
 }
 
 func TestTheUsualSeedsHaveEveryFaultAndFleetsThatAreLargeAndSpread(t *testing.T) {
@@ -93,11 +103,9 @@ func TestStormsAreSafeOnEverySeedAndSeldomLate(t *testing.T) {
 		t.Skip("give -storms")
 	}
 	play := func(first uint64, count int) Summary { return Sweep(first, count, runtime.GOMAXPROCS(0), t.Output()) }
-	misses := judgeStorms(t, play(1, *storms), play(networkSeeds, *storms*2/15), play(RetiringSeeds, *storms/5))
+	misses := judgeStorms(t, play(1, *storms), play(networkSeeds, *storms*2/15), play(RetiringSeeds, *retiring))
 	for _, onceLate := range []uint64{90000155, 92000025, 92000349} { // they were chosen for missing, so they say nothing of the rate
 		misses = append(misses, missesIn(t, play(onceLate, 1))...)
 	}
-	if len(misses) > 0 && !t.Failed() {
-		t.Skipf("known issue, at its usual rate:\n%s", strings.Join(misses, "\n"))
-	}
+	skipIfLate(t, misses)
 }

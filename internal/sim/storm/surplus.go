@@ -22,7 +22,7 @@ func (s *storm) squeeze(limit time.Duration) {
 		defer func(size int64) { m.StoreSize = size }(m.StoreSize)
 		m.StoreSize = noRoom
 	}
-	s.demand(SurplusGoes, s.Await(limit, s.checkNoSurplus))
+	s.expect(SurplusGoes, limit, s.checkNoSurplus)
 }
 
 // checkNoSurplus complains of a keeper that knows of four others with a blob, and whose own copy adds no campus that is needed.

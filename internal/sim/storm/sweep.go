@@ -35,8 +35,8 @@ func Sweep(first uint64, count, parallel int, news io.Writer) Summary {
 			for n := taken.Add(1); n <= uint64(count); n = taken.Add(1) {
 				outcome := Run(first+n-1, 0, nil)
 				adding.Lock()
-				if sum.add(outcome); outcome.Broken != nil {
-					fmt.Fprintf(news, "seed %d: %v\n", outcome.Seed, outcome.Broken)
+				if sum.add(outcome); outcome.Err() != nil {
+					fmt.Fprintf(news, "seed %d: %v\n", outcome.Seed, outcome.Err())
 				}
 				adding.Unlock()
 			}
@@ -49,7 +49,7 @@ func Sweep(first uint64, count, parallel int, news io.Writer) Summary {
 
 func (sum *Summary) add(outcome Outcome) {
 	sum.Digests[outcome.Seed] = outcome.Digest
-	if outcome.Broken != nil {
+	if outcome.Err() != nil {
 		sum.Failures = append(sum.Failures, outcome)
 	}
 	for what, count := range outcome.Counts {
@@ -73,11 +73,11 @@ func (sum *Summary) Print(w io.Writer) {
 	for _, what := range slices.Sorted(maps.Keys(sum.Counts)) {
 		fmt.Fprintf(w, "%9d  %s\n", sum.Counts[what], what)
 	}
-	for _, excuse := range []whole.Excuse{whole.UntrueWriteOff, whole.UntrueVouch, whole.AllCopiesDestroyed, NeededWriteOff, PutsNeedVouch, GapNeedsVouch, whole.TwoFoundings, FewBeyondABorder} {
+	for _, excuse := range []whole.Excuse{whole.UntrueWriteOff, whole.UntrueVouch, whole.AllCopiesDestroyed, whole.TagDestroyed, MarkDestroyed, NothingFreed, NeededWriteOff, PutsNeedVouch, GapNeedsVouch, whole.TwoFoundings, FewBeyondABorder} {
 		fmt.Fprintf(w, "%9d  excused in %d seeds: %s\n", sum.Excused[excuse], sum.SeedsExcused[excuse], excuse)
 	}
 	for _, failure := range sum.Failures {
-		fmt.Fprintf(w, "seed %d: %v\n", failure.Seed, failure.Broken)
+		fmt.Fprintf(w, "seed %d: %v\n", failure.Seed, failure.Err())
 	}
 	fmt.Fprintf(w, "%d of %d seeds broke a promise\n", len(sum.Failures), sum.Seeds)
 }

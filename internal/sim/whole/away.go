@@ -92,8 +92,30 @@ func (w *World) countedAway(holder *Machine, b *Blob, since time.Duration) (coun
 }
 
 // hasRoomForStranded reports whether a copy fits the twentieth of a store that such copies may take, outside its reserve and short of overfull.
+// A copy that came for a stranded blob may since have become an ordinary one, so the node's own figure counts if it is the lower.
 func (m *Machine) hasRoomForStranded(b *Blob) bool {
-	room, storage := placement.Footprint(b.Size), m.Process.Storage
-	return storage.Inventory.ExtraRoom()+room <= m.storeLimit()/20 && m.disk.used+room <= m.storeLimit()-storage.Health.Reserve() &&
-		float64(m.disk.used+room) < placement.Overfull*float64(m.storeLimit())
+	var taken int64
+	for key := range m.disk.stranded {
+		if other := m.w.byKey[key]; m.Stores(other) {
+			taken += placement.Footprint(other.Size)
+		}
+	}
+	taken = min(taken, m.Process.Storage.Inventory.ExtraRoom())
+	room, limit := placement.Footprint(b.Size), m.storeLimit()
+	return taken+room <= limit/20 && float64(m.disk.used+room) < placement.Overfull*float64(limit) && m.disk.used+room <= limit-m.reserve()
+}
+
+// reserve is the most that the manual has a store keep free: a twentieth, or what it shares with two other machines.
+func (m *Machine) reserve() int64 {
+	shared := make([]int64, len(m.w.Machines)+1)
+	for key := range m.disk.store {
+		b := m.w.byKey[key]
+		for _, other := range b.holders {
+			if other != m {
+				shared[other.number] += b.Size
+			}
+		}
+	}
+	slices.Sort(shared)
+	return max(m.storeLimit()/20, min(m.disk.used, shared[len(shared)-1]+shared[len(shared)-2]))
 }

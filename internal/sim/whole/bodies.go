@@ -219,8 +219,9 @@ func (s *bodies) hash(key blob.Key, done func(peer.Time, bool)) {
 func (s *bodies) Delete(key blob.Key) {
 	m, b := s.p.m, s.p.m.w.byKey[key]
 	m.w.Tell("%v deletes %v", m, b)
+	wasSound := m.hasSound(b)
 	m.erase(b)
-	m.w.judgeDeletion(s.p, b)
+	m.w.judgeDeletion(s.p, b, wasSound)
 }
 
 func (s *bodies) Cached() int64 { return 0 }
@@ -305,6 +306,9 @@ func (s *bodies) commit(b *Blob, content []byte, purpose env.Purpose, result env
 			}
 			if purpose.IsRepair() && !slices.Contains(senders, m) { // or nothing crossed the wire
 				m.noteRepair(b, senders)
+			}
+			if delete(m.disk.stranded, b.Key); purpose == env.ForStrandedCopy {
+				m.disk.stranded[b.Key] = true
 			}
 			m.write(b, content)
 			b.noteSynced(m)

@@ -44,8 +44,10 @@ type Blob struct {
 	takedowns []*order
 	wants     []want
 	editions  []*Edition
-	freed     []time.Duration // when a copy was
-	struck    []time.Duration // when a copy went other than on its holder's own decision
+	markers   []recorder // of its record as freed
+	wasFreed  bool
+	expired   []time.Duration // when a holder deleted a copy whose tags were dead
+	struck    []strike
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
@@ -75,27 +77,54 @@ type Answer struct {
 	From blobs.Source
 }
 
+// never is how long after its limit a call has still not been answered, if it counts as forgotten.
+const never = 2 * time.Minute
+
 // call times a client's call, which must be answered once, and in time unless the node is paused.
 func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Answer)) {
 	const limit, crawlRate = 10 * time.Second, 512 << 10
 	w, p, began, answered := m.w, m.Process, m.w.now, false
 	w.clientsUntil = w.now + clientsLinger
 	w.After(limit+timeFor(b.Size, crawlRate), func() {
-		if answered || p.dead || p.paused || p.resumedAt >= began {
+		if answered || p.dead {
+			return
+		}
+		if w.Punctual {
+			p.awaitOverdue(&answered, fmt.Sprintf("the %s of %v", verb, b))
+		}
+		if p.paused || p.resumedAt >= began {
 			return
 		}
 		if w.Late++; w.Punctual {
-			w.Break(AnswerInTime, "%v has not answered the %s of %v after %v", m, verb, b, w.now-began)
+			w.Miss(AnswerInTime, "%v has not answered the %s of %v after %v", m, verb, b, w.now-began)
 		}
 	})
 	return func(a Answer) {
 		if answered {
-			w.Break(AnswerInTime, "%v answered the %s of %v twice", m, verb, b)
+			w.Break(OneAnswer, "%v answered the %s of %v twice", m, verb, b)
 		}
 		answered, a.Wait = true, w.now-began
 		w.Tell("%v ends the %s of %v after %.3f s: %v", m, verb, b, a.Wait.Seconds(), a.Err)
 		w.After(0, func() { done(a) })
 	}
+}
+
+// awaitOverdue watches a call that is past its limit, until it is answered or its node dies.
+func (p *Process) awaitOverdue(answered *bool, call string) {
+	w, since := p.m.w, p.m.w.now
+	w.Overdue++
+	var look func()
+	look = func() {
+		switch {
+		case *answered || p.dead:
+			w.Overdue--
+		case !p.paused && w.now-max(since, p.resumedAt) >= never:
+			w.Break(OneAnswer, "%v has never answered %s", p.m, call)
+		default:
+			w.After(time.Second, look)
+		}
+	}
+	look()
 }
 
 // Put has a running node put a blob, and judges its answer.

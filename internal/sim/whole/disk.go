@@ -31,6 +31,7 @@ type disk struct {
 
 	// For the judge.
 	tags       map[blob.Key]tag.Set      // as the journal has them
+	stranded   map[blob.Key]bool         // the copies that came as those of stranded blobs
 	signatures map[member.Signature]bool // of the orders
 	recorded   blobSet                   // the blobs whose keys are in the journal
 	writtenAt  time.Duration             // when the journal last gained a record
@@ -39,13 +40,14 @@ type disk struct {
 }
 
 func newDisk() disk {
-	return disk{tags: map[blob.Key]tag.Set{}, store: map[blob.Key][]byte{}, signatures: map[member.Signature]bool{}}
+	return disk{tags: map[blob.Key]tag.Set{}, stranded: map[blob.Key]bool{}, store: map[blob.Key][]byte{}, signatures: map[member.Signature]bool{}}
 }
 
 func (d *disk) clone() disk {
 	c := *d
 	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
 	c.recorded, c.signatures, c.tags = slices.Clone(d.recorded), maps.Clone(d.signatures), maps.Clone(d.tags)
+	c.stranded = maps.Clone(d.stranded)
 	return c
 }
 
@@ -166,10 +168,16 @@ func (m *Machine) write(b *Blob, content []byte) {
 	}
 }
 
+// A strike is the end of a copy other than on its holder's own decision.
+type strike struct {
+	at   time.Duration
+	tags tag.Set
+}
+
 // strike erases a copy that its holder did not choose to give up.
 func (m *Machine) strike(b *Blob) {
 	if m.Stores(b) {
-		b.struck = append(b.struck, m.w.now)
+		b.struck = append(b.struck, strike{m.w.now, m.tagsOf(b)})
 	}
 	m.erase(b)
 }

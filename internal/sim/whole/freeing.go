@@ -14,14 +14,17 @@ import (
 	"driftwood/internal/tag"
 )
 
-// The judge of freeing goes by what was signed and acknowledged, and by the world's own clock. It asks no node what it thinks is dead.
+// The judge of freeing goes by the disks, by what clients and the operator were told, and by the world's own clock.
+// It asks no node what it thinks is dead, or why it deletes.
 
 // retirements is what the world knows of that.
 type retirements struct {
 	wait, waitFrom time.Duration // the wait is zero until the operator sets it
 	lastOrder      uint32
 	endings        []*Ending
-	// FreedCopies counts the deletions.
+	// MustKeepAll has the judges treat what is retired like any other blob, as the nodes must while freeing is off.
+	MustKeepAll bool
+	// FreedCopies counts the deletions that left too few copies for a blob that is to stay.
 	FreedCopies int
 }
 
@@ -33,8 +36,8 @@ type Ending struct {
 	at        time.Duration
 	isUnmeant bool // by the owner, so it ends live editions too
 
-	void     *order        // the undo, the revocation or the new key
-	spreadAt time.Duration // when most keepers had that, or zero
+	voids    []*order      // the undos, revocations and new keys
+	voidedAt time.Duration // when the operator was first told that one had succeeded, or zero
 }
 
 func (e *Ending) covers(t tag.Tag) bool {
@@ -122,39 +125,32 @@ func (p *Process) RevokeOwner(o *Owner) {
 	p.void(member.Revocation(o.ID), func(e *Ending) bool { return e.below > 0 && e.course.Owner == o.ID })
 }
 
+// void gives an order that stops some endings. The operator is told that it has succeeded once this node has it, as by the commands.
 func (p *Process) void(signed member.Order, voids func(*Ending) bool) {
 	w, o := p.m.w, new(order)
 	p.give(o, signed)
 	for _, e := range w.endings {
-		if e.void == nil && voids(e) {
-			e.void = o
-			w.watchSpread(e)
+		if voids(e) {
+			e.voids = append(e.voids, o)
+			if e.voidedAt == 0 && p.m.hasOrder(o) {
+				e.voidedAt = w.now
+			}
 		}
 	}
 }
 
-// watchSpread goes on after the order has spread, since restored disks may lose it again.
-func (w *World) watchSpread(e *Ending) {
-	stores := w.Select(func(m *Machine) bool { return !m.Destroyed && !m.Guest && !m.Reader && len(m.disk.store) > 0 })
-	informed := len(slices.DeleteFunc(slices.Clone(stores), func(m *Machine) bool { return !m.hasOrder(e.void) }))
-	if 2*informed <= len(stores) {
-		e.spreadAt = 0
-	} else if e.spreadAt == 0 {
-		e.spreadAt = w.now
-	}
-	w.After(time.Second, func() { w.watchSpread(e) })
-}
-
 // hasEnded reports whether a tag that was given at some time has been dead for the whole wait. An order that voids an ending
-// counts if it had reached most keepers by then. One that comes later may or may not save a blob.
+// counts if it had succeeded by then, however few nodes have it. One that comes later may or may not save a blob.
 func (w *World) hasEnded(t tag.Tag, given time.Duration, counts func(*Ending) bool) bool {
 	return w.wait > 0 && slices.ContainsFunc(w.endings, func(e *Ending) bool {
 		end := max(e.at, given, w.waitFrom) + w.wait
-		return e.covers(t) && counts(e) && w.now >= end && (e.spreadAt == 0 || e.spreadAt > end)
+		return e.covers(t) && counts(e) && w.now >= end && (e.voidedAt == 0 || e.voidedAt > end)
 	})
 }
 
-func anyEnding(*Ending) bool { return true }
+func (e *Ending) stands() bool { return len(e.voids) == 0 }
+
+func (w *World) anyEnding(*Ending) bool { return !w.MustKeepAll }
 
 func (w *World) haveEnded(tags tag.Set, given time.Duration, counts func(*Ending) bool) bool {
 	return !tags.IsPermanent() && !slices.ContainsFunc(tags.Tags(), func(t tag.Tag) bool { return !w.hasEnded(t, given, counts) })
@@ -190,12 +186,12 @@ func (e *Edition) IsRetired() bool { return e.retiredAt != 0 }
 
 func (w *World) isLive(e *Edition) bool {
 	isThreat := func(ending *Ending) bool { return ending.isUnmeant }
-	return (e.retiredAt == 0 || w.now < e.retiredAt+w.wait) && !w.hasEnded(tag.Tag{Claim: e.claim}, e.began, isThreat)
+	return w.MustKeepAll || (e.retiredAt == 0 || w.now < e.retiredAt+w.wait) && !w.hasEnded(tag.Tag{Claim: e.claim}, e.began, isThreat)
 }
 
 // liveWants are what a blob must still be kept for.
 func (b *Blob) liveWants() []want {
-	wants := slices.DeleteFunc(slices.Clone(b.wants), func(wanted want) bool { return b.w.haveEnded(wanted.tags, wanted.began, anyEnding) })
+	wants := slices.DeleteFunc(slices.Clone(b.wants), func(wanted want) bool { return b.w.haveEnded(wanted.tags, wanted.began, b.w.anyEnding) })
 	for _, e := range b.editions {
 		if b.w.isLive(e) {
 			wants = append(wants, want{tag.Nothing, e.began})
@@ -209,63 +205,79 @@ func (b *Blob) MayGo() bool {
 	return len(b.w.endings) > 0 && len(b.wants) > 0 && len(b.liveWants()) == 0
 }
 
-// freedSince counts the copies that were freed from some time on.
-func (b *Blob) freedSince(since time.Duration) int {
-	first, _ := slices.BinarySearch(b.freed, since)
-	return len(b.freed) - first
+// countSince counts the times of an ascending list from some time on.
+func countSince(times []time.Duration, since time.Duration) int {
+	first, _ := slices.BinarySearch(times, since)
+	return len(times) - first
 }
 
-// judgeFreeing reports false of a deletion that is for another reason. A copy that has missed a later tag may be freed,
-// but only while three others, with those that faults have taken, have that tag.
-func (w *World) judgeFreeing(by *Process, b *Blob) (isFreeing bool) {
+// mayFree reports whether the tags of a machine's copy have all been dead for the wait, by endings that no order on its disk voids.
+func (m *Machine) mayFree(tags tag.Set) bool {
+	return !m.w.MustKeepAll && m.w.haveEnded(tags, 0, func(e *Ending) bool { return !slices.ContainsFunc(e.voids, m.hasOrder) })
+}
+
+// judgeFreeing is told of a dead copy that has gone and left too few for a blob that is to stay. If the blob is wanted, that may only be
+// a copy which has missed a tag that three others have. Those that faults took just now count, but never in place of the last sound copy.
+func (w *World) judgeFreeing(by *Machine, b *Blob, wasSound bool, since time.Duration) {
 	const promised = 3
-	record, _ := by.Storage.Index.Get(b.Key)
-	if !record.IsFreed() || !by.Storage.Freeing.IsDead(b.Key) {
-		return false
-	}
 	w.FreedCopies++
-	b.freed = append(b.freed, w.now)
-	isNotKnownVoid := func(e *Ending) bool { return e.void == nil || !by.m.hasOrder(e.void) }
-	if tags := by.Storage.Inventory.Tags(b.Key); !w.haveEnded(tags, 0, isNotKnownVoid) {
-		w.Break(OnlyTheDeadGo, "%v freed %v, whose tags %v have not all been dead for the wait", by.m, b, tags)
+	if b.wasFreed = true; b.TakenDown() {
+		return
 	}
 	for _, wanted := range b.liveWants() {
-		if b.keptFor(wanted.tags, wanted.began) < promised && !b.TakenDown() {
-			w.Break(OnlyTheDeadGo, "%v freed %v, which is wanted since %.3f s for %v, and left it on %v", by.m, b, wanted.began.Seconds(), wanted.tags, b.holders)
+		if wasSound && b.Sound == 0 {
+			w.Break(OnlyTheDeadGo, "%v freed the last sound copy of %v, which is wanted since %.3f s for %v", by, b, wanted.began.Seconds(), wanted.tags)
+		}
+		if b.keptFor(wanted.tags, max(since, wanted.began)) < promised {
+			w.Break(OnlyTheDeadGo, "%v freed %v, which is wanted since %.3f s for %v, and left it on %v", by, b, wanted.began.Seconds(), wanted.tags, b.holders)
 		}
 	}
-	return true
 }
 
-// judgeFreedAnswer lets a get say that a blob was freed only if that was begun. It may since have been put again beyond a cut.
+// judgeFreedAnswer is given what the blob was wanted for when the get began. If any of that still holds, it may not be called freed.
 func (w *World) judgeFreedAnswer(m *Machine, b *Blob, wants []want, err error) {
 	if !errors.Is(err, env.ErrFreed) {
 		return
 	}
-	isOld := func(wanted want) bool { return len(b.freed) == 0 && wanted.began < w.now-RepairTime }
-	if len(w.endings) == 0 || slices.ContainsFunc(wants, isOld) && b.Sound > 0 && m.InReach(b) {
-		w.Break(OnlyTheDeadGo, "%v said that %v was freed, which is on %v", m, b, b.holders)
+	holds := func(wanted want) bool { return slices.Contains(wants, wanted) }
+	if len(w.endings) == 0 || w.wait == 0 || slices.ContainsFunc(b.liveWants(), holds) {
+		w.Break(OnlyTheDeadGo, "%v said that %v was freed, which is wanted, and on %v", m, b, b.holders)
 	}
 }
 
-// IsDue reports whether the copies that a blob still has are all dead, by endings that nothing has voided.
-// It is false if one has a tag that was never acknowledged, or is permanent.
-func (b *Blob) IsDue() bool {
-	stands := func(e *Ending) bool { return e.void == nil }
-	return !slices.ContainsFunc(b.holders, func(m *Machine) bool {
-		return m.Running() && !b.w.haveEnded(m.Process.Storage.Inventory.Tags(b.Key), 0, stands)
-	})
+// DueOn lists the running machines that should free a blob. There are none while any of them has a tag that lives or is void.
+// A machine that was written off may have been restored from before the blob was tagged again, so only later endings count for its copy.
+func (b *Blob) DueOn() (due []*Machine) {
+	for _, m := range b.holders {
+		if !m.Running() {
+			continue
+		}
+		if !b.w.haveEnded(m.tagsOf(b), 0, (*Ending).stands) {
+			return nil
+		}
+		orders := m.orders()
+		if b.w.haveEnded(m.tagsOf(b), 0, func(e *Ending) bool { return e.stands() && !writesOff(orders, m.ID, e.at, b.w.now) }) {
+			due = append(due, m)
+		}
+	}
+	return due
 }
 
 // IsPermanent reports whether a copy of a blob has lost its tags, or has too many.
 func (b *Blob) IsPermanent() bool {
-	return slices.ContainsFunc(b.holders, func(m *Machine) bool { return m.Running() && m.Process.Storage.Inventory.Tags(b.Key).IsPermanent() })
+	return slices.ContainsFunc(b.holders, func(m *Machine) bool { return m.Running() && m.tagsOf(b).IsPermanent() })
+}
+
+// HasLostItsMark reports whether faults have taken every disk that had synced the record which says that a blob was freed.
+func (b *Blob) HasLostItsMark() bool {
+	isWhole := func(r recorder) bool { return countSince(r.mishaps, r.latest) == 0 }
+	return len(b.markers) > 0 && !slices.ContainsFunc(b.markers, isWhole)
 }
 
 // WasFreed reports whether any of its copies ever was.
-func (b *Blob) WasFreed() bool { return len(b.freed) > 0 }
+func (b *Blob) WasFreed() bool { return b.wasFreed }
 
 // Releases lists those that nothing has voided.
 func (w *World) Releases() []*Ending {
-	return slices.DeleteFunc(slices.Clone(w.endings), func(e *Ending) bool { return e.below == 0 || e.void != nil })
+	return slices.DeleteFunc(slices.Clone(w.endings), func(e *Ending) bool { return e.below == 0 || !e.stands() })
 }

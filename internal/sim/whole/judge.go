@@ -25,7 +25,8 @@ const (
 	NothingLost   Promise = "nothing lost"
 	AwayIsTrue    Promise = "only a dark or starting lab is away"
 	FreeDrain     Promise = "a drained machine is not missed"
-	AnswerInTime  Promise = "one answer, in time"
+	OneAnswer     Promise = "one answer"
+	AnswerInTime  Promise = "an answer in time"
 	TakedownsHold Promise = "takedowns hold"
 	// FewEvents is no promise of the product's: see World.MaxEvents.
 	FewEvents Promise = "few events"
@@ -38,6 +39,7 @@ const (
 	UntrueWriteOff     Excuse = "false 404s across a cut, after a write-off of keepers that ran beyond it"
 	UntrueVouch        Excuse = "false 404s after a vouch for a keeper whose disk was restored or cloned"
 	AllCopiesDestroyed Excuse = "blobs of which three copies or more were destroyed before repair could run"
+	TagDestroyed       Excuse = "tags of which every copy was destroyed, though their blobs were kept"
 	// TwoFoundings is no limit of the promises, but a row of docs/known-issues.md.
 	TwoFoundings Excuse = "answers in the gap that a second founding leaves, which is a known issue"
 )
@@ -55,9 +57,11 @@ func (b *Breach) Error() string {
 
 // Verdict is what the world has seen so far.
 type Verdict struct {
-	Broken  *Breach // the first, at which the world stops
+	Broken  *Breach   // the first, at which the world stops
+	Missed  []*Breach // the limits of time or traffic that a patient world has passed, the first for each promise
 	Excused map[Excuse]int
 	Late    int // calls that were not answered in time
+	Overdue int // calls past their limit that a punctual world still waits for
 }
 
 // Break stops the world.
@@ -65,6 +69,18 @@ func (w *World) Break(promise Promise, format string, args ...any) {
 	if w.Broken == nil {
 		w.Broken = &Breach{promise, w.now, fmt.Sprintf(format, args...)}
 		w.Tell("%v", w.Broken)
+	}
+}
+
+// Miss is Break for a limit of time or traffic. A patient world notes it and runs on, so that safety is judged to the end.
+func (w *World) Miss(promise Promise, format string, args ...any) {
+	if !w.Patient {
+		w.Break(promise, format, args...)
+	}
+	if w.Broken == nil && !slices.ContainsFunc(w.Missed, func(b *Breach) bool { return b.Promise == promise }) {
+		miss := &Breach{promise, w.now, fmt.Sprintf(format, args...)}
+		w.Missed = append(w.Missed, miss)
+		w.Tell("%v", miss)
 	}
 }
 
@@ -87,50 +103,63 @@ func (w *World) judgeAck(p *Process, b *Blob, holders []ring.ID, began time.Dura
 // longestVouch is for how long a node may rely on another's word that it has a copy.
 const longestVouch = 15 * time.Second
 
-// judgeDeletion demands that four copies are left, or three of a node that drains or makes way. Those that a fault
-// has destroyed since they may have vouched count too.
-func (w *World) judgeDeletion(by *Process, b *Blob) {
+// judgeDeletion demands that four copies are left, or three of a node that drains or makes way, unless the copy's tags are dead.
+// Those that a fault has destroyed since they may have vouched count too.
+func (w *World) judgeDeletion(by *Process, b *Blob, wasSound bool) {
 	const promised, least = 4, 3
-	if by.m.HasTakedown(b) { // to those who lack the order, that is a fault like any other
-		b.destroyed, b.struck = append(b.destroyed, w.now), append(b.struck, w.now)
-		return
-	}
-	if w.judgeFreeing(by, b) {
+	tags := by.Storage.Inventory.Tags(b.Key) // the journal may have forgotten them already
+	if by.m.HasTakedown(b) {                 // to those who lack the order, that is a fault like any other
+		b.destroyed, b.struck = append(b.destroyed, w.now), append(b.struck, strike{w.now, tags})
 		return
 	}
 	since := w.now - longestVouch
 	if by.resumedAt > since {
 		since = by.pausedAt - longestVouch
 	}
-	left := b.Sound + b.freedSince(since)
-	for _, at := range b.destroyed {
-		if at >= since {
-			left++
-		}
+	left := b.Sound + countSince(b.destroyed, since)
+	isEnough := func(left int) bool {
+		return left >= promised || left == least && (by.Storage.Role.Draining || w.mustMakeWay(by.m, b.Size))
 	}
-	if left < least || left < promised && !by.Storage.Role.Draining && !w.mustMakeWay(by.m, b.Size) {
+	switch {
+	case by.m.mayFree(tags):
+		if !isEnough(left) {
+			w.judgeFreeing(by.m, b, wasSound, since)
+		}
+		b.expired = append(b.expired, w.now)
+	case isEnough(left + countSince(b.expired, since)):
+		w.judgeTagsOfDeletion(by.m, b, tags, since)
+	case len(w.endings) > 0 && !tags.IsLasting():
+		w.Break(OnlyTheDeadGo, "%v deleted %v, whose tags %v have not all been dead for the wait, and left %d copies", by.m, b, tags, b.Sound)
+	default:
 		w.Break(SafeDeletion, "%v deleted %v and left %d copies", by.m, b, b.Sound)
 	}
-	w.judgeTagsOfDeletion(by, b, since)
 }
 
-// mustMakeWay reports whether a store, before its last deletion, lacked room for the blobs that it lacks and that are short of copies,
-// or that a holder may still think so.
+// mustMakeWay reports whether a store, before its last deletion, lacked room for the blobs that it lacks and that are short of copies.
 func (w *World) mustMakeWay(m *Machine, freed int64) bool {
-	const promised = 3
-	since := w.now - RepairTime
-	isInDoubt := func(holder *Machine) bool {
-		return !holder.Running() || holder.Process.wokeAt() > since || !holder.Process.Storage.Role.CopiesCount()
-	}
-	isCalm := len(w.cuts) == 0 && !w.foul() && w.foulAt <= since && !slices.ContainsFunc(w.healed, func(c *cut) bool { return c.healedAt > since })
 	room := m.storeLimit() - m.disk.used - freed
 	for _, b := range w.Blobs {
-		sure := len(slices.DeleteFunc(slices.Clone(b.holders), isInDoubt))
-		if len(b.holders) > 0 && !m.Stores(b) && (!isCalm || min(sure, b.Sound) < promised || b.changedAt > w.now-longestVouch) {
+		if len(b.holders) > 0 && !m.Stores(b) && b.maySeemShort() {
 			room -= placement.Footprint(b.Size)
 		}
 	}
 	return room < 0
+}
+
+// maySeemShort reports whether some holder has lately had under three copies in its reach.
+func (b *Blob) maySeemShort() bool {
+	const promised = 3
+	w, since := b.w, b.w.now-RepairTime
+	if b.Sound < promised || b.changedAt > w.now-longestVouch {
+		return true
+	}
+	return slices.ContainsFunc(b.holders, func(holder *Machine) bool {
+		isInDoubt := func(other *Machine) bool {
+			return !other.Running() || other.Process.wokeAt() > since || !other.Process.Storage.Role.CopiesCount() ||
+				other != holder && (w.severedSince(since, holder, other) || w.severedSince(since, other, holder))
+		}
+		return holder.Process != nil && len(slices.DeleteFunc(slices.Clone(b.holders), isInDoubt)) < promised
+	})
 }
 
 // noteDestruction is told of each sound copy that a fault destroys. A blob may be lost only if faults have destroyed

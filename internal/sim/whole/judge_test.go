@@ -154,3 +154,47 @@ func TestALossIsExcusedOnlyByThreeDestroyedCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatientWorldRunsOnPastALateCallButNotPastALostOne(t *testing.T) {
+	t.Parallel()
+	for _, isAnswered := range []bool{true, false} {
+		s := newScene(t, 3)
+		s.Punctual, s.Patient = true, true
+		answer := s.labs[0].call("get", s.NewBlob(1), func(Answer) {})
+		if s.Run(time.Minute); s.Broken != nil || len(s.Missed) != 1 || s.Overdue != 1 {
+			t.Fatalf("after a minute it has missed %v, and broken %v", s.Missed, s.Broken)
+		}
+		if isAnswered {
+			answer(Answer{})
+		}
+		if s.Run(never); (s.Broken == nil) != isAnswered || !isAnswered && s.Broken.Promise != OneAnswer {
+			t.Errorf("answered: %v; the verdict is %v", isAnswered, s.Broken)
+		}
+	}
+}
+
+func TestASecondAnswerIsUnsafe(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 3)
+	s.Patient = true
+	answer := s.labs[0].call("get", s.NewBlob(1), func(Answer) {})
+	answer(Answer{})
+	if answer(Answer{}); s.Broken == nil || s.Broken.Promise != OneAnswer {
+		t.Errorf("the verdict is %v", s.Broken)
+	}
+}
+
+// Faults take the other copies in the same instant, so they count as if they still had the tag.
+func TestTheLastSoundCopyOfAWantedBlobIsNeverFreed(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 3)
+	s.put()
+	holders := s.blob.Holders()
+	for _, m := range holders[1:] {
+		m.Destroy()
+	}
+	holders[0].erase(s.blob)
+	if s.judgeFreeing(holders[0], s.blob, true, s.now-longestVouch); s.Broken == nil || s.Broken.Promise != OnlyTheDeadGo {
+		t.Errorf("the verdict is %v", s.Broken)
+	}
+}

@@ -83,7 +83,9 @@ func (m *Machine) noteRecords(records keyindex.Records, had blobSet) {
 			}
 			m.noteLists(b, partition.Of(record.Key))
 		}
-		m.disk.recorded.add(b)
+		if m.disk.recorded.add(b); record.IsFreed() {
+			b.markers = append(slices.DeleteFunc(b.markers, func(r recorder) bool { return r.Machine == m }), recorder{m, m.w.now, m.w.now})
+		}
 	}
 }
 

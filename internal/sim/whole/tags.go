@@ -44,20 +44,35 @@ func (m *Machine) noteHolders(r *wire.Reader) {
 	}
 }
 
-func (m *Machine) keepsFor(b *Blob, tags tag.Set) bool {
-	return m.disk.damaged || m.disk.tags[b.Key].Covers(tags)
+// tagsOf are those of a machine's copy.
+func (m *Machine) tagsOf(b *Blob) tag.Set {
+	if m.disk.damaged {
+		return tag.Untagged
+	}
+	return m.disk.tags[b.Key]
 }
 
-// keptFor counts the copies that have some tags on their disks, and those that faults have taken since a time.
+func (m *Machine) keepsFor(b *Blob, tags tag.Set) bool { return m.tagsOf(b).Covers(tags) }
+
+// struckWith counts the copies that had some tags, and that faults have taken since a time.
+func (b *Blob) struckWith(tags tag.Set, since time.Duration) (copies int) {
+	for _, s := range b.struck {
+		if s.at >= since && s.tags.Covers(tags) {
+			copies++
+		}
+	}
+	return copies
+}
+
+// keptFor counts the copies that have some tags on their disks, and those that have gone with them since a node began to rely on them.
 func (b *Blob) keptFor(tags tag.Set, since time.Duration) (copies int) {
 	for _, m := range b.holders {
 		if m.keepsFor(b, tags) {
 			copies++
 		}
 	}
-	first, _ := slices.BinarySearch(b.struck, since)
-	if copies += len(b.struck) - first; tags != tag.Nothing && b.w.haveEnded(tags, since, anyEnding) {
-		copies += b.freedSince(since)
+	if copies += b.struckWith(tags, since); tags != tag.Nothing && b.w.haveEnded(tags, since, b.w.anyEnding) {
+		copies += countSince(b.expired, since)
 	}
 	return copies
 }
@@ -71,10 +86,10 @@ func (w *World) judgeTagsOfAck(by *Machine, b *Blob, claim tag.Claim, began time
 }
 
 // judgeTagsOfDeletion demands that three other disks have all the tags of a copy that has just been given up.
-func (w *World) judgeTagsOfDeletion(by *Process, b *Blob, since time.Duration) {
+func (w *World) judgeTagsOfDeletion(by *Machine, b *Blob, tags tag.Set, since time.Duration) {
 	const least = 3
-	if tags := by.Storage.Inventory.Tags(b.Key); b.keptFor(tags, since) < least && !w.haveEnded(tags, 0, anyEnding) && w.allHonest() {
-		w.Break(TagsHold, "%v deleted %v, whose tags %v under three of %v have synced", by.m, b, tags, b.holders)
+	if b.keptFor(tags, since) < least && !w.haveEnded(tags, 0, w.anyEnding) && w.allHonest() {
+		w.Break(TagsHold, "%v deleted %v, whose tags %v under three of %v have synced", by, b, tags, b.holders)
 	}
 }
 
@@ -82,19 +97,26 @@ func (w *World) allHonest() bool {
 	return !slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Conduct != Honest })
 }
 
-// CheckTags demands that every running holder of a blob has each tag that was acknowledged, unless faults have taken three copies since.
+// CheckTags demands that every running holder of a blob has each tag that was acknowledged. It counts the tags that are lost,
+// since faults have taken three copies or more that had them and left none. Such a blob is still wanted, and must not be freed.
 func (w *World) CheckTags() error {
 	const promised = 3
+	lost := 0
 	for _, b := range w.Blobs {
 		for _, wanted := range b.liveWants() {
-			lacks := func(m *Machine) bool { return m.Running() && !m.keepsFor(b, wanted.tags) }
+			i := slices.IndexFunc(b.holders, func(m *Machine) bool { return m.Running() && !m.keepsFor(b, wanted.tags) })
 			has := func(m *Machine) bool { return m.Running() && m.keepsFor(b, wanted.tags) }
-			first, _ := slices.BinarySearch(b.struck, wanted.began)
-			isExcused := len(b.struck)-first >= promised && !slices.ContainsFunc(b.holders, has)
-			if i := slices.IndexFunc(b.holders, lacks); i >= 0 && b.Promised() && !isExcused {
-				return fmt.Errorf("of the holders %v of %v, %v has %v, and lacks %v", b.holders, b, b.holders[i], b.holders[i].disk.tags[b.Key], wanted.tags)
+			switch {
+			case i < 0 || !b.Promised():
+			case b.struckWith(wanted.tags, wanted.began) >= promised && !slices.ContainsFunc(b.holders, has):
+				lost++
+			default:
+				return fmt.Errorf("of the holders %v of %v, %v has %v, and lacks %v", b.holders, b, b.holders[i], b.holders[i].tagsOf(b), wanted.tags)
 			}
 		}
+	}
+	if lost > 0 {
+		w.Excused[TagDestroyed] = lost
 	}
 	return nil
 }

@@ -33,6 +33,8 @@ type World struct {
 	OutAfter time.Duration
 	// Punctual makes a late answer a breach. It is for fleets in which no link is overloaded or hostile.
 	Punctual bool
+	// Patient has the world run on past a limit of time or traffic: see Miss.
+	Patient bool
 	// HasIPv6 gives a second address to the nodes that start from now on.
 	HasIPv6 bool
 	// MaxEvents, unless it is zero, stops the world once so many things have been planned.
