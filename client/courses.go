@@ -33,6 +33,7 @@ type Edition struct {
 	Description string `json:"description,omitempty"`
 	Unlisted    bool   `json:"unlisted,omitempty"`    // the course stays out of the catalogue
 	Restricted  bool   `json:"restricted,omitempty"`  // only its readers can open it; a list of courses does not say
+	Sealed      bool   `json:"sealed,omitempty"`      // and they cannot yet, as far as its record says
 	SharedWith  string `json:"shared_with,omitempty"` // the id of a second member that may publish it
 	SignedBy    string `json:"signed_by,omitempty"`   // the id of such a member, if the edition is its
 	Withdrawn   bool   `json:"withdrawn,omitempty"`   // the edition withdraws the course, and so has no key; in a History, it was withdrawn

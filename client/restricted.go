@@ -15,6 +15,8 @@ type Restriction struct {
 	Door    string   `json:"door,omitempty"` // HOST:PORT of the login server, or a public token
 	// FilesOf is the key of an edition whose files it is to have. Without it, the caller encrypts and stores new ones.
 	FilesOf string `json:"files_of,omitempty"`
+	// SameFiles is FilesOf for the newest edition.
+	SameFiles bool `json:"same_files,omitempty"`
 	// NotBefore is a Unix time until which, by the clocks of the node's peers, the answer is "retry later".
 	NotBefore int64 `json:"not_before,omitempty"`
 }
@@ -22,8 +24,9 @@ type Restriction struct {
 // Enclosure is a restricted edition in the making. It has secrets.
 type Enclosure struct {
 	Roster json.RawMessage `json:"roster"`
-	Top    string          `json:"top,omitempty"`   // the entry of the encrypted tree, as in a folder's manifest
-	Index  string          `json:"index,omitempty"` // that of the folder of its ciphertexts
+	Top    string          `json:"top,omitempty"`    // the entry of the encrypted tree, as in a folder's manifest
+	Index  string          `json:"index,omitempty"`  // that of the folder of its ciphertexts
+	Newest string          `json:"newest,omitempty"` // the key of an edition to repeat, if it says the same
 }
 
 // Target is the course that a name means to a node that is to change it.
@@ -48,6 +51,8 @@ type Prepared struct {
 	Strangers []string `json:"strangers,omitempty"`
 	// Unasked says why the login server gave no keys, if the names have their keys of the last edition.
 	Unasked string `json:"unasked,omitempty"`
+	// LeftOut is the id of the course's other publisher, if its present key is not known. It cannot open the edition.
+	LeftOut string `json:"left_out,omitempty"`
 }
 
 // Enclosed is a restricted edition that is stored, and has yet to be named.

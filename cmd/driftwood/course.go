@@ -96,6 +96,9 @@ func (c namedCourse) change(ctx context.Context, done string, call func(*client.
 	if !edition.Withdrawn {
 		done += fmt.Sprintf(" %s is now at edition %d.", edition.FullName(), edition.Number)
 	}
+	if !edition.Withdrawn && edition.Sealed {
+		done += " It is sealed."
+	}
 	_, err = fmt.Println(done)
 	return err
 }
@@ -234,7 +237,7 @@ type courseWithdrawCommand struct {
 }
 
 func (courseWithdrawCommand) Help() string {
-	return `If the newest edition is withdrawn, the course goes back to the one before. A withdrawn course's name stays yours, and you can publish under it again.
+	return `If the newest edition is withdrawn, the course goes back to the one before. A restricted course keeps its readers, and any seal. A withdrawn course's name stays yours, and you can publish under it again.
 
 Whoever has the files, or their keys, can still read them, and they keep their space until "driftwood course retire". Only the operator can erase a file, with "driftwood authority takedown --all-editions".`
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"driftwood/client"
+	"driftwood/internal/course/names"
 )
 
 type courseOpenCommand struct {
@@ -18,7 +20,7 @@ type courseOpenCommand struct {
 
 func (courseOpenCommand) Help() string {
 	return `It publishes the keys of a sealed edition to its readers, and sends no files. No reader's clock can do that.
-With --at it waits until both this machine's clock and those of the other machines say that the time has come.
+With --at it waits until both this machine's clock and those of the other machines say that the time has come. It then tries until it succeeds, also if the node restarts.
 
 Examples:
 
@@ -27,31 +29,34 @@ Examples:
 }
 
 func (c courseOpenCommand) Run(ctx context.Context) error {
-	to := client.Restriction{Sealed: new(false)}
-	if at := time.Time(c.At); !at.IsZero() {
-		if _, err := c.class(ctx); err != nil { // what would fail then must fail now
-			return err
-		}
-		fmt.Fprintf(os.Stderr, "It opens on %s, in %v. Keep this machine awake and online until then.\n", at.Local().Format("Monday 2006-01-02 15:04:05 MST"), time.Until(at).Round(time.Second))
-		if err := c.await(ctx, at); err != nil {
-			return err
-		}
-		to.NotBefore = at.Unix()
+	at, to := time.Time(c.At), client.Restriction{Sealed: new(false)}
+	if at.IsZero() {
+		return c.reissue(ctx, c.Name, to)
 	}
-	for {
+	if _, err := c.class(ctx); err != nil { // which reads all that the opening will, so what would fail then fails now
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "It opens on %s, in %v. Keep this machine awake and online until then.\n", at.Local().Format("Monday 2006-01-02 15:04:05 MST"), time.Until(at).Round(time.Second))
+	to.NotBefore = at.Unix()
+	seldom := rate.Sometimes{Interval: time.Minute}
+	for next := at; ; next = time.Now().Add(time.Second) {
+		if err := c.await(ctx, next); err != nil {
+			return err
+		}
 		err := c.reissue(ctx, c.Name, to)
-		if !isTooEarly(err) {
+		if !mayYetOpen(err) {
 			return err
 		}
-		if err := c.await(ctx, time.Now().Add(time.Second)); err != nil {
-			return err
-		}
+		seldom.Do(func() {
+			fmt.Fprintln(os.Stderr, "driftwood: it is not open yet, and this command goes on trying:", err)
+		})
 	}
 }
 
-// isTooEarly reports whether the other machines' clocks are behind this one's. That may last longer than --retry, and must not leave the exam shut.
-func isTooEarly(err error) bool {
-	return errors.Is(err, client.ErrRetryLater) && strings.HasSuffix(err.Error(), "too early")
+// mayYetOpen reports whether a timed opening goes on past --retry, since nobody may be there to repeat it.
+// The node may be restarting or cut off, or the other machines' clocks behind this one's.
+func mayYetOpen(err error) bool {
+	return !names.IsForGood(err) || errors.Is(err, client.ErrUnreachable) || errors.Is(err, errOvertaken)
 }
 
 // await goes by the wall clock, since a timer does not count the time that a laptop sleeps. The node checks that clock against its peers'.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -89,6 +90,9 @@ func (f courseFlags) restrict(ctx context.Context, name string, to client.Restri
 	if prepared.Unasked != "" {
 		fmt.Fprintln(os.Stderr, "driftwood: warning: the readers keep the keys that they had, even any who have been revoked since:", prepared.Unasked)
 	}
+	if prepared.LeftOut != "" {
+		fmt.Fprintf(os.Stderr, "driftwood: warning: the other publisher, %s, cannot open this edition: its key has been ended, or is not known until it next changes the course\n", prepared.LeftOut)
+	}
 	if err == nil && prepared.Course == "" {
 		err = errOlderNode
 	}
@@ -120,48 +124,47 @@ func (r restricting) summary(code string) string {
 	return "It is restricted to " + readers + "."
 }
 
+var errOvertaken = fmt.Errorf("%w: the course was changed meanwhile, and may have other readers: repeat the command", client.ErrConflict)
+
 // explainOvertaken words the refusal of a Revision that Follows another edition than the newest.
 func explainOvertaken(err error) error {
 	if errors.Is(err, client.ErrPrecondition) {
-		return fmt.Errorf("%w: the course was changed meanwhile, and may have other readers: repeat the command", client.ErrConflict)
+		return errOvertaken
 	}
 	return err
 }
 
 // reissue makes a new edition with the files of an earlier one, or of the newest. It sends only openers.
 func (f courseFlags) reissue(ctx context.Context, name string, to client.Restriction) error {
-	ctx, node := explainingWaits(ctx), f.client()
-	newest, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, name) })
-	isOfNewest := to.FilesOf == ""
-	switch {
-	case !isOfNewest && errors.Is(err, client.ErrGone): // it was retired whole
-	case err != nil:
-		return err
-	case isOfNewest:
-		name, to.FilesOf = newest.FullName(), newest.Key
+	to.SameFiles = to.FilesOf == ""
+	ctx = explainingWaits(ctx)
+	edition, summary, err := f.tryReissue(ctx, name, to)
+	for began := time.Now(); errors.Is(err, client.ErrPrecondition) && time.Since(began) < f.Retry; { // another machine got in first
+		edition, summary, err = f.tryReissue(ctx, name, to)
 	}
-	r, err := f.restrict(ctx, name, to)
-	if err == nil && isOfNewest && r.Follows != nil && *r.Follows != newest.Number {
-		err = explainOvertaken(client.ErrPrecondition)
-	}
-	if err != nil {
-		return err
-	}
-	enclosed, err := r.enclose(client.WithTag(ctx, r.Tag), manifest.Entry{}, manifest.Entry{})
-	if err != nil {
-		return err
-	}
-	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { // with no tag, so that the node tags the files too
-		return node.ReviseCourse(ctx, name, client.Revision{Key: &enclosed.Key, Course: r.Course, Follows: r.Follows})
-	})
 	if err != nil {
 		return explainOvertaken(err)
 	}
 	if f.JSON {
 		return printJSON(edition)
 	}
-	_, err = fmt.Printf("%s is now at edition %d. %s\n", edition.FullName(), edition.Number, r.summary(enclosed.Code))
+	_, err = fmt.Printf("%s is now at edition %d. %s\n", edition.FullName(), edition.Number, summary)
 	return err
+}
+
+func (f courseFlags) tryReissue(ctx context.Context, name string, to client.Restriction) (_ client.Edition, summary string, _ error) {
+	r, err := f.restrict(ctx, name, to)
+	if err != nil {
+		return client.Edition{}, "", err
+	}
+	enclosed, err := r.enclose(client.WithTag(ctx, r.Tag), manifest.Entry{}, manifest.Entry{})
+	if err != nil {
+		return client.Edition{}, "", err
+	}
+	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { // with no tag, so that the node sees to the files
+		return f.client().ReviseCourse(ctx, r.Course, client.Revision{Key: &enclosed.Key, Follows: r.Follows})
+	})
+	return edition, r.summary(enclosed.Code), err
 }
 
 // unlockThrough has a node open restricted editions for a command, which then decrypts them itself.

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -396,5 +397,34 @@ func TestAClockThatIsFarAheadOnlyDelaysAnOpening(t *testing.T) {
 	if opened.Time.Before(isAheadUntil.Truncate(time.Second)) {
 		t.Errorf("it was opened at %v, before %v", opened.Time, isAheadUntil)
 	}
+	s.readsAll(s.ada, "exam")
+}
+
+func TestATimedOpeningOutlastsASilentNodeAndAnotherChange(t *testing.T) {
+	t.Parallel()
+	s := openSeminar(t)
+	s.tree = coursetest.Tree{"paper.txt": []byte(secretWord)}
+	lecturer := s.labs[0]
+	s.publish(lecturer, "exam", "--readers", s.list(s.ada), "--sealed")
+	node := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", lecturer.API, "" }}
+	var namings atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			switch namings.Add(1) {
+			case 1:
+				panic(http.ErrAbortHandler)
+			case 2:
+				if _, err := client.Retry(t.Context(), time.Minute, func() (client.Edition, error) {
+					return lecturer.Client.ReviseCourse(t.Context(), "exam", client.Revision{Title: new("Exam")})
+				}); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		node.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	at := time.Now().Add(5 * time.Second).Format(time.RFC3339)
+	succeed(t, s.Program, "", "course", "open", "exam", "--at", at, "--api", proxy.Listener.Addr().String())
 	s.readsAll(s.ada, "exam")
 }

@@ -72,6 +72,8 @@ type Need struct {
 	Demand Demand
 	// Reopened is the number of the operator's last order about the course, or zero. Tags from before it may have been freed, whatever their stamp.
 	Reopened uint32
+	// TopOnly leaves out the folders in the tree's top.
+	TopOnly bool
 }
 
 // NewTagger returns one that reads and tags through a library's store.
@@ -86,7 +88,11 @@ func (t *Tagger) Tagged(root blob.Key, claim tag.Claim) {
 // Tag is Tagging.Tag for one tree, within half the time of a call. The rest is for the edition's record.
 func (t *Tagger) Tag(ctx context.Context, root blob.Key, need Need) error {
 	isDone, err := t.jobs.Await(ctx, taggedTree{root, need}, func(ctx context.Context) error {
-		return t.library.Tagging(need.Claim, need.Demand).Tag(ctx, root)
+		tagging := t.library.Tagging(need.Claim, need.Demand)
+		if need.TopOnly {
+			return tagging.tagTop(ctx, root)
+		}
+		return tagging.Tag(ctx, root)
 	})
 	if err == nil && !isDone {
 		return errStillTagging
@@ -134,6 +140,25 @@ func (t *Tagging) Tag(ctx context.Context, key blob.Key) error {
 	send()
 	if err = cmp.Or(batches.Wait(), err); err != nil {
 		clear(t.tagged)
+	}
+	return err
+}
+
+// tagTop is Tag for a folder's manifest, and for its files of one blob.
+func (t *Tagging) tagTop(ctx context.Context, key blob.Key) error {
+	root, err := t.library.Root(ctx, key)
+	if err != nil {
+		return err
+	}
+	entries, err := t.library.List(ctx, root)
+	keys := []blob.Key{key}
+	for _, entry := range entries {
+		if !entry.IsFolder() {
+			keys = append(keys, entry.Key)
+		}
+	}
+	for some := range slices.Chunk(keys, client.MaxVerified) {
+		err = cmp.Or(err, t.TagBlobs(ctx, some))
 	}
 	return err
 }

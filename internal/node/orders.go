@@ -315,6 +315,14 @@ func (n *Node) Doors() (doors member.Doors) {
 	return doors
 }
 
+// HasKey reports whether a member still signs with a key, by the orders that the node has.
+func (n *Node) HasKey(id ring.ID, key member.PublicKey) (has bool) {
+	n.loop.enter(func(peer.Time) {
+		has = n.core.Link.Keys.IsCurrent(member.Certificate{ID: id, Key: key}) && n.core.Orders.RevokedAt(id).IsZero()
+	})
+	return has
+}
+
 // SetJoin replaces Config.Join, as a renewal may.
 func (n *Node) SetJoin(join []netip.AddrPort) {
 	n.loop.enter(func(peer.Time) { n.core.SetJoin(join) })

@@ -13,11 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
-	"driftwood/internal/blob"
-	"driftwood/internal/course"
 	"driftwood/internal/course/catalogue"
-	"driftwood/internal/course/names"
-	"driftwood/internal/member"
 )
 
 // atOnce is how many keepers are asked together.
@@ -31,8 +27,6 @@ type List struct {
 	Exact          bool                 `json:"exact"`
 	// Silent counts the keepers that did not name their courses.
 	Silent int `json:"silent"`
-
-	notes []string // as in client.CourseNames
 }
 
 // Take completes what UsageByCourse has answered. If that was a sample, or askAll is set, it asks every keeper whose records it holds.
@@ -58,7 +52,6 @@ func Take(ctx context.Context, node *client.Client, warrant []byte, usage client
 			found, err := namesAt(ctx, node, client.NameQuery{Warranted: client.Warranted{Warrant: warrant}, Keeper: keeper.ID, Addr: keeper.Addr}, patience)
 			mu.Lock()
 			defer mu.Unlock()
-			list.notes = append(list.notes, found.Notes...)
 			for _, name := range found.Names {
 				bytes[name] += 0
 			}
@@ -82,37 +75,12 @@ func namesAt(ctx context.Context, node *client.Client, query client.NameQuery, p
 	const mostPages = 1000 // of a keeper that makes them up
 	for range mostPages {
 		page, err := client.Retry(ctx, patience, func() (client.CourseNames, error) { return node.CourseNames(ctx, query) })
-		all.Names, all.Notes = append(all.Names, page.Names...), append(all.Notes, page.Notes...)
+		all.Names = append(all.Names, page.Names...)
 		if query.From = page.Next; page.Next == "" {
 			return all, err
 		}
 	}
 	return all, client.ErrTooLarge
-}
-
-// Untagged returns the full names of the courses whose records have no tag, by reading the notes that the keepers have offered.
-// Beside an error it returns those that it has.
-func (l List) Untagged(ctx context.Context, store course.Store, network member.Network) (fullNames []string, _ error) {
-	var mu sync.Mutex
-	var reads errgroup.Group
-	reads.SetLimit(atOnce)
-	for _, text := range slices.Compact(slices.Sorted(slices.Values(l.notes))) {
-		reads.Go(func() error {
-			key, _ := blob.ParseKey(text) // the node has written it
-			note, err := store.ReadNote(ctx, key)
-			mu.Lock()
-			defer mu.Unlock()
-			if name, isRecord := names.CourseOf(network, note); isRecord {
-				fullNames = append(fullNames, name.String())
-			}
-			if client.MayPass(err) {
-				return err
-			}
-			return nil
-		})
-	}
-	err := reads.Wait()
-	return fullNames, err
 }
 
 // Listed returns the courses of the catalogue. Beside an error it returns those that it has.

@@ -6,7 +6,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
-	"driftwood/internal/member"
 	"driftwood/internal/tag"
 )
 
@@ -18,12 +17,6 @@ type Tagger func(ctx context.Context, root blob.Key, need course.Need) error
 
 // Course is how tags name the course. The name must be qualified.
 func (n Name) Course() tag.Course { return tag.Course{Owner: n.Publisher, Title: n.Title} }
-
-// CourseOf returns the full name of the course that a note is a record of, if it is one.
-func CourseOf(network member.Network, note []byte) (_ Name, isRecord bool) {
-	r := parseRecord(network, note)
-	return r.Name, r.exists()
-}
 
 // NextClaim is the Claim of a name's Target, or else a guess. If that is wrong, the blobs are tagged again before the edition is signed.
 func (g *Registry) NextClaim(ctx context.Context, asked Name) tag.Claim {
@@ -50,15 +43,19 @@ func (s survey) claim() tag.Claim {
 
 // tagFor sees to the blobs of a draft. Those of the newest record need nothing, if it is sure to be the newest.
 // They do if they are published again, since a lost one may just have been put with a wrong guess for its stamp.
-func (g *Registry) tagFor(ctx context.Context, next draft, s survey, isPublished bool) error {
+// Of a new envelope around the newest record's files, only the envelope is tagged. So an exam opens however large it is, and whichever of its files are out of reach.
+func (g *Registry) tagFor(ctx context.Context, next draft, s survey, c change) error {
 	last, claim := s.lastListed(), s.claim()
 	inDoubt := s.lost() != nil || slices.ContainsFunc(s.listings(), func(l course.Listing) bool { return l.Gap != nil })
 	isNewest := next.key == s.newest.Key && last == s.newest.Number
 	switch {
-	case g.Tag == nil, next.key == NoFiles, isNewest && !inDoubt && !isPublished:
+	case g.Tag == nil, next.key == NoFiles, isNewest && !inDoubt && !c.setsKey:
 		return nil
 	case inDoubt:
 		claim.Stamp = tag.ForEver
 	}
-	return g.Tag(ctx, next.key, course.Need{Claim: claim, Demand: course.Demand(next.retirement != 0 && !isNewest), Reopened: s.reopened})
+	need := course.Need{Claim: claim, Demand: course.Demand(next.retirement != 0 && !isNewest), Reopened: s.reopened}
+	hasSameFiles := next.access.Files != blob.Key{} && next.access.Files == s.newest.access.Files && !s.newest.IsWithdrawal()
+	need.TopOnly = hasSameFiles && last == s.newest.Number && !inDoubt && !c.isUploaded && s.reopened == 0
+	return g.Tag(ctx, next.key, need)
 }

@@ -184,7 +184,7 @@ func TestARefusedWithdrawalHidesNoLaterEdition(t *testing.T) {
 
 		w.ok(alice.Withdraw(ctx, algebra, nil))
 		w.refused(client.ErrForbidden)(bob.Publish(ctx, algebra, blob.Key{4}))
-		forged := newRecord(bob.Self, Edition{shared.Name, 99, blob.Key{66}, time.Now(), bob.Self.ID}, shared.Terms, blob.Key{})
+		forged := newRecord(bob.Self, Edition{shared.Name, 99, blob.Key{66}, time.Now(), bob.Self.ID}, shared.Terms, Access{}, blob.Key{})
 		bob.Store.PostNote(ctx, forged.series().editions(), forged.Number, forged.note)
 		w.expectError(algebra, ErrWithdrawn)
 	})

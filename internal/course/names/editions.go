@@ -195,17 +195,6 @@ func (h history) fateOf(e Edition) Past {
 	return past
 }
 
-// MadeLast returns the key that was the last to appear among some editions, which come newest first. A restricted course has that one's readers.
-func MadeLast(editions []Past) (key blob.Key) {
-	seen := map[blob.Key]bool{NoFiles: true}
-	for _, edition := range slices.Backward(editions) {
-		if !seen[edition.Key] {
-			seen[edition.Key], key = true, edition.Key
-		}
-	}
-	return key
-}
-
 func (g *Registry) inReach(ctx context.Context, name Name) ([]Edition, []error) {
 	records, doubts := g.recordsInReach(ctx, name)
 	return editionsOf(records), doubts

@@ -63,7 +63,7 @@ func (w world) publish(g *Registry, name Name, key byte) Resolved {
 
 func sign(self member.Credential, e Edition) record {
 	e.Name = e.Name.by(self.ID)
-	return newRecord(self, e, Terms{}, blob.Key{})
+	return newRecord(self, e, Terms{}, Access{}, blob.Key{})
 }
 
 // notesOf returns the keys that an event adds to the network.

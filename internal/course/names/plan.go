@@ -40,11 +40,8 @@ func (g *Registry) Plan(ctx context.Context, asked Name, which Which) (Plan, err
 		return Plan{}, fmt.Errorf("nothing is retired while an edition of %s may be out of sight: %w", name, err)
 	}
 	if which.Edition != 0 {
-		at := slices.IndexFunc(past, func(p Past) bool { return p.Number == which.Edition })
-		if at < 0 {
-			return Plan{}, fmt.Errorf("%d: %w", which.Edition, ErrNoSuchEdition)
-		}
-		if err := next.withdraw(past[at].Key); err != nil {
+		unwanted, err := g.withdrawnWith(ctx, which.Edition, h)
+		if err := cmp.Or(err, next.withdraw(unwanted...)); err != nil {
 			return Plan{}, err
 		}
 	}
@@ -54,7 +51,7 @@ func (g *Registry) Plan(ctx context.Context, asked Name, which Which) (Plan, err
 	for _, p := range past {
 		if next.key != NoFiles && !next.Withdraws(p.Edition) {
 			plan.Staying = append(plan.Staying, p)
-		} else if !p.Withdrawn || !slices.ContainsFunc(retirementsOf(p.Edition, h.records), func(r record) bool { return r.signer == g.Self.Key }) {
+		} else if !p.Withdrawn || !slices.ContainsFunc(retirementsOf(p.Edition, h.records), func(r record) bool { return r.signer.Key == g.Self.Key }) {
 			plan.Going = append(plan.Going, p)
 		}
 	}

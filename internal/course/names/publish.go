@@ -51,18 +51,22 @@ func (g *Registry) PublishIf(ctx context.Context, asked Name, key blob.Key, hold
 type draft struct {
 	key blob.Key
 	Terms
+	access Access
 }
 
-func (r record) draft() draft { return draft{r.Key, r.Terms} }
+func (r record) draft() draft { return draft{r.Key, r.Terms, r.access} }
 
 // countsSecond reports whether readers would look for a second publisher's editions after this one.
 func (d draft) countsSecond() bool { return d.Grant.To != 0 && (d.key != NoFiles || d.Grant.Ending) }
 
 // A change makes the next edition of a course.
 type change struct {
-	edit      func(*draft) error
-	setsKey   bool // so it can begin a course, and does without the newest edition if that is lost
-	withdraws bool // so it does without that too
+	// prepare, if it is set, comes before edit, and may ask other nodes.
+	prepare    func(context.Context, Target) error
+	edit       func(*draft) error
+	setsKey    bool // so it can begin a course, and does without the newest edition if that is lost
+	isUploaded bool // as in Revision
+	withdraws  bool // so it does without that too
 	// retires is applied after edit. It does without nothing, but needs no edition if it retires all.
 	retires *Which
 	holds   Condition
@@ -130,10 +134,14 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	if err == nil {
 		s.reopened, err = g.checkNotClosed(ctx, s.own.name)
 	}
+	if err == nil && c.prepare != nil {
+		err = c.prepare(ctx, s.target())
+	}
 	if err != nil {
 		return Resolved{}, err
 	}
 	next, err := s.draft(c)
+	next.access = s.accessOf(next, g.Self)
 	s.changesTerms = next.Terms != s.newest.Terms || next.key == NoFiles
 	err = cmp.Or(err, s.doubt())
 	claims := !asked.Qualified && s.own.second == 0
@@ -150,7 +158,7 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	}
 	r, err := g.nextRecord(ctx, next, s)
 	if err == nil {
-		err = g.tagFor(ctx, next, s, c.setsKey)
+		err = g.tagFor(ctx, next, s, c)
 	}
 	if err != nil {
 		return Resolved{}, err
@@ -160,8 +168,10 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	if claims {
 		posts.Go(func() error { return g.post(finishing, claimsLabel(asked.Title), 0, nil) })
 	}
+	if s.needsMark(next) {
+		posts.Go(func() error { return g.post(finishing, markLabel(r.Name.Title), 0, nil) })
+	}
 	if r.Number != s.newest.Number {
-		posts.Go(func() error { return g.mark(finishing, next, s) })
 		err = cmp.Or(g.reserve(finishing, r, &s), posts.Wait())
 	}
 	if err == nil {
@@ -209,7 +219,7 @@ func (g *Registry) nextRecord(ctx context.Context, next draft, s survey) (record
 	if err != nil {
 		return record{}, err
 	}
-	return g.finish(ctx, join(s.newest, newRecord(g.Self, Edition{name, number, next.key, date, s.own.second}, next.Terms, finishes)), finishes)
+	return g.finish(ctx, join(s.newest, newRecord(g.Self, Edition{name, number, next.key, date, s.own.second}, next.Terms, next.access, finishes)), finishes)
 }
 
 func (g *Registry) post(ctx context.Context, label string, serial uint32, text []byte) error {

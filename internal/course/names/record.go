@@ -116,8 +116,9 @@ func numberOf(id string) (number uint32, ok bool) {
 type record struct {
 	Edition
 	Terms
+	access Access
 	note   []byte
-	signer member.PublicKey
+	signer member.Certificate
 	// grantor is the owner's record that lets a second publisher's count, and whose Terms it has. See join.
 	grantor *record
 	// finishes is the reservation of an owner's record that counts once this one does, or zero. See unfinished.go.
@@ -144,11 +145,11 @@ func (r record) asNote() []byte {
 }
 
 func (r record) resolved(confirmed bool) Resolved {
-	return Resolved{Edition: r.Edition, Terms: r.Terms, Record: r.noteKey(), Confirmed: confirmed && !r.saysMore}
+	return Resolved{Edition: r.Edition, Terms: r.Terms, Access: r.access, Record: r.noteKey(), Confirmed: confirmed && !r.saysMore}
 }
 
 // newRecord signs an edition. Of the terms, a second publisher's has only which grant it rests on.
-func newRecord(self member.Credential, e Edition, terms Terms, finishes blob.Key) record {
+func newRecord(self member.Credential, e Edition, terms Terms, access Access, finishes blob.Key) record {
 	var statement, note wire.Writer
 	statement.Bytes([]byte(e.Name.Title))
 	statement.U64(uint64(e.Time.UnixNano()))
@@ -167,9 +168,10 @@ func newRecord(self member.Credential, e Edition, terms Terms, finishes blob.Key
 		statement.U8(termsFollow)
 		terms.write(&statement)
 	}
+	access.write(&statement)
 	note.Bytes(statement)
 	note.Raw(self.Sign(purpose, statement))
-	return record{Edition: e, Terms: terms, note: note, signer: self.Key, finishes: finishes}
+	return record{Edition: e, Terms: terms, access: access, note: note, signer: self.Certificate, finishes: finishes}
 }
 
 // parseRecord reads a note that a publisher of this network signed, and takes any other for none.
@@ -181,7 +183,7 @@ func parseRecord(network member.Network, note []byte) record {
 	if err != nil || !signer.MayPublish {
 		return record{}
 	}
-	r, fields := record{note: note, signer: signer.Key}, wire.NewReader(statement)
+	r, fields := record{note: note, signer: signer}, wire.NewReader(statement)
 	r.Name = Name{Title: string(fields.Bytes())}.by(signer.ID)
 	r.Time = time.Unix(0, int64(fields.U64()))
 	r.Number = fields.U32()
@@ -189,21 +191,35 @@ func parseRecord(network member.Network, note []byte) record {
 	if fields.More() {
 		switch fields.U8() {
 		case termsFollow:
-			r.Terms, r.saysMore = readTerms(fields)
+			r.Terms = readTerms(fields)
 		case secondFollows:
 			r.Name.Publisher, r.Second = ring.ID(fields.U64()), signer.ID
 			r.Grant = Grant{To: signer.ID, Since: fields.U32()}
-			if r.saysMore = fields.More(); r.saysMore && fields.U8() == finishesFollows {
-				fields.Fill(r.finishes[:])
-				r.saysMore = false
-			}
 		default:
 			r.saysMore = true
 		}
 	}
-	r.saysMore = r.saysMore || fields.More()
+	r.readOptional(fields)
 	if !fields.OK() || !r.exists() {
 		return record{}
 	}
 	return r
+}
+
+// readOptional reads the marked fields at the end of a statement, up to any that this version does not know.
+func (r *record) readOptional(fields *wire.Reader) {
+	for isOwners := r.Second == 0; fields.OK() && fields.More() && !r.saysMore; {
+		switch mark := fields.U8(); {
+		case mark == finishesFollows && !isOwners:
+			fields.Fill(r.finishes[:])
+		case mark == retirementFollows && isOwners:
+			r.retirement = fields.U32()
+		case mark == restrictedMark && isOwners:
+			r.Restricted = true
+		case mark == accessFollows:
+			r.access = readAccess(fields)
+		default:
+			r.saysMore = true
+		}
+	}
 }

@@ -46,7 +46,9 @@ type Config struct {
 	Follower Follower // or nil
 	// Eagerly, if it is set, has a listing tell of its first note as soon as any keeper has named that.
 	Eagerly func(_ context.Context, rumoured func(note blob.Key)) context.Context
-	Tag     Tagger // nil only where keys lead to no trees
+	// Envelopes is nil only where keys lead to no trees. It may be set after New, until the first call.
+	Envelopes Envelopes
+	Tag       Tagger // nil only where keys lead to no trees
 	// Closed, if it is set, reports whether the operator has retired a course, and the number of the last order that did so or undid it.
 	Closed func(context.Context, tag.Course) (isClosed bool, lastOrder uint32, _ error)
 }

@@ -31,6 +31,7 @@ const (
 type Resolved struct {
 	Edition
 	Terms
+	Access    Access
 	Record    blob.Key // the key of the edition's signed note
 	Confirmed bool     // no newer edition had been acknowledged when the lookup began
 	// InDoubt says that the name's quorum, or a newer record that it lists, is out of reach. The edition then proves

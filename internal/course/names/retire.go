@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood/client"
@@ -92,8 +93,10 @@ type retirementSlot struct {
 // Remains is what a retirement leaves.
 type Remains struct {
 	Editions []Edition // its own first. Later ones were tagged above it.
-	// Roster is the edition that says who reads a restricted course, though it may be going. In an open one it is NoFiles.
+	// Roster is the blob that lists a restricted course's readers, though its edition may be going. It is zero if no record names one.
 	Roster blob.Key
+	// MadeLast is then the edition whose roster the next will be compared with, or zero in an open course.
+	MadeLast blob.Key
 }
 
 // Staying fails if any edition that a retirement leaves may be out of sight.
@@ -113,20 +116,17 @@ func (g *Registry) Staying(ctx context.Context, name Name, number uint32) (Remai
 		}
 	}
 	if retirement.IsWithdrawal() {
-		return Remains{Roster: NoFiles}, nil
+		return Remains{}, nil
 	}
-	staying := Remains{[]Edition{retirement.Edition}, NoFiles}
-	var past []Past
-	for _, r := range records {
-		if r.Number > number || r.noteKey() == retirement.Record || r.IsWithdrawal() {
-			continue
-		}
-		if past = append(past, Past{Edition: r.Edition}); !retirement.Withdraws(r.Edition) {
-			staying.Editions = append(staying.Editions, r.Edition)
+	staying := Remains{Editions: []Edition{retirement.Edition}, Roster: retirement.Access.Roster}
+	records = slices.DeleteFunc(records, func(r record) bool { return r.Number > number || r.noteKey() == retirement.Record })
+	for _, e := range editionsOf(records) {
+		if !retirement.Withdraws(e) {
+			staying.Editions = append(staying.Editions, e)
 		}
 	}
-	if retirement.Restricted {
-		staying.Roster = MadeLast(past)
+	if made, _ := makings(records); retirement.Restricted && retirement.Access.Seal == Unrecorded && len(made) > 0 {
+		staying.MadeLast = made[0].Key
 	}
 	return staying, nil
 }

@@ -113,8 +113,10 @@ func TestTheLargestRecordFitsANote(t *testing.T) {
 	terms := Terms{About: About{wide(maxTitle), wide(maxLecturer), wide(maxDescription)}}
 	for n := 0; terms.withdraw(blob.Key{byte(n), byte(n >> 8)}) == nil; n++ {
 	}
-	note := newRecord(self, Edition{Name: Name{Title: strings.Repeat("a", 63)}, Number: 1}, terms, blob.Key{}).note
-	if len(note) > blob.MaxNoteText || parseRecord(self.Network, note).Terms != terms {
+	terms.Restricted, terms.retirement = true, 1
+	access := Access{Resealed, blob.Key{1}, blob.Key{2}, PublisherOf(self), Publisher{Signs: member.PublicKey{3}}}
+	note := newRecord(self, Edition{Name: Name{Title: strings.Repeat("a", 63)}, Number: 1}, terms, access, blob.Key{}).note
+	if r := parseRecord(self.Network, note); len(note) > blob.MaxNoteText || r.Terms != terms || r.access != access {
 		t.Errorf("it has %d bytes", len(note))
 	}
 }
@@ -122,7 +124,7 @@ func TestTheLargestRecordFitsANote(t *testing.T) {
 func FuzzSignedStatement(f *testing.F) {
 	self := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
 	for _, e := range []Edition{{Name: algebra, Number: 1}, {Name: algebra, Number: 1, Second: 7}} {
-		f.Add(wire.NewReader(newRecord(self, e, Terms{Unlisted: true, withdrawn: "abcdef"}, blob.Key{}).note).Bytes())
+		f.Add(wire.NewReader(newRecord(self, e, Terms{Unlisted: true, withdrawn: "abcdef"}, Access{}, blob.Key{}).note).Bytes())
 	}
 	f.Fuzz(func(_ *testing.T, statement []byte) {
 		var note wire.Writer

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -80,6 +81,7 @@ func join(a, b record) record {
 		if grantor.admits(r) && r.newerThan(newest) {
 			newest = r
 			newest.grantor, newest.Terms, newest.saysMore = &grantor, grantor.Terms, r.saysMore || grantor.saysMore
+			newest.access.Owner = cmp.Or(grantor.access.Owner, r.access.Owner)
 			if grantor.IsWithdrawal() { // which was refused, or the second publisher would have seen it
 				newest.Grant.Ending = false
 			}

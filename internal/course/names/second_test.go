@@ -76,7 +76,7 @@ func TestAnOwnerIsRidOfAHostileSecondPublisher(t *testing.T) {
 		alice, bob, student := w.member(true), w.member(true), w.member(false)
 		hers := w.publish(alice, algebra, 1).Name
 		forge := func(number uint32, terms Terms) {
-			r := newRecord(bob.Self, Edition{hers, number, blob.Key{66}, time.Now(), bob.Self.ID}, terms, blob.Key{})
+			r := newRecord(bob.Self, Edition{hers, number, blob.Key{66}, time.Now(), bob.Self.ID}, terms, Access{}, blob.Key{})
 			bob.Store.PostNote(w.Context(), r.series().editions(), number, r.note)
 			bob.Store.PostNote(w.Context(), editionsLabel(hers.Title), number, r.note)
 		}

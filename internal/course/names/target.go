@@ -47,12 +47,16 @@ func (g *Registry) Target(ctx context.Context, asked Name) (Target, error) {
 	if err != nil {
 		return Target{}, err
 	}
+	return s.target(), nil
+}
+
+func (s survey) target() Target {
 	t := Target{
 		Resolved: s.newest.resolved(s.isComplete()), IsBehind: s.isBehind, Claim: s.claim(),
 		IsNew: !s.newest.exists() && !s.isBehind && s.isComplete(),
 	}
 	t.Name = s.own.name
-	return t, nil
+	return t
 }
 
 // meant returns the full name of a Target.
@@ -89,12 +93,9 @@ func (g *Registry) checkNoneShared(ctx context.Context, title string) error {
 // So the course stays restricted though no record that says so is left.
 func markLabel(title string) string { return "restricted/" + title }
 
-// mark stores that note, unless the newest record has seen to it.
-func (g *Registry) mark(ctx context.Context, next draft, s survey) error {
-	if !next.Restricted || s.own.second != 0 || next.key == s.newest.Key {
-		return nil
-	}
-	return g.post(ctx, markLabel(s.own.name.Title), 0, nil)
+// needsMark reports whether a draft must have that note stored. A record of the owner's that has a Seal has seen to it.
+func (s survey) needsMark(next draft) bool {
+	return next.Restricted && s.own.second == 0 && s.newest.owners().access.Seal == Unrecorded
 }
 
 // heedMark restricts the newest record of a survey, if one that is out of sight may have done so and the course is marked.

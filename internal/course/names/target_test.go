@@ -118,7 +118,7 @@ func TestACourseWithNoMarkStaysRestrictedWhenEveryRecordIsLost(t *testing.T) {
 	inWorld(t, func(w world) {
 		alice := w.member(true)
 		w.publish(alice, algebra, 1)
-		record := newRecord(alice.Self, Edition{Name: algebra.by(alice.Self.ID), Number: 2, Key: blob.Key{2}}, Terms{Restricted: true}, blob.Key{})
+		record := newRecord(alice.Self, Edition{Name: algebra.by(alice.Self.ID), Number: 2, Key: blob.Key{2}}, Terms{Restricted: true}, Access{}, blob.Key{})
 		w.must(Resolved{}, alice.post(w.Context(), record.series().editions(), 2, record.note))
 		w.SetCopies(record.noteKey(), 0)
 		w.expectNotOpen(w.machine(alice.Self), algebra, nil)

@@ -71,7 +71,7 @@ type Terms struct {
 }
 
 // Optional fields follow the others in the order of these marks. A program that does not know one signs no successor.
-const retirementFollows, restrictedMark = 4, 5
+const retirementFollows, restrictedMark, accessFollows = 4, 5, 6
 
 // Withdraws reports whether an edition is no longer to be listed or opened by name.
 func (t Terms) Withdraws(e Edition) bool { return e.Number < t.first || t.placeOf(e.Key) >= 0 }
@@ -88,13 +88,15 @@ func (t Terms) placeOf(key blob.Key) int {
 	return -1
 }
 
-func (t *Terms) withdraw(key blob.Key) error {
-	switch {
-	case t.placeOf(key) >= 0:
-	case len(t.withdrawn) == maxWithdrawn*keyStart:
-		return fmt.Errorf("%w: %d editions can be withdrawn one by one: withdraw the whole course, and publish it again", client.ErrTooLarge, maxWithdrawn)
-	default:
-		t.withdrawn += string(key[:keyStart])
+func (t *Terms) withdraw(keys ...blob.Key) error {
+	for _, key := range keys {
+		switch {
+		case t.placeOf(key) >= 0:
+		case len(t.withdrawn) == maxWithdrawn*keyStart:
+			return fmt.Errorf("%w: %d editions can be withdrawn one by one: withdraw the whole course, and publish it again", client.ErrTooLarge, maxWithdrawn)
+		default:
+			t.withdrawn += string(key[:keyStart])
+		}
 	}
 	return nil
 }
@@ -123,8 +125,8 @@ func (t Terms) write(w *wire.Writer) {
 	}
 }
 
-// readTerms also reports whether a field follows that this version does not know.
-func readTerms(r *wire.Reader) (t Terms, saysMore bool) {
+// readTerms reads all but the optional fields.
+func readTerms(r *wire.Reader) (t Terms) {
 	t = Terms{About: About{string(r.Bytes()), string(r.Bytes()), string(r.Bytes())}}
 	r.Flags(&t.Unlisted, &t.Grant.Ending)
 	t.Grant.To, t.Grant.Since = ring.ID(r.U64()), r.U32()
@@ -132,15 +134,5 @@ func readTerms(r *wire.Reader) (t Terms, saysMore bool) {
 	if t.Check() != nil || len(t.withdrawn)%keyStart != 0 {
 		r.Fail()
 	}
-	for r.More() {
-		switch r.U8() {
-		case retirementFollows:
-			t.retirement = r.U32()
-		case restrictedMark:
-			t.Restricted = true
-		default:
-			return t, true
-		}
-	}
-	return t, false
+	return t
 }

@@ -82,7 +82,7 @@ func TestAnAssistantFinishesNoChangeThatWasOutnumbered(t *testing.T) {
 		alice, bob := w.sharedCourse()
 		before := w.ok(alice.Resolve(w.Context(), algebra))
 		last := w.ok(alice.Revise(w.Context(), algebra, Revision{Title: new("Acknowledged")}))
-		stale := newRecord(alice.Self, Edition{last.Name, last.Number + 1, last.Key, time.Now(), 0}, before.Terms, blob.Key{})
+		stale := newRecord(alice.Self, Edition{last.Name, last.Number + 1, last.Key, time.Now(), 0}, before.Terms, Access{}, blob.Key{})
 		alice.Store.PostNote(w.Context(), stale.series().numbers(), stale.Number, stale.note)
 		w.publish(bob, algebra, 2)
 		w.expectTitle("Acknowledged")

@@ -40,6 +40,16 @@ type Roster struct {
 	Readers map[string]member.ReaderKey `json:"readers"`
 	Sealed  bool                        `json:"sealed,omitempty"`
 	Door    string                      `json:"door,omitempty"` // HOST:PORT, where the names' keys came from
+	// Campus is that of the names which give none, as the door has said. ListedAt is the campus of the publisher who gave them so.
+	Campus   string `json:"campus,omitempty"`
+	ListedAt string `json:"listed_at,omitempty"`
+
+	// Edition is one more than the number of the record that it was made to follow. After any other it is out of date.
+	Edition uint32 `json:"edition,omitempty"`
+	// WasOpened says that it is sealed, but that readers may know what was encrypted with its salt.
+	WasOpened bool `json:"was_opened,omitempty"`
+	// Signers are the keys with which the Publishers sign.
+	Signers map[ring.ID]member.PublicKey `json:"signers,omitempty"`
 }
 
 // Secret is what a publisher derives the secrets of a course's blobs from. No reader ever has it, so one who is removed cannot even confirm a guess.
@@ -60,6 +70,21 @@ func (e Envelope) About(ctx context.Context) (about About, _ error) {
 // Roster is for the publishers of a course, which is given by its full name.
 func (e Envelope) Roster(ctx context.Context, self member.Credential, fullName string) (roster Roster, _ error) {
 	err := e.decrypt(ctx, rosterFile, self.MachineKey(), &roster)
+	return roster, checkCourse(err, roster.Course, fullName)
+}
+
+// RosterKey is the key of the blob that Roster reads.
+func (e Envelope) RosterKey() blob.Key {
+	entry, _ := e.entries.Find(rosterFile)
+	return entry.Key
+}
+
+// ReadRoster is Envelope.Roster for one who has only the RosterKey.
+func ReadRoster(ctx context.Context, store course.Store, key blob.Key, self member.Credential, fullName string) (roster Roster, _ error) {
+	sealed, err := store.Get(ctx, key, manifest.MaxPartSize)
+	if err == nil {
+		err = decrypt(rosterFile, sealed, self.MachineKey(), &roster)
+	}
 	return roster, checkCourse(err, roster.Course, fullName)
 }
 
@@ -116,7 +141,8 @@ func (e Envelope) Again(ctx context.Context, self member.Credential, top manifes
 	if e.Top().Key != top.Key {
 		return nil, false
 	}
-	if had, err := e.Roster(ctx, self, roster.Course); err != nil || !reflect.DeepEqual(had, roster) || e.IsSealed() != roster.Sealed {
+	had, err := e.Roster(ctx, self, roster.Course)
+	if had.Edition = roster.Edition; err != nil || !reflect.DeepEqual(had, roster) || e.IsSealed() != roster.Sealed {
 		return nil, false
 	}
 	contents := Contents{}

@@ -11,7 +11,6 @@ package restrict
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -113,8 +112,15 @@ var errOtherKey = errors.New("it is not encrypted to this key")
 // decrypt reads the JSON in one of the envelope's age files.
 func (e Envelope) decrypt(ctx context.Context, name string, key ed25519.PrivateKey, into any) error {
 	sealed, err := e.file(ctx, name)
-	if err != nil || len(sealed) == 0 {
-		return cmp.Or(err, errOtherKey)
+	if err != nil {
+		return err
+	}
+	return decrypt(name, sealed, key, into)
+}
+
+func decrypt(name string, sealed []byte, key ed25519.PrivateKey, into any) error {
+	if len(sealed) == 0 {
+		return errOtherKey
 	}
 	identity, err := agessh.NewEd25519Identity(key)
 	if err != nil {

@@ -44,8 +44,8 @@ func (r *Retirer) Finish(ctx context.Context, name names.Name, record uint32) (i
 		if err == nil {
 			err = Keep(ctx, r.library.Tagging(claim, course.Whole), staying.Editions)
 		}
-		if err == nil && staying.Roster != names.NoFiles {
-			err = r.keepRoster(ctx, staying.Roster, claim)
+		if err == nil {
+			err = r.keepRoster(ctx, staying, claim)
 		}
 		if _, ok := errors.AsType[*course.Damage](err); ok {
 			return fmt.Errorf("nothing is released while an edition that stays is not whole, so mend it or retire it too: %w", err)
@@ -59,12 +59,17 @@ func (r *Retirer) Finish(ctx context.Context, name names.Name, record uint32) (i
 
 // keepRoster tags what a restricted course's next edition takes its readers from, but none of that edition's files.
 // If that is gone already, the publisher is asked for the readers anyway.
-func (r *Retirer) keepRoster(ctx context.Context, edition blob.Key, claim tag.Claim) error {
-	keys, err := restrict.RosterBlobs(ctx, r.library, edition)
+func (r *Retirer) keepRoster(ctx context.Context, staying names.Remains, claim tag.Claim) (err error) {
+	var keys []blob.Key
+	if staying.Roster != (blob.Key{}) {
+		keys = append(keys, staying.Roster)
+	} else if staying.MadeLast != (blob.Key{}) {
+		keys, err = restrict.RosterBlobs(ctx, r.library, staying.MadeLast)
+	}
 	if err == nil {
 		err = r.library.Tagging(claim, course.AsItIs).TagBlobs(ctx, keys)
 	}
-	if client.MayPass(err) && !errors.Is(err, client.ErrLost) {
+	if !names.IsForGood(err) {
 		return fmt.Errorf("nothing is released until the list of its readers has been kept: %w", err)
 	}
 	return context.Cause(ctx)

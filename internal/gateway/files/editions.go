@@ -47,7 +47,7 @@ func DescribeCard(c catalogue.Card) client.Edition {
 func describeEdition(r names.Resolved) *client.Edition {
 	e := DescribeCard(catalogue.CardOf(r))
 	e.Confirmed, e.InDoubt, e.FullNameOnly, e.Restricted = r.Confirmed, r.InDoubt, r.FullNameOnly, r.Restricted
-	e.LastRetirement = r.LastRetirement()
+	e.LastRetirement, e.Sealed = r.LastRetirement(), r.Access.Seal.IsShut()
 	return &e
 }
 
@@ -107,7 +107,7 @@ func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, e
 	if err == nil && asked == (client.Revision{}) {
 		err = errors.New("it changes nothing")
 	}
-	to := names.Revision{Title: asked.Title, Lecturer: asked.Lecturer, Description: asked.Description, Unlisted: asked.Unlisted, If: ConditionOf(r)}
+	to := names.Revision{Title: asked.Title, Lecturer: asked.Lecturer, Description: asked.Description, Unlisted: asked.Unlisted, If: ConditionOf(r), Follows: asked.Follows}
 	var key blob.Key
 	if err == nil && asked.Key != nil {
 		key, err = blob.ParseKey(*asked.Key)
@@ -119,14 +119,14 @@ func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, e
 		return names.Resolved{}, api.Errorf(client.ErrInvalid, `want {"key": "..."}, or any of "title", "lecturer", "description" and "unlisted": %w`, err)
 	}
 	if asked.Key != nil { // a mistyped one is caught here, and a sha256sum becomes a manifest's key
-		if err := c.setFiles(r, &to, key, asked.Follows); err != nil {
+		if err := c.setFiles(r, &to, key); err != nil {
 			return names.Resolved{}, err
 		}
 	}
 	return c.registry.Revise(r.Context(), name, to)
 }
 
-func (c *Courses) setFiles(r *http.Request, to *names.Revision, key blob.Key, follows *uint32) error {
+func (c *Courses) setFiles(r *http.Request, to *names.Revision, key blob.Key) error {
 	root, err := c.Library.Open(r.Context(), key)
 	if err == nil {
 		to.IsEncrypted, err = c.Library.IsRestricted(r.Context(), root)
@@ -134,12 +134,7 @@ func (c *Courses) setFiles(r *http.Request, to *names.Revision, key blob.Key, fo
 	if err != nil {
 		return err
 	}
-	to.Key = &root.Key
-	if holds := to.If; follows != nil {
-		to.If = func(e names.Edition) bool {
-			return (e.Number == *follows || e.Key == root.Key) && (holds == nil || holds(e))
-		}
-	}
+	to.Key, to.IsUploaded = &root.Key, r.Header.Get(client.TagHeader) != ""
 	if claim, err := tag.ParseClaim(r.Header.Get(client.TagHeader)); err == nil && root.Key == key { // or else the tree is tagged here
 		c.tagger.Tagged(key, claim)
 	}

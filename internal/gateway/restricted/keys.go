@@ -26,7 +26,8 @@ var errNoDoor = api.Errorf(client.ErrInvalid, "this node does not know the serve
 // findKeys gives a roster the readers that were asked for, or else those that it has, with their present keys.
 // Those change when a person is revoked, so the door is always asked. Only new names cannot do without it.
 func (g *Gateway) findKeys(ctx context.Context, roster *restrict.Roster, asked client.Restriction) (strangers []string, unasked string, _ error) {
-	earlier, listed := roster.Readers, asked.Readers
+	before, listed := *roster, asked.Readers
+	earlier := before.Readers
 	if listed == nil {
 		listed = slices.Collect(maps.Keys(earlier))
 	}
@@ -39,7 +40,13 @@ func (g *Gateway) findKeys(ctx context.Context, roster *restrict.Roster, asked c
 		asked.Door = token.Server
 	}
 	roster.Door = cmp.Or(asked.Door, roster.Door, g.reader.Load().Authority)
-	readers, err := g.askDoor(ctx, roster.Door, logins)
+	if own := g.reader.Load().Campus; asked.Readers != nil && roster.ListedAt != own && slices.ContainsFunc(logins, isBare) {
+		roster.ListedAt, roster.Campus = own, ""
+		if before.ListedAt != "" { // the same names may now be other people
+			earlier = nil
+		}
+	}
+	readers, err := g.askOnCampus(ctx, roster, logins, earlier)
 	if err != nil && !errors.Is(err, client.ErrInvalid) && !slices.ContainsFunc(logins, func(name string) bool { return earlier[name] == member.ReaderKey{} }) {
 		for _, name := range logins {
 			roster.Readers[name] = earlier[name]
@@ -54,6 +61,49 @@ func (g *Gateway) findKeys(ctx context.Context, roster *restrict.Roster, asked c
 	return strangers, "", err
 }
 
+// askOnCampus returns the keys of some names. It settles the campus of those that give none, unless the roster has.
+func (g *Gateway) askOnCampus(ctx context.Context, roster *restrict.Roster, logins []string, earlier map[string]member.ReaderKey) ([]authority.Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, doorPatience)
+	defer cancel()
+	first := slices.IndexFunc(logins, isBare)
+	if first < 0 || roster.Campus != "" {
+		return g.askDoor(ctx, roster.Door, onCampus(roster.Campus, logins))
+	}
+	// Data format 7 kept no campus, and nor does a door of that version tell it. Names that had keys then stay with whoever has those.
+	hadKeys, hasSameKey := false, false
+	readers, err := g.askDoor(ctx, roster.Door, logins)
+	for i, name := range logins {
+		key, had := earlier[name]
+		hadKeys = hadKeys || had && isBare(name)
+		hasSameKey = hasSameKey || had && isBare(name) && err == nil && readers[i].Key == key
+	}
+	if hadKeys && !hasSameKey {
+		readers, err = g.askDoor(ctx, roster.Door, onCampus(roster.ListedAt, logins))
+	}
+	if err == nil {
+		roster.Campus = readers[first].Campus
+	}
+	return readers, err
+}
+
+// isBare reports whether a reader is a login name with no campus.
+func isBare(reader string) bool { return !strings.Contains(reader, "/") && !isMachine(reader) }
+
+func isMachine(reader string) bool {
+	return strings.HasPrefix(reader, member.ReaderKeyPrefix) && len(reader) >= len(member.ReaderKey{})
+}
+
+// onCampus puts a campus, if one is given, before the login names that have none.
+func onCampus(campus string, readers []string) []string {
+	readers = slices.Clone(readers)
+	for i, reader := range readers {
+		if campus != "" && isBare(reader) {
+			readers[i] = campus + "/" + reader
+		}
+	}
+	return readers
+}
+
 // sortOut parts machines' keys from login names.
 func sortOut(listed []string) (machines map[string]member.ReaderKey, logins []string, _ error) {
 	if len(listed) == 0 || len(listed) > restrict.MaxReaders {
@@ -65,7 +115,7 @@ func sortOut(listed []string) (machines map[string]member.ReaderKey, logins []st
 		switch text = member.FoldName(text); {
 		case text == "" || len(text) > enrol.MaxReaderName:
 			return nil, nil, api.Errorf(client.ErrInvalid, "%.200q is no login name, which has from 1 to %d bytes", text, enrol.MaxReaderName)
-		case !strings.HasPrefix(text, member.ReaderKeyPrefix) || len(text) < len(key):
+		case !isMachine(text):
 			logins = append(logins, text)
 		default:
 			if err := key.UnmarshalText([]byte(text)); err != nil {
@@ -84,8 +134,6 @@ func (g *Gateway) askDoor(ctx context.Context, door string, logins []string) ([]
 	if !isHostAndPort(door) {
 		return nil, api.Errorf(client.ErrInvalid, "%.100q is neither HOST:PORT nor a whole public token", door)
 	}
-	ctx, cancel := context.WithTimeout(ctx, doorPatience)
-	defer cancel()
 	readers, err := enrol.Readers(ctx, g.reader.Load().Credential, g.node.Doors(), door, logins)
 	switch {
 	case errors.As(err, new(authority.Refusal)):

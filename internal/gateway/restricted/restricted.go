@@ -19,6 +19,7 @@ import (
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/login"
 	"driftwood/internal/member"
+	"driftwood/internal/ring"
 )
 
 const (
@@ -37,6 +38,8 @@ const (
 type Node interface {
 	Doors() member.Doors
 	NetworkTime() time.Time
+	// HasKey reports whether a member still signs with a key: it is not revoked, and its key has not been replaced by another.
+	HasKey(ring.ID, member.PublicKey) bool
 }
 
 // Gateway is safe for concurrent use.
@@ -44,6 +47,9 @@ type Gateway struct {
 	node    Node
 	courses *files.Courses
 	reader  atomic.Pointer[reader]
+	// steps make the envelopes with which courses go back, and leave them in outcomes.
+	steps    *course.Jobs[step]
+	outcomes *memo.Table[step, outcome]
 }
 
 // A reader is a credential, and the editions that were opened while the node had it.
@@ -59,11 +65,11 @@ type unlocking struct {
 	course  string     // empty if it was asked for by key
 }
 
-// New has the courses' library open restricted editions.
+// New has the courses' library open restricted editions, and their registry name them.
 func New(node Node, courses *files.Courses, self member.Credential) *Gateway {
-	g := &Gateway{node: node, courses: courses}
+	g := &Gateway{node: node, courses: courses, steps: course.NewJobs[step](), outcomes: memo.New[step, outcome](rememberedEditions, rememberedFor)}
 	g.Use(self)
-	courses.Library.Unlock = g.unlockForCaller
+	courses.Library.Unlock, courses.Names().Envelopes = g.unlockForCaller, g
 	return g
 }
 

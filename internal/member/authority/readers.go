@@ -102,6 +102,8 @@ func (a *Authority) changeKeysOf(person string) error {
 type Reader struct {
 	Key         member.ReaderKey `json:"key"`
 	HasSignedIn bool             `json:"signed_in,omitempty"`
+	// Campus is where the name signs in. A publisher keeps it with the name, which might else come to mean a namesake.
+	Campus string `json:"campus,omitempty"`
 }
 
 // Readers returns the public keys of some names, each NAME or CAMPUS/NAME, for a publisher who has proved to hold its certificate's key.
@@ -124,7 +126,7 @@ func (a *Authority) Readers(publisher member.Certificate, names []string, now ti
 		if err != nil {
 			return nil, err
 		}
-		readers[i] = Reader{member.ReaderKeyOf(a.readerKey(h)), h.Person != ""}
+		readers[i] = Reader{member.ReaderKeyOf(a.readerKey(h)), h.Person != "", logins.Campus}
 	}
 	return readers, nil
 }
