@@ -406,7 +406,9 @@ func TestATimedOpeningOutlastsASilentNodeAndAnotherChange(t *testing.T) {
 	s.tree = coursetest.Tree{"paper.txt": []byte(secretWord)}
 	lecturer := s.labs[0]
 	s.publish(lecturer, "exam", "--readers", s.list(s.ada), "--sealed")
-	node := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", lecturer.API, "" }}
+	node := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", lecturer.API, ""
+	}}
 	var namings atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {

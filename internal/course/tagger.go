@@ -206,7 +206,7 @@ func (t *Tagging) tagBatch(ctx context.Context, paths map[blob.Key]string) error
 		puts.Go(func() error {
 			body, err := store.Get(ctx, key, blob.MaxSize)
 			if err == nil {
-				err = store.Put(ctx, key, body)
+				err = store.Put(client.BeyondQuota(ctx), key, body) // it was stored before
 			}
 			return t.judge(path, err)
 		})

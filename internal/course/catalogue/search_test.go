@@ -191,3 +191,17 @@ func TestANewLaptopListsACourseThatWasNeverInTheCatalogue(t *testing.T) {
 		}
 	})
 }
+
+func TestAPublisherAtItsQuotaWithdrawsACourseFromSearches(t *testing.T) {
+	inWorld(t, func(w world) {
+		const courses = 60 // which no note holds
+		alice := w.member()
+		var last names.Resolved
+		for i := range courses {
+			last = w.publish(alice, fmt.Sprint("course-", i), randomKey().String())
+		}
+		w.ReachQuota()
+		w.change(alice)(alice.names.Withdraw(w.Context(), last.Name, nil))
+		w.expectCount(w.member(), courses-1)
+	})
+}

@@ -71,7 +71,7 @@ func (n network) putVolume(ctx context.Context, v volume) (blob.Key, error) {
 		zstd.WithEncoderLevel(level), zstd.WithWindowSize(volumeSize), zstd.WithSingleSegment(true), zstd.WithEncoderConcurrency(1))
 	body := compressor.EncodeAll(text, nil)
 	key := blob.KeyOf(body)
-	return key, n.patient.Put(ctx, key, body)
+	return key, n.patient.Put(client.BeyondQuota(ctx), key, body) // or a full quota would keep a withdrawn course in searches
 }
 
 func (n network) getVolume(ctx context.Context, key blob.Key, limit int) (volume, error) {

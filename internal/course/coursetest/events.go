@@ -56,6 +56,9 @@ func (n *network) Return() {
 	})
 }
 
+// ReachQuota refuses every put that a quota may refuse.
+func (n *network) ReachQuota() { n.change(func() { n.atQuota = true }) }
+
 // TakeDown bans keys.
 func (n *network) TakeDown(keys ...blob.Key) {
 	for _, key := range keys {

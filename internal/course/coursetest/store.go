@@ -39,6 +39,7 @@ type network struct {
 	noQuorum bool
 	isBehind bool // with the takedowns
 	isCutOff bool
+	atQuota  bool
 	gap      error
 	served   int64
 
@@ -111,7 +112,12 @@ func (s *Store) Put(ctx context.Context, key blob.Key, body []byte) error {
 	if blob.KeyOf(body) != key {
 		return client.ErrWrongHash
 	}
-	return s.do(ctx, Call{Method: "Put", Key: key}, func() error { return s.keep(key, body) })
+	return s.do(ctx, Call{Method: "Put", Key: key}, func() error {
+		if s.atQuota && !client.IsBeyondQuota(ctx) {
+			return client.ErrForbidden
+		}
+		return s.keep(key, body)
+	})
 }
 
 func (s *Store) keep(key blob.Key, body []byte) error {

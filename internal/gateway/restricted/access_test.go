@@ -174,3 +174,20 @@ func TestNothingNewIsEncryptedToAKeyThatWasReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestAQuotaRefusesNoOpeningListOrUndo(t *testing.T) {
+	w := newWorld(t)
+	first := w.lecturer.publish("one", listing(w.ada))
+	w.lecturer.publish("two", sealedFor(w.ada))
+	w.ReachQuota()
+	w.lecturer.open()
+	w.lecturer.publish("", listing(w.emmy))
+	w.expect("", "two")
+	for _, key := range w.Keys() { // so tagging puts each again
+		w.SetCopies(key, 1)
+	}
+	reverted := w.lecturer.publish("", client.Restriction{FilesOf: first.Key})
+	w.expect("", "one")
+	w.lecturer.withdraw(reverted)
+	w.expect("", "two")
+}

@@ -196,6 +196,7 @@ func (g *Gateway) enclose(r *http.Request) (any, error) {
 }
 
 // put stores an envelope. That is the same as an earlier edition's, if it would say the same.
+// No quota refuses it, since an opening, an undo and the removal of a reader all take one.
 func (g *Gateway) put(ctx context.Context, top, index manifest.Entry, roster restrict.Roster, earlier blob.Key) (blob.Key, error) {
 	like, _ := g.envelope(ctx, earlier) // or else a new one will do
 	contents, isRepeat := like.Again(ctx, g.reader.Load().Credential, top, roster)
@@ -205,7 +206,7 @@ func (g *Gateway) put(ctx context.Context, top, index manifest.Entry, roster res
 			return blob.Key{}, api.Errorf(client.ErrInvalid, "%w", err)
 		}
 	}
-	root, err := contents.Put(ctx, g.courses.Store, top, index)
+	root, err := contents.Put(client.BeyondQuota(ctx), g.courses.Store, top, index)
 	return root.Key, err
 }
 
