@@ -7,7 +7,7 @@
 **Cause.** Each guard looked the bare title up as a reader does, and took its 404 for an open or a new course. Signing takes a bare title for the member's own series.
 
 **Fix.** `Registry.Target` is the survey that signing makes. `/restriction` and the page's uploads go by it, and the command only reads its answer. The change carries the full name, and is refused if the title has come to mean another course.
-An assistant who gives the title of a restricted course that has only its full name is refused, where he began an open course of his own.
+An assistant, or a former one, who gives the title of a restricted course that has only its full name is refused, where he began an open course of his own. In a gap, a node that cannot read its own memory of a course does not call it open.
 
 **Cost.** A publication waits for a quorum before it sends, and not only before it signs. A course's first edition takes one more listing. Through a node that has not been restarted since the upgrade, only a confirmed open course can be published.
 

@@ -25,6 +25,8 @@ type survey struct {
 	lead    lead
 	// isBehind is as in Target.
 	isBehind bool
+	// forgotten says why this node cannot tell what it has served of the course, or is nil.
+	forgotten error
 	// reopened is as in course.Need.
 	reopened uint32
 	// changesTerms denies a leader its shortcut. An edition from beyond a write-off could outrank its own, and must undo no withdrawal.
@@ -125,6 +127,7 @@ func (g *Registry) survey(ctx context.Context, name Name) (survey, error) {
 	if err != nil && !errors.Is(err, errForgotten) {
 		return s, err
 	}
+	s.forgotten = err
 	if l, _ := g.leads.Get(name); l.number == served.Number {
 		s.lead = l
 	}

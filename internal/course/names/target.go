@@ -44,6 +44,9 @@ func (g *Registry) Target(ctx context.Context, asked Name) (Target, error) {
 	if err == nil && !asked.Qualified && s.own.second == 0 && !s.newest.exists() {
 		err = g.checkNoneShared(ctx, asked.Title)
 	}
+	if err == nil && !s.newest.Restricted && (s.isBehind || !s.isComplete()) { // only this node's memory could say more
+		err = s.forgotten
+	}
 	if err != nil {
 		return Target{}, err
 	}
@@ -68,24 +71,52 @@ func (g *Registry) meant(ctx context.Context, asked Name) (Name, error) {
 	return s.own.name, err
 }
 
-// checkNoneShared keeps a second publisher from beginning an open course by the title of a restricted one that has only its full name.
+// checkNoneShared keeps a second publisher, or a former one, from beginning an open course by the title of a restricted one that has only its full name.
 func (g *Registry) checkNoneShared(ctx context.Context, title string) error {
 	editions := g.listAuthors(ctx, editionsLabel(title))
 	if !editions.Final() {
 		return g.unsureIfFree(title, editions)
 	}
+	var others []Resolved
+	if editions.Gap != nil {
+		remembered, err := g.Own(ctx)
+		if err != nil {
+			return err
+		}
+		others = slices.DeleteFunc(remembered, func(r Resolved) bool { return r.Name.Title != title })
+	}
 	for _, key := range g.standing(ctx, editions) {
 		theirs := series{name: Name{Title: title}.by(key.Author())}
 		newest, unread := theirs.newest(editions, record{}, func(key blob.Key) (record, error) { return g.readEither(ctx, tally{of: theirs}, key) })
-		switch {
-		case unread != nil && !errors.Is(unread, client.ErrLost):
+		if unread != nil && !errors.Is(unread, client.ErrLost) {
 			return unread
-		case newest.Restricted && newest.Grant.To == g.Self.ID:
-			return fmt.Errorf("%w: the restricted course %s is shared with this node, and has only that full name: give it, or %s@%s for a course of your own",
-				client.ErrConflict, theirs.name, title, g.Self.ID)
+		}
+		others = append(others, newest.resolved(false))
+	}
+	for _, other := range others {
+		if err := g.checkNotShared(ctx, other); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (g *Registry) checkNotShared(ctx context.Context, other Resolved) error {
+	if !other.Restricted || other.Grant.Since == 0 {
+		return nil
+	}
+	if own := (series{other.Name, g.Self.ID}); other.Grant.To != g.Self.ID {
+		signed := patiently(ctx, course.Listing.Final, func() course.Listing { return g.listOf(ctx, own, own.editions()) })
+		switch {
+		case len(signed.By(g.Self.ID)) > 0:
+		case signed.Final():
+			return nil
+		default:
+			return signed.Err()
+		}
+	}
+	return fmt.Errorf("%w: the restricted course %s has been shared with this node, and has only that full name: give it, or %s@%s for a course of your own",
+		client.ErrConflict, other.Name, other.Name.Title, g.Self.ID)
 }
 
 // A restricted course has an empty note under a label of its own, which is stored before its first restricted record.

@@ -8,6 +8,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/known"
 )
 
@@ -42,6 +43,24 @@ func TestATitleMeansARestrictedCourseThatHasOnlyItsFullName(t *testing.T) {
 		}
 		w.must(alice.Share(w.Context(), full, bob.Self.ID, nil))
 		w.expectNotOpen(bob, algebra, client.ErrConflict)
+		w.restrict(bob, full, 2)
+		w.must(alice.Share(w.Context(), full, 0, nil))
+		w.expectNotOpen(w.machine(bob.Self), algebra, client.ErrConflict)
+		w.Outage(w.Keys()...)
+		w.LeaveGap()
+		w.expectNotOpen(bob, algebra, client.ErrConflict)
+	})
+}
+
+func TestInAGapACourseIsNotOpenWhileTheNodeCannotReadItsMemory(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice := w.member(true)
+		full := w.restrict(alice, algebra, 1).Name
+		w.Outage(w.Keys()...)
+		w.LeaveGap()
+		w.expectNotOpen(alice, full, nil)
+		alice.Disk.(vfs.SmallFiles).FS.(*vfs.Mem).Inject(vfs.FailEvery(vfs.OpRead))
+		w.expectNotOpen(New(alice.Config), full, errForgotten)
 	})
 }
 
