@@ -24,6 +24,7 @@ type bench struct {
 	now    peer.Time
 	alarms rpc.Alarms
 	hosts  []*host
+	size   int64 // that every body is offered at, if not one byte
 	// seenToDrain is what every view gives as drained.
 	seenToDrain []ring.ID
 	// tap may replace a frame on its way.
@@ -45,6 +46,8 @@ type host struct {
 
 	readsHang, readsFail bool
 	hashTime             time.Duration
+	// transfer, if set, stands in for the transfers that succeed at once.
+	transfer func(blob.Key, func(peer.Time, env.Fetched)) env.Transfer
 }
 
 func newBench() *bench { return benchOf(5, 5) }
@@ -166,16 +169,18 @@ func (h *host) Doubt(peer.Time, ring.ID)            {}
 
 func (h *host) Neighbours() []peer.Info { return nil }
 
-func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) { return env.Offer{Size: 1}, true }
-func (h *host) Size(blob.Key) int64                             { return 1 }
-func (h *host) Delete(key blob.Key)                             { delete(h.store, key) }
-func (h *host) Cached() int64                                   { return 0 }
-func (h *host) Space() (used, limit int64)                      { return h.used, 1 << 30 }
+func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) {
+	return env.Offer{Size: max(1, h.size)}, true
+}
+func (h *host) Size(blob.Key) int64        { return max(1, h.size) }
+func (h *host) Delete(key blob.Key)        { delete(h.store, key) }
+func (h *host) Cached() int64              { return 0 }
+func (h *host) Space() (used, limit int64) { return h.used, 1 << 30 }
 func (h *host) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, _ int64, done func(peer.Time, env.Offer, bool)) {
-	done(now, env.Offer{Size: 1}, true)
+	done(now, env.Offer{Size: max(1, h.size)}, true)
 }
 func (h *host) Holds(key blob.Key) (env.Holding, bool) {
-	return env.Holding{Size: 1, Proven: 1}, h.store[key]
+	return env.Holding{Size: max(1, h.size), Proven: max(1, h.size)}, h.store[key]
 }
 func (h *host) Discard(blob.Key)  {}
 func (h *host) UploadRate() int64 { return 100e6 / 8 }
@@ -195,6 +200,9 @@ func (h *host) Scrub(key blob.Key, done func(peer.Time, bool)) { h.Check(key, do
 func (h *host) Touch(key blob.Key, done func(peer.Time, bool)) { h.Check(key, done) }
 
 func (h *host) Fetch(key blob.Key, _ int64, purpose env.Purpose, _ env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	if h.transfer != nil {
+		return h.transfer(key, done)
+	}
 	h.later(func(now peer.Time) {
 		if purpose != env.ForClient {
 			h.store[key] = true

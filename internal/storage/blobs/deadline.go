@@ -24,11 +24,14 @@ var (
 )
 
 // A deadline is the one limit on a get: the search ends then, and a transfer that is under way gets its bytes' time besides.
+// Time in which bytes came does not count against the search, so a long transfer whose source dies can turn to another.
 // The host sets no limit of its own.
 type deadline struct {
 	at      peer.Time
 	lookAt  peer.Time     // when watch is next due
 	starved time.Duration // for how long the processors have held the get up
+	flowed  time.Duration // for how long bytes have come, but no more than they could need
+	had     int64         // bytes, when that was last reckoned
 
 	inLine           bool          // see downlink.admits
 	waited           time.Duration // behind the node's other gets, if it is in line
@@ -48,7 +51,7 @@ func timeFor(bytes, rate int64) time.Duration {
 
 func (g *get) wireTime() time.Duration {
 	if g.phase() != transferring {
-		return 0
+		return g.deadline.flowed
 	}
 	return timeFor(g.fetch.Size, slowestRate)
 }
@@ -59,7 +62,14 @@ func (g *get) earnedTime() time.Duration {
 }
 
 // due is when the search ends. A get that waits its turn may still change its source.
-func (g *get) due() peer.Time { return g.deadline.at + g.deadline.waited }
+func (g *get) due() peer.Time { return g.deadline.at + g.deadline.waited + g.deadline.flowed }
+
+// noteFlow is called at each beat of the watch.
+func (g *get) noteFlow() {
+	d, received := &g.deadline, g.fetch.Received()
+	d.flowed += min(budget.Beat, timeFor(received-d.had, slowestRate))
+	d.had = received
+}
 
 // expire ends the search, but lets a transfer run on.
 func (g *get) expire(now peer.Time) {
@@ -85,10 +95,11 @@ func (g *get) watch(now peer.Time) {
 		d.starved += now - d.lookAt + budget.Beat
 	}
 	g.noteWait(now)
+	g.noteFlow()
 	switch {
 	case d.starved > took/4 && now+4*lag > d.at+timeFor(g.fetch.Size, usualRate): // it waited before it began, and will wait ever longer
 		g.fetch.Abandon(now, errStarved)
-	case now > g.due()+min(g.wireTime(), g.earnedTime()):
+	case now > d.at+d.waited+min(g.wireTime(), g.earnedTime()):
 		g.fetch.Abandon(now, errStalled)
 	default:
 		d.lookAt = now + budget.Beat
