@@ -49,6 +49,10 @@ type nodeCommand struct {
 	// There is no gain to measure. They are off because a real node has no such page, and a service has no standard input. See journal/decisions/switches.md.
 	DevControl    *url.URL `hidden:"" env:"DRIFTWOOD_DEV_CONTROL" help:"Where to forward /v1/dev/, for the page of \"driftwood dev\"."`
 	ExitWithStdin bool     `hidden:"" help:"Stop when standard input ends, as it does when the parent process dies."`
+
+	// RestartItself is turned on where no service would restart the node. It is off so that a service, or a test, sees a crash as one.
+	// See journal/bugs/a-panic-among-the-layers.md.
+	RestartItself bool `hidden:"" help:"Start anew within the process after a panic among the protocols."`
 }
 
 func (nodeCommand) Help() string {
@@ -183,7 +187,7 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 		Credential: credential, Version: version(), DataDir: c.Data, MountsFile: c.Credential + ".mounts", RunDir: cmp.Or(c.RunDir, folders.Run()), KernelRoot: "/",
 		AlwaysOn: c.isLab(), OpenHours: c.OpenHours.timetable,
 		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
-		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), Private: c.Private, Site: c.siteToReadThrough(),
+		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), RestartsItself: c.RestartItself, Private: c.Private, Site: c.siteToReadThrough(),
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit),
 		Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.LogLevel})),
 	}

@@ -136,7 +136,7 @@ func (c openCommand) keepRunning(ctx context.Context, atEveryLogin bool, isUp fu
 	if c.LogFile == "" && !hasTerminal() {
 		c.LogFile = filepath.Join(filepath.Dir(c.Credential), "node.log")
 	}
-	return nodeCommand{nodeSettings: c.nodeSettings}.Run(ctx)
+	return nodeCommand{nodeSettings: c.nodeSettings, RestartItself: true}.Run(ctx)
 }
 
 // startService reports whether the system has taken the node on. It installs only what was asked for, now or before, and only

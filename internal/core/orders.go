@@ -128,9 +128,16 @@ func (n *Node) CatchUpOn(now peer.Time, key blob.Key, done func(peer.Time, error
 	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.InformedOf(now, key) }, done)
 }
 
-// CatchUpOnFollowed is CatchUpOn for a key of a followed course, which is to open at once where nobody answers.
+// CatchUpOnFollowed is CatchUpOn for a key of a followed course, which is to open at once where nobody answers, or hardly anybody.
 func (n *Node) CatchUpOnFollowed(now peer.Time, key blob.Key, done func(peer.Time, error)) {
-	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.InformedOf(now, key) || n.Orders.Unanswered(now) }, done)
+	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool {
+		return n.Orders.InformedOf(now, key) || n.Orders.Unanswered(now) || n.Orders.IsPoor(now, n.heardAt)
+	}, done)
+}
+
+// IsHopeless reports to a client that no other node can be asked, since the link has not even brought the general orders.
+func (n *Node) IsHopeless(now peer.Time) bool {
+	return !n.Orders.Briefed(now) && n.Orders.IsPoor(now, n.heardAt)
 }
 
 // CatchUpOnMembers is CatchUp, but also waits while the node may be missing an order about some members.

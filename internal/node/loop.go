@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +37,8 @@ type loop struct {
 	due     peer.Time // the deadline that the timer is set for, or zero if it is not set
 	halted  bool
 	sequels []func(peer.Time)
+	// broke, if set, is told of a panic among the layers, which has halted the loop. Without it the process ends.
+	broke func(report string)
 }
 
 // enter runs call among the layers, unless the loop has halted. It must not block, nor enter again.
@@ -112,6 +116,7 @@ func (l *loop) callAndUnlock(call func(now peer.Time)) {
 	if l.halted {
 		return
 	}
+	defer l.stopAtPanic()
 	now := host.Steady()
 	call(now)
 	for i := 0; i < len(l.sequels); i++ { // which may add more
@@ -121,6 +126,22 @@ func (l *loop) callAndUnlock(call func(now peer.Time)) {
 	if l.layers != nil {
 		l.wakeAt(now, l.layers.Deadline())
 	}
+}
+
+// stopAtPanic lets nobody into layers that were left halfway. The caller may be a handler, whose panic net/http would swallow.
+func (l *loop) stopAtPanic() {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	l.halted, l.layers = true, nil
+	report := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+	if l.broke == nil {
+		go panic(report)
+		select {}
+	}
+	l.timer.Close()
+	l.broke(report)
 }
 
 // follow is for one who is inside. It runs call as soon as the present one has returned.

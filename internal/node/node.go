@@ -74,6 +74,9 @@ type Config struct {
 	// the node works for its own user and for the ring, but neither stores nor serves for others.
 	MustRest func() (why string)
 
+	// RestartsItself has a panic among the protocols close Moved, where it would end the process. It is for a node that nothing else would restart.
+	RestartsItself bool
+
 	// Disk, if set, stands in for DataDir.
 	Disk vfs.FS
 	// Log hears nothing above Info while all is well. Nil discards it.
@@ -108,6 +111,7 @@ type Node struct {
 	askToReopen func()
 	reopens     bool         // it is being closed by Reopen
 	endedBy     atomic.Value // a snapshot.Sign
+	isBroken    atomic.Bool  // by a panic
 	watching    atomic.Bool
 	watch       folderWatch
 	shutOut     atomic.Bool // a folder that it cannot open covers its own
@@ -202,6 +206,9 @@ func start(config Config, left legacy) (_ *Node, err error) {
 	}
 	n.stopping, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
+	if config.RestartsItself {
+		n.loop.broke = n.endRunAtPanic
+	}
 	n.workers.Go(n.loop.keepTime)
 	n.workers.Go(n.endRunAtSnapshot)
 	n.workers.Go(func() { n.sockets.serve(n.receive, n.tryReceive) })

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/disk/store"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/host"
 	"driftwood/internal/host/snapshot"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage"
@@ -19,6 +20,9 @@ import (
 // absentDiskPatience is how long an empty folder that was not mounted there is left alone, since the old one may come back.
 // What is known to be a bare mount point is never taken.
 const absentDiskPatience = time.Minute
+
+// leastRun keeps a node that meets a bug at every start from spinning.
+const leastRun = 2 * time.Second
 
 // folderWatch belongs to the one goroutine that looks at the path.
 type folderWatch struct {
@@ -74,7 +78,7 @@ func tryFolder(config Config) error {
 	return errors.Join(err, store.CheckFolder(f.fs), f.fs.SyncDir("."), f.close())
 }
 
-// Moved is closed once the data folder's path names another folder that the node can use, or the machine has been rolled back. Its user then calls Reopen.
+// Moved is closed once the data folder's path names another folder that the node can use, the machine has been rolled back, or see Config.RestartsItself. Its user then calls Reopen.
 func (n *Node) Moved() <-chan struct{} { return n.moved }
 
 // IsCovered reports whether a folder that the node can use has been mounted over its own. A user who is about
@@ -101,12 +105,31 @@ func (n *Node) AskToReopen() { n.askToReopen() }
 // Reopen closes the node, and starts another at its address, on the folder that the path names now.
 func (n *Node) Reopen(config Config) (*Node, error) {
 	n.loop.halt() // so that nobody else touches the layers
+	if n.isBroken.Load() {
+		return n.restart(config)
+	}
 	left := legacy{folder: n.folder, standing: n.core.Storage.Standing(), members: n.core.Overlay.Remember(), draining: n.drains}
 	config.Listen = n.sockets.main.Addr()
 	n.reopens = true
 	_ = n.Close() // the old disk may fail at anything
 	left.sign, _ = n.endedBy.Load().(snapshot.Sign)
 	return start(config, left)
+}
+
+func (n *Node) endRunAtPanic(report string) {
+	n.isBroken.Store(true)
+	n.log.Error("the node has met a bug, and starts anew: please report this", "panic", report)
+	n.askToReopen()
+}
+
+// restart is Reopen for a node whose layers cannot be trusted. The next has only what a new process would, and the order to drain.
+func (n *Node) restart(config Config) (*Node, error) {
+	config.Listen = n.sockets.main.Addr()
+	n.reopens = true
+	_ = n.Close() // a kill would be as safe
+	time.Sleep(n.started + leastRun - host.Steady())
+	sign, _ := n.endedBy.Load().(snapshot.Sign)
+	return start(config, legacy{draining: n.drains, sign: sign})
 }
 
 // handOver brings the orders, and perhaps the log, into a folder whose journals are not open yet. The copies follow while the node runs.

@@ -39,7 +39,9 @@ func (n *Node) hearsNobody(now peer.Time) bool {
 // WasCutOff implements names.Node.
 func (n *Node) WasCutOff(since time.Time) (was bool) {
 	span := time.Since(since)
-	n.loop.enter(func(now peer.Time) { was = n.hearsNobody(now) || n.silence.longestSince(now, now-span) > busySilence })
+	n.loop.enter(func(now peer.Time) {
+		was = n.hearsNobody(now) || n.core.IsHopeless(now) || n.silence.longestSince(now, now-span) > busySilence
+	})
 	return was && !n.siteIsInReach()
 }
 

@@ -21,6 +21,9 @@ import (
 // sitePatience is a little over what a node that has started or woken takes to find that nobody answers.
 const sitePatience = 3200 * time.Millisecond
 
+// siteHeadStart is when a read that has heard no node begins to find out whether the site answers.
+const siteHeadStart = 600 * time.Millisecond
+
 // needsSite reports whether a read is to go through the public site.
 func (n *Node) needsSite(ctx context.Context) bool {
 	if n.site == nil {
@@ -28,6 +31,9 @@ func (n *Node) needsSite(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, sitePatience)
 	defer cancel()
+	if !n.siteIsInReach() { // or a followed file would wait for the nodes, and then as long again for the site
+		defer time.AfterFunc(siteHeadStart, func() { n.site.Probe(n.stopping, blob.KeyOf(nil)) }).Stop()
+	}
 	isAlone := make(chan bool, 1)
 	err := n.pollUntil(ctx, func(now peer.Time) bool {
 		alone := n.hearsNobody(now)

@@ -125,6 +125,8 @@ type Gossip struct {
 	peekedAt  peer.Time
 	rumours   int // partners yet to be told
 	hastened  int // asks, since it last fell behind
+	// neededAt is when IsPoor was first asked since then, or zero.
+	neededAt peer.Time
 
 	alone        bool // a founder that has never had a partner
 	informed     bool
@@ -292,7 +294,7 @@ func (g *Gossip) heard(now peer.Time) {
 
 func (g *Gossip) fallBehind(now peer.Time) {
 	g.short, g.vetting = shortcut{}, vetting{}
-	g.hastened, g.owing, g.answered = 0, map[ring.ID]peer.Time{}, map[ring.ID]bool{}
+	g.hastened, g.neededAt, g.owing, g.answered = 0, 0, map[ring.ID]peer.Time{}, map[ring.ID]bool{}
 	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
 	g.briefed, g.briefers, g.briefAt, g.inquiries, g.learntAt = false, tally{}, peer.Never, map[tag]*inquiry{}, now
 }

@@ -55,9 +55,12 @@ func TestARunningNodeHasOneWayToItsDisk(t *testing.T) {
 }
 
 // A goroutine that sleeps in a raw system call keeps its processor, and the next collection then stops the whole process.
-func TestNoFileIsTouchedByARawSystemCall(t *testing.T) {
+func TestRawSystemCallsAreOnlyWhereNoneSleeps(t *testing.T) {
 	raw := map[string]string{"syscall": `RawSyscall\w*`, "golang.org/x/sys/unix": `RawSyscall\w*`}
-	neverSleep := []string{"internal/transport/datagram", "internal/host/clock_linux.go", "internal/host/timer_linux.go"}
+	neverSleep := []string{
+		"internal/transport/datagram", "internal/host/clock_linux.go", "internal/host/timer_linux.go",
+		"internal/disk/vfs/peek_linux.go", // see TestAFileThatIsNotAllInMemoryIsNotOpenedForAPeek
+	}
 	for _, name := range slices.Concat(sources(t, "internal"), sources(t, "cmd")) {
 		if uses := usesOf(parse(t, read(t, name)), raw); len(uses) > 0 && !within(name, neverSleep...) {
 			t.Errorf("%s uses %v", name, uses)

@@ -10,3 +10,9 @@ A disk that hangs, or a lack of descriptors, is now 503 and no longer "free some
 **Cost.** A `follow` or `unfollow` that got 503 may still take effect.
 
 **Tests.** `TestEveryCallAboutCoursesIsAnsweredInTimeWhateverTheDiskDoes` in `internal/gateway/follows`, and `TestARunningNodeHasOneWayToItsDisk` in `internal/rules`.
+
+## Halfway through a body
+
+A followed blob that is read from its file, for want of memory, now goes on from the network if that file hangs (`TestAFollowedBlobWhoseFileHangsHalfwayIsFinishedFromTheNetwork`).
+A body with no other source still ends short, and that stays a known issue. To finish it the node would have to hold it in memory before its first byte, and one blob of 64 MiB would then take all the memory for bodies for as long as its client likes.
+To wait for the disk would break the ten seconds, and `/v1/local/blobs/` may not ask the network.

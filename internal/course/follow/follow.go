@@ -7,6 +7,7 @@ package follow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -123,7 +124,7 @@ func (f *Follower) inTurn(ctx context.Context, change func() (client.Follow, err
 // follow needs the turn.
 func (f *Follower) follow(name, path string, wanted edition, byTitle bool) (client.Follow, error) {
 	if c := f.named(name); c != nil {
-		c, err := f.choose(c, c.snapshot().Wanted.Paths.with(path))
+		c, err := f.widen(c, path)
 		if err != nil {
 			return client.Follow{}, err
 		}
@@ -147,23 +148,38 @@ func (f *Follower) follow(name, path string, wanted edition, byTitle bool) (clie
 	return f.add(shelf, state).describe(), nil
 }
 
-// choose has other paths of a course followed, and returns what takes its place. It needs the turn.
-func (f *Follower) choose(c *followed, chosen paths) (*followed, error) {
+// widen has one more path of a course followed, and returns what takes its place. It needs the turn.
+func (f *Follower) widen(c *followed, path string) (*followed, error) {
+	chosen := c.snapshot().Wanted.Paths.with(path)
 	if slices.Equal(chosen, c.snapshot().Wanted.Paths) {
 		return c, nil
 	}
 	if len(chosen) > maxPaths {
 		return nil, fmt.Errorf("%w: a node follows %d files and folders of a course at most: follow a folder that holds them", client.ErrTooLarge, maxPaths)
 	}
-	c.stop()
-	<-c.stopped
-	state := c.snapshot()
+	state := c.halt()
 	state.Wanted.Paths = chosen
 	if err := state.saveTo(c.shelf); err != nil {
 		f.add(c.shelf, c.snapshot())
 		return nil, err
 	}
 	return f.add(c.shelf, state), nil
+}
+
+// narrow gives up one of several paths of a course. It needs the turn.
+func (f *Follower) narrow(c *followed, path string) error {
+	state, err := c.halt().without(path)
+	if err == nil {
+		err = state.saveTo(c.shelf)
+	}
+	if errors.Is(err, client.ErrNoRoom) && c.trim(f.ctx, state) == nil { // the part's own room may be all that there is
+		err = state.saveTo(c.shelf)
+	}
+	if err != nil {
+		state = c.snapshot()
+	}
+	f.add(c.shelf, state)
+	return err
 }
 
 // Unfollow stops following a course, or with REF/PATH that part of it, and returns the course as it was. The room is freed soon after.
@@ -184,13 +200,12 @@ func (f *Follower) unfollow(ref, path string) (client.Follow, error) {
 	last := c.describe()
 	left, err := c.snapshot().Wanted.Paths.without(path)
 	if err == nil && len(left) > 0 {
-		_, err = f.choose(c, left)
+		err = f.narrow(c, path)
 	}
 	if err != nil || len(left) > 0 {
 		return last, err
 	}
-	c.stop()
-	<-c.stopped
+	c.halt()
 	if err := c.shelf.Abandon(); err != nil {
 		f.add(c.shelf, c.snapshot())
 		return client.Follow{}, fmt.Errorf("this node cannot write to its disk, so it still follows %s: %w", last.Ref, err)

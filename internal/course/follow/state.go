@@ -47,6 +47,21 @@ type saved struct {
 	Replaced      time.Time // when Whole took an older edition's place
 	Scrubbed      time.Time // when every byte was last checked
 	Hold          titleHold
+	Narrowed      bool // a part was given up, and may still be on the shelf
+}
+
+// without gives a path up. What is whole never has a path that is not wanted.
+func (s saved) without(path string) (_ saved, err error) {
+	if s.Wanted.Paths, err = s.Wanted.Paths.without(path); err != nil {
+		return s, err
+	}
+	if left, err := s.Whole.Paths.without(path); err == nil && len(left) > 0 {
+		s.Whole.Paths = left
+	} else if err == nil {
+		s.Whole = edition{}
+	}
+	s.Narrowed = true
+	return s, nil
 }
 
 func newSaved(wanted edition) saved {
@@ -108,6 +123,13 @@ func (c *followed) change(change func()) {
 func (c *followed) snapshot() (s saved) {
 	c.change(func() { s = c.saved })
 	return s
+}
+
+// halt ends the rounds, and returns the state that they have left.
+func (c *followed) halt() saved {
+	c.stop()
+	<-c.stopped
+	return c.snapshot()
 }
 
 // request has a round begin at once. The course does not count as whole until that has ended.

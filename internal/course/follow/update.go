@@ -20,6 +20,8 @@ const (
 	grace = 2 * time.Hour
 	// maxHistory bounds the earlier editions that are remembered: a daily one for three years.
 	maxHistory = 1024
+	// maxEarlier bounds those whose records are kept, for a player that was opened before an update.
+	maxEarlier = 8
 )
 
 // update makes the wanted edition whole, and only then lets go of the old one.
@@ -81,8 +83,10 @@ func (c *followed) complete(ctx context.Context, e edition, kept *plan) error {
 func (c *followed) adopt(e edition, p *plan) error {
 	state := c.snapshot()
 	isNews := !state.Whole.is(e)
+	e.Earlier = state.Whole.Earlier
 	if state.Whole.exists() && !state.Whole.hasTreeOf(e) {
 		state.Replaced = time.Now()
+		e.Earlier = slices.Concat(e.Earlier[max(0, len(e.Earlier)+1-maxEarlier):], [][]byte{state.Whole.Record})
 	}
 	state.Whole = e
 	if err := state.saveTo(c.shelf); err != nil && isNews { // or else a full disk takes nothing from it
@@ -94,6 +98,26 @@ func (c *followed) adopt(e edition, p *plan) error {
 	})
 	if takenDown > before || time.Since(state.Replaced).Abs() > grace {
 		c.sweep(p)
+	}
+	return nil
+}
+
+// trim frees the room of the parts that were given up, whatever else is stalled. Earlier editions go too, and so does
+// as much of the wanted one as cannot be told from those parts.
+func (c *followed) trim(ctx context.Context, state saved) error {
+	whole, wanted := c.newPlan(), c.newPlan()
+	if state.Whole.exists() {
+		if err := whole.addEdition(ctx, state.Whole); err != nil {
+			return err
+		}
+	}
+	if !state.Wanted.is(state.Whole) && wanted.addEdition(ctx, state.Wanted) != nil && ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for _, key := range slices.DeleteFunc(c.shelf.Keys(), blob.Key.IsNote) {
+		if !whole.needs(key) && !wanted.needs(key) {
+			_ = c.shelf.Delete(key) // else after the next recount
+		}
 	}
 	return nil
 }

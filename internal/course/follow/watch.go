@@ -33,7 +33,7 @@ func (c *followed) watch(ctx context.Context) {
 		c.sight(c.Names.Remembered(ctx, name))
 	}
 	var recounted, failingSince time.Time
-	savedHold := c.snapshot().Hold
+	onDisk := c.snapshot()
 	for ctx.Err() == nil {
 		work := c.nextChore(recounted)
 		if work >= recount {
@@ -41,8 +41,8 @@ func (c *followed) watch(ctx context.Context) {
 		}
 		err := c.round(ctx, work)
 		c.finish(err)
-		if state := c.snapshot(); state.Hold != savedHold && state.Wanted.exists() && state.saveTo(c.shelf) == nil {
-			savedHold = state.Hold
+		if state := c.snapshot(); (state.Hold != onDisk.Hold || state.Narrowed != onDisk.Narrowed) && state.Wanted.exists() && state.saveTo(c.shelf) == nil {
+			onDisk = state
 		}
 		if err == nil {
 			failingSince = time.Time{}
@@ -90,6 +90,9 @@ func (c *followed) round(ctx context.Context, work chore) error {
 		if state := load(c.shelf); state.Wanted.exists() {
 			c.change(func() { c.saved = state })
 		}
+	}
+	if state := c.snapshot(); state.Narrowed && c.trim(ctx, state) == nil {
+		c.change(func() { c.saved.Narrowed = false })
 	}
 	var beside sync.WaitGroup // with no network each takes all its time
 	beside.Go(func() { c.lookUpTitle(ctx, work) })

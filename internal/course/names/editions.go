@@ -115,6 +115,9 @@ func (g *Registry) editionBy(ctx context.Context, s series, id string) (Edition,
 	if kept := g.kept(ctx, s.name); kept.ID() == id {
 		return kept.Edition, nil
 	}
+	if earlier, ok := g.keptEarlier(ctx, s.name, id); ok {
+		return earlier, nil
+	}
 	listing, err := g.Store.NotesBelow(ctx, s.editions(), s.signer(), number)
 	if err != nil {
 		return Edition{}, err

@@ -15,6 +15,7 @@ const keptPatience = 1500 * time.Millisecond
 type Kept struct {
 	Record    []byte               // as Peek returned it
 	Histories map[string][]Edition // what History returned, by the name that was asked for
+	Earlier   [][]byte             // the records of the last few that were whole before it, which a player may be pinned to
 }
 
 // NotesOf returns the notes from which a node can resolve a kept edition's name. The claim is among them if a quorum has listed no rival.
@@ -97,6 +98,38 @@ func (g *Registry) patienceFor(ctx context.Context, asked Name, ifKept time.Dura
 		return due.Limit
 	}
 	return g.unlessCutOff(ifKept)
+}
+
+// untilCutOff ends the lookup of a course that is kept here once the node finds that nobody is in reach, as it does a second after a start.
+func (g *Registry) untilCutOff(ctx, online context.Context, asked Name) (context.Context, func()) {
+	const lookAgain = 50 * time.Millisecond
+	online, cancel := context.WithCancel(online)
+	look := func() {
+		for isKept := g.Follower.Kept(g.lastMeant(ctx, asked)).Record != nil; isKept && online.Err() == nil; {
+			if g.Node.WasCutOff(time.Now()) {
+				cancel()
+			}
+			select {
+			case <-online.Done():
+			case <-time.After(lookAgain):
+			}
+		}
+	}
+	timer := time.AfterFunc(ordersLimit, look) // by when most lookups have ended
+	return online, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// keptEarlier returns an owner's edition that was whole on this machine, unless its record has been taken down.
+func (g *Registry) keptEarlier(ctx context.Context, name Name, id string) (Edition, bool) {
+	for _, proof := range g.Follower.Kept(name).Earlier {
+		if r := parseProof(g.Self.Network, proof); r.Name == name && r.Second == 0 && r.ID() == id {
+			return r.Edition, g.stillStanding(ctx, r).exists()
+		}
+	}
+	return Edition{}, false
 }
 
 // unlessCutOff is a wait for other nodes, or none if nobody is in reach.

@@ -51,6 +51,8 @@ func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Duration) (Resolved, error) {
 	ctx, online, cancel := lookupLimits(ctx, patience)
 	defer cancel()
+	online, stop := g.untilCutOff(ctx, online, asked)
+	defer stop()
 	found, err := g.look(ctx, online, asked)
 	if err != nil {
 		return Resolved{}, err

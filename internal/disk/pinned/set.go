@@ -170,6 +170,9 @@ type loan struct {
 // Proof implements course.Proven.
 func (l loan) Proof() blob.Proof { return l.body.Proof() }
 
+// InMemory reports whether reading it waits for no disk.
+func (l loan) InMemory() bool { return l.body.InMemory() }
+
 func (l loan) Close() error { return l.end() }
 
 // Put adds a blob. Several may be put at once, if their keys differ.

@@ -119,10 +119,10 @@ const maxPeek = 32 << 10
 // Peek returns the first size bytes of a file if they are few, and can be had without waiting for the disk.
 // So it needs no Await, and may be called under a lock. Its failure says nothing about the file.
 func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
-	if size > maxPeek {
+	if size > maxPeek || w.reads.longest() >= Patience {
 		return nil, false
 	}
-	file, ok := w.OpenCached(name, size)
+	file, ok := w.openCached(name, size, underLock)
 	if !ok {
 		return nil, false
 	}
@@ -134,8 +134,23 @@ func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
 
 // OpenCached opens a file of that size if it is all in memory. A read fails where it would have to wait for the disk. Close it once.
 func (w *Watchdog) OpenCached(name string, size int64) (io.ReadCloser, bool) {
+	return w.openCached(name, size, atLeisure)
+}
+
+// haste is how a file in memory is read. The kernel may evict a page between the look and the read, which then waits for a disk whose queue is full.
+type haste bool
+
+const (
+	// atLeisure holds up only its caller then.
+	atLeisure haste = false
+	// underLock makes raw calls, which wake no other thread and so save a quarter of a small get (journal/decisions/one-way-to-the-disk.md).
+	// One that waits stops the process, so it is only for a caller whose lock would stop the node anyway.
+	underLock haste = true
+)
+
+func (w *Watchdog) openCached(name string, size int64, how haste) (io.ReadCloser, bool) {
 	if folder, isReal := w.FS.(osFS); isReal {
-		return folder.peeker.open(name, size)
+		return folder.peeker.open(name, size, how)
 	}
 	return nil, false
 }

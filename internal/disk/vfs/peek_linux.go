@@ -14,7 +14,6 @@ import (
 var localKinds = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
 
 // A peeker reads from the kernel's cache, and asks nothing of the disk.
-// Its calls are not raw: should one wait after all, it must not stop the collector, and with that the process.
 type peeker struct {
 	dir      *os.File // nil if the folder's file system might wait
 	diskless bool
@@ -30,58 +29,81 @@ func newPeeker(dir *os.File) peeker {
 
 // open fails unless all of the file's pages are in memory. Even with RWF_NOWAIT, a read of one that is not
 // starts a read-ahead, and that sleeps for as long as the disk's queue is full.
-func (p peeker) open(name string, size int64) (io.ReadCloser, bool) {
-	if p.dir == nil {
+func (p peeker) open(name string, size int64, how haste) (io.ReadCloser, bool) {
+	path, err := unix.BytePtrFromString(name)
+	if p.dir == nil || err != nil {
 		return nil, false
 	}
 	defer runtime.KeepAlive(p.dir)
 	const resolveCached = 0x20 // since Linux 5.12. An older one refuses it
-	fd, err := unix.Openat2(int(p.dir.Fd()), name, &unix.OpenHow{
+	terms := unix.OpenHow{
 		Flags:   unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOATIME | unix.O_CLOEXEC,
 		Resolve: resolveCached | unix.RESOLVE_BENEATH | unix.RESOLVE_NO_XDEV,
-	})
-	switch {
-	case err != nil:
-		return nil, false
-	case p.diskless: // which refuses the flag
-		return &cachedFile{fd: fd, size: size}, true
-	case size > 0 && !isResident(fd, size):
-		_ = unix.Close(fd)
+	}
+	fd, errno := how.call(unix.SYS_OPENAT2, p.dir.Fd(), uintptr(unsafe.Pointer(path)), uintptr(unsafe.Pointer(&terms)), unix.SizeofOpenHow, 0, 0)
+	if errno != 0 {
 		return nil, false
 	}
-	return &cachedFile{fd: fd, size: size, flags: unix.RWF_NOWAIT}, true
+	file := &cachedFile{how: how, fd: fd, left: size}
+	if p.diskless { // which refuses the flag
+		return file, true
+	}
+	if file.flags = unix.RWF_NOWAIT; size > 0 && !file.isResident() {
+		_ = file.Close()
+		return nil, false
+	}
+	return file, true
+}
+
+// call makes a system call.
+//
+//go:uintptrescapes
+func (how haste) call(number, a, b, c, d, e, f uintptr) (result uintptr, errno unix.Errno) {
+	if how == underLock {
+		result, _, errno = unix.RawSyscall6(number, a, b, c, d, e, f)
+	} else {
+		result, _, errno = unix.Syscall6(number, a, b, c, d, e, f)
+	}
+	return result, errno
 }
 
 // A cachedFile ends at the size that it was opened with.
 type cachedFile struct {
-	fd, flags    int
-	offset, size int64
+	how       haste
+	fd, flags uintptr
+	left      int64
 }
 
 func (f *cachedFile) Read(into []byte) (int, error) {
-	if f.offset == f.size {
+	if f.left == 0 {
 		return 0, io.EOF
 	}
-	n, err := unix.Preadv2(f.fd, [][]byte{into[:min(int64(len(into)), f.size-f.offset)]}, f.offset, f.flags)
+	const position = ^uintptr(0) // the file's own
+	buffer := unix.Iovec{Base: unsafe.SliceData(into)}
+	buffer.SetLen(int(min(int64(len(into)), f.left)))
+	n, errno := f.how.call(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&buffer)), 1, position, position, f.flags)
 	switch {
-	case err != nil:
-		return 0, err
+	case errno != 0:
+		return 0, errno
 	case n == 0:
 		return 0, io.EOF
 	}
-	f.offset += int64(n)
-	return n, nil
+	f.left -= int64(n)
+	return int(n), nil
 }
 
-func (f *cachedFile) Close() error { return unix.Close(f.fd) }
+func (f *cachedFile) Close() error {
+	_, _ = f.how.call(unix.SYS_CLOSE, f.fd, 0, 0, 0, 0, 0) // nothing was written
+	return nil
+}
 
-// isResident reports whether the first size bytes of a file are in memory.
-func isResident(fd int, size int64) bool {
-	var stat unix.Cachestat_t
-	if unix.Cachestat(uint(fd), &unix.CachestatRange{Len: uint64(size)}, &stat, 0) != nil { // as it does before Linux 6.5
-		return isResidentByMapping(fd, size)
+// isResident reports whether all of a file that has not been read yet is in memory.
+func (f *cachedFile) isResident() bool {
+	whole, stat := unix.CachestatRange{Len: uint64(f.left)}, unix.Cachestat_t{}
+	if _, errno := f.how.call(unix.SYS_CACHESTAT, f.fd, uintptr(unsafe.Pointer(&whole)), uintptr(unsafe.Pointer(&stat)), 0, 0, 0); errno != 0 {
+		return isResidentByMapping(int(f.fd), f.left) // as before Linux 6.5
 	}
-	return stat.Cache >= uint64(pagesOf(size))
+	return stat.Cache >= uint64(pagesOf(f.left))
 }
 
 func isResidentByMapping(fd int, size int64) bool {

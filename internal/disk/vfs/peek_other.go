@@ -12,7 +12,7 @@ type peeker struct{}
 
 func newPeeker(*os.File) peeker { return peeker{} }
 
-func (peeker) open(string, int64) (io.ReadCloser, bool) { return nil, false }
+func (peeker) open(string, int64, haste) (io.ReadCloser, bool) { return nil, false }
 
 // askAhead leaves it to the system's own read-ahead.
 func askAhead(*os.File, int64, int64) {}

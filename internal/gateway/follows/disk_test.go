@@ -1,6 +1,8 @@
 package follows_test
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -10,8 +12,12 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/follows"
 )
 
 // diskFaults each harm a disk until the function that they return is called.
@@ -114,4 +120,27 @@ func (l *laptop) playsEveryCall(key string) {
 	play("PUT", "/v1/follows/algebra/c", append(refused, http.StatusAccepted)...)
 	play("DELETE", "/v1/follows/algebra/b", append(refused, http.StatusOK, http.StatusNotFound)...)
 	calls.Wait()
+}
+
+func TestAFollowedBlobWhoseFileHangsHalfwayIsFinishedFromTheNetwork(t *testing.T) {
+	onALaptop(t, 1<<30, func(t *testing.T, l *laptop, disk *vfs.Mem) {
+		part := coursetest.Random(1, 2<<20)
+		l.publish(l.lecture(string(part), "end"))
+		l.follow("algebra")
+		l.after(time.Second, client.FollowWhole, 1)
+		node := follows.Before(memoryNode{network: l.network}, l.follower)
+		var last api.Fetched
+		for range 20 { // readers, which spend the memory for bodies
+			var err error
+			if last, err = node.Get(t.Context(), blob.KeyOf(part)); err != nil {
+				t.Fatal(err)
+			}
+			defer last.Body.Close()
+		}
+		start, _ := io.ReadAll(io.LimitReader(last.Body, 100_000))
+		defer disk.Hang(func(vfs.Op) bool { return true })()
+		if rest, err := io.ReadAll(last.Body); !bytes.Equal(append(start, rest...), part) {
+			t.Errorf("it ends after %d more bytes: %v", len(rest), err)
+		}
+	})
 }

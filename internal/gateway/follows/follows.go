@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/course/names"
 	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 )
 
@@ -64,10 +65,16 @@ func (n followingNode) Get(ctx context.Context, key blob.Key) (api.Fetched, erro
 	if sized, ok := body.(interface{ Size() int64 }); ok {
 		n.ReadFollowed(sized.Size())
 	}
+	if lent, ok := body.(shelved); ok && !lent.InMemory() {
+		body = &resumer{ReadSeekCloser: body, Proven: lent, anew: func() (api.Fetched, error) { return n.Host.Get(due.Without(context.WithoutCancel(ctx)), key) }}
+	}
 	return api.Fetched{Body: body}, err
 }
 
 func (n followingNode) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
+	if key.IsOfNothing() { // every empty file is that blob, so no takedown binds it, and no shelf has it
+		return false, nil
+	}
 	if n.follower.Keeps(course.BlobAskedAbout(ctx, key)) {
 		return n.FollowedIsTakenDown(ctx, key)
 	}

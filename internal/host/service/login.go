@@ -12,7 +12,7 @@ import (
 const runKey = `HKCU\Software\Microsoft\Windows\CurrentVersion\Run`
 
 // AtLogin is for a user who cannot have a service: one who is no administrator of Windows, or whose Linux has no systemd.
-// The desktop then starts the node at each later login. Nothing starts it now, or after a crash.
+// The desktop then starts the node at each later login. Nothing starts it now, or after its process has ended.
 func AtLogin(t Target) (Plan, error) {
 	switch t.System {
 	case "linux":
@@ -20,7 +20,7 @@ func AtLogin(t Target) (Plan, error) {
 	case "windows":
 		return Plan{
 			Files: []File{{Path: filepath.Join(t.Folders.Settings, "at-login.txt"), template: "at-login.txt"}},
-			Start: [][]string{{"reg", "add", runKey, "/f", "/v", "Driftwood", "/d", `"` + t.Program + `" node --log-file "` + t.Folders.Settings + `\node.log"`}},
+			Start: [][]string{{"reg", "add", runKey, "/f", "/v", "Driftwood", "/d", `"` + t.Program + `" node --restart-itself --log-file "` + t.Folders.Settings + `\node.log"`}},
 			Stop:  [][]string{{"reg", "delete", runKey, "/f", "/v", "Driftwood"}},
 		}.filled(t)
 	}
