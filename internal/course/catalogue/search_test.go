@@ -19,6 +19,7 @@ func TestASearchForgivesHowPeopleType(t *testing.T) {
 			"tides-102": {Title: "Advanced tides and storm surges"},
 			"coasts":    {Title: "Coasts", Description: "How tides shape them."},
 			"thermo":    {Title: "Verbrennungskraftmaschinen"},
+			"sql":       {Title: "SQL"},
 			"la":        {Title: "线性代数入门"},
 		} {
 			by := w.member()
@@ -28,6 +29,8 @@ func TestASearchForgivesHowPeopleType(t *testing.T) {
 			}
 		}
 		student := w.member()
+		w.expect(student, "SQL course", "sql")
+		w.expect(student, "an intro to sql", "sql")
 		for _, text := range []string{"tides", "TIDES", "tid", "tdies", "tidez", "tiddes"} {
 			w.expect(student, text, "tides-101", "tides-102", "coasts")
 		}

@@ -216,9 +216,12 @@ var fillers = strings.Fields("about with from into class classes course courses 
 // looseTermsOf is for a query that has found nothing. It leaves out fillers, and "to", "the" and their like in any language.
 // It also forgives a swap of digits.
 func looseTermsOf(query string) []term {
-	terms := termsOf(strings.Join(slices.DeleteFunc(strings.Fields(query), func(word string) bool {
-		return len(word) <= 3 && !strings.ContainsFunc(word, unicode.IsDigit) || slices.Contains(fillers, strings.ToLower(word))
-	}), " "))
+	words := slices.DeleteFunc(strings.Fields(query), func(word string) bool { return slices.Contains(fillers, strings.ToLower(word)) })
+	long := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return len(word) <= 3 && !strings.ContainsFunc(word, unicode.IsDigit) })
+	if len(long) == 0 && len(words) > 0 { // the subject is short too, and such words come before it
+		long = words[len(words)-1:]
+	}
+	terms := termsOf(strings.Join(long, " "))
 	for i, t := range terms {
 		terms[i].maySwap = bytes.ContainsFunc(t.word, unicode.IsDigit)
 	}

@@ -140,7 +140,7 @@ func attempt(ctx context.Context, library *course.Library, key blob.Key, path, d
 	j.order, j.mayBeStale = *order, mayBeStale
 	progress.Begin(entry.Size)
 	if entry.IsFolder() {
-		err = j.tree(entry, from, options)
+		err = j.tree(entry, from, options.Receipts.around(dest, options.Course, path), options)
 	} else {
 		err = j.oneFile(name, entry)
 	}

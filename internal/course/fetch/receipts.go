@@ -112,6 +112,7 @@ type ledger struct {
 	folder  string
 	own     source
 	earlier map[source]receipt // as the fetch found them
+	outer   outerCopy
 
 	mu      sync.Mutex
 	current receipt  // what fetches have written of this edition
@@ -174,6 +175,54 @@ func (r Receipts) open(root *os.Root, own source) (*ledger, error) {
 		}
 	}
 	return l, nil
+}
+
+// An outerCopy is a copy of a whole course, of which a fetch updates one folder in place. Each must know what the other wrote.
+type outerCopy struct {
+	receipt string // its file, or "" if there is no such copy
+	inner   string // the folder's path in it
+}
+
+// around returns the copy that has the folder dest at the path that it has in the course.
+func (r Receipts) around(dest, course, path string) outerCopy {
+	inner := filepath.FromSlash(strings.Trim(path, "/"))
+	dest, err := filepath.Abs(dest)
+	top, isInside := strings.CutSuffix(dest, string(filepath.Separator)+inner)
+	if r == "" || course == "" || inner == "" || err != nil || !isInside {
+		return outerCopy{}
+	}
+	name, err := copyName(top)
+	receipt := filepath.Join(string(r), name, string(sourceOf(course, blob.Key{}, "")))
+	if _, absent := os.Stat(receipt); err != nil || absent != nil {
+		return outerCopy{}
+	}
+	return outerCopy{receipt, inner}
+}
+
+// join takes on what the outer copy's fetches wrote in this folder.
+func (l *ledger) join(outer outerCopy) {
+	l.outer = outer
+	for w := range readReceipt(outer.receipt) {
+		path, isInside := strings.CutPrefix(w.path, outer.inner+string(filepath.Separator))
+		if w.path = path; isInside && !l.earlier[l.own][w] {
+			if l.earlier[l.own] == nil {
+				l.earlier[l.own] = receipt{}
+			}
+			l.earlier[l.own][w] = true
+		}
+	}
+}
+
+// tellOuter adds what this fetch wrote to the outer copy's receipt.
+func (l *ledger) tellOuter() error {
+	if l.outer.receipt == "" {
+		return nil
+	}
+	all := readReceipt(l.outer.receipt)
+	for w := range l.current {
+		all[written{filepath.Join(l.outer.inner, w.path), w.sum}] = true
+	}
+	return all.save(l.outer.receipt)
 }
 
 // inherited makes a receipt for a copy that may have been moved here: the files of other copies that are here too, with their marks.
@@ -249,7 +298,7 @@ func (l *ledger) settle(replaced []source) error {
 			return err
 		}
 	}
-	var errs []error
+	errs := []error{l.tellOuter()}
 	for _, s := range replaced {
 		if s != l.own {
 			errs = append(errs, os.RemoveAll(l.pathOf(s)))

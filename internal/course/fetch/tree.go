@@ -13,7 +13,7 @@ import (
 )
 
 // tree fetches a folder into the job's root.
-func (j *job) tree(top manifest.Entry, from source, options Options) error {
+func (j *job) tree(top manifest.Entry, from source, outer outerCopy, options Options) error {
 	j.isTree, j.prunes = true, !options.KeepRemoved
 	if options.Receipts != "" {
 		opened, err := options.Receipts.open(j.root, from)
@@ -21,6 +21,7 @@ func (j *job) tree(top manifest.Entry, from source, options Options) error {
 			j.notify(Unrecorded, ".")
 		} else {
 			j.ledger = opened
+			opened.join(outer)
 			defer opened.close()
 		}
 	}

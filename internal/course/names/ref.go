@@ -58,7 +58,8 @@ func ParseRef(text string) (r Ref, err error) {
 }
 
 // linkPattern matches the addresses of a course at a node or a public site: in the page, and under each gateway.
-var linkPattern = regexp.MustCompile(`^(?:[^#\s]*#/course|\W?(?i:https?://[^/]+|[^/]+:\d+)/((?:v1/)?(?:courses|files|dav|s3)))/([^?#>]+)(?:\?([^#>]*))?`)
+// A path such as coding/C#/course/a is none.
+var linkPattern = regexp.MustCompile(`^(?:(?:[^#\s]*://[^#\s]*|[^#\s/]*|[^#\s]*/(?:\?[^#\s]*)?)#/course|\W?(?i:https?://[^/]+|[^/]+:\d+)/((?:v1/)?(?:courses|files|dav|s3)))/([^?#>]+)(?:\?([^#>]*))?`)
 
 // afterLink is what a sentence may put right after a link. No key ends so, and hardly a name.
 const afterLink = `.,;:!)]"'”’»`

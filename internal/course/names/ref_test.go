@@ -18,7 +18,8 @@ func TestALinkToAnEditionsFolderPinsThatEdition(t *testing.T) {
 		"http://lab:7470/files/algebra/" + folder + "?edition=1-000000000000": {"1-000000000000", folder},
 		"http://lab:7470/#/course/algebra/" + folder:                          {"", folder},
 		"http://lab:7470/v1/files/algebra/" + folder:                          {"", folder},
-		"algebra/" + folder: {"", folder},
+		"algebra/" + folder:       {"", folder},
+		"algebra/C#/course/tides": {"", "C#/course/tides"},
 	} {
 		if ref, err := ParseRef(text); err != nil || [2]string{ref.Edition, ref.Path} != want {
 			t.Errorf("%s: %+v, %v", text, ref, err)

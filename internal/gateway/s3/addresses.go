@@ -26,5 +26,5 @@ func bucketOf(r *http.Request) (ref, base string) {
 // isSigned reports whether a request is one of S3's, wherever it is sent. Some clients accept no endpoint that has a path.
 func isSigned(r *http.Request) bool {
 	scheme, _, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	return scheme == "AWS4-HMAC-SHA256" || scheme == "AWS" || strings.Contains(r.URL.RawQuery, "X-Amz-Signature=")
+	return scheme == "AWS4-HMAC-SHA256" || scheme == "AWS" || strings.Contains(r.URL.RawQuery, "X-Amz-Signature=") || strings.Contains(r.URL.RawQuery, "AWSAccessKeyId=")
 }

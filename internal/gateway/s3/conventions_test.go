@@ -65,6 +65,7 @@ func TestASignedRequestNeedsNoPathInItsEndpoint(t *testing.T) {
 		want    string
 	}{
 		{"/files/a%20b%25", signed, "first"}, {"/s3/files/a%20b%25", signed, "first"}, {"/files/a%20b%25?X-Amz-Signature=0", nil, "first"},
+		{"/files/a%20b%25?AWSAccessKeyId=any&Signature=0&Expires=1", nil, "first"},
 		{"/files?prefix=@editions/", signed, "<Key>"}, {"/absent?location", signed, "NoSuchBucket"}, {"/", signed, "AccessDenied"},
 		{"/files/files/a%20b%25", nil, "first"}, {"/files/a%20b%25", append(signed, "X-Forwarded-For", "192.0.2.1"), "AccessDenied"},
 	} {
@@ -89,6 +90,18 @@ func TestTheEditionsOfANameAreABucketToo(t *testing.T) {
 	} {
 		if got := g.Do("GET", "/s3/c-AT-"+first.Publisher+"-AT-editions"+path, ""); !strings.Contains(got.Text, want) {
 			t.Errorf("%s: %s", path, got.Text)
+		}
+	}
+}
+
+// A client that syncs would erase its copies on an empty list.
+func TestAFolderWhoseAccentsAreSpelledOtherwiseIsNotListedAsEmpty(t *testing.T) {
+	g := filestest.Start(t, Register)
+	const saved, typed = "U\u0308bung", "\u00dcbung"
+	bucket := "/s3/" + g.Publish("c", g.Store.AddFolder(saved, g.Store.AddFolder("1", g.Store.AddSmallFile("a", "first")))).Key
+	for prefix, want := range map[string]string{saved + "/": "<Key>", typed + "/": "accents", typed + "/1/": "accents", typed: "accents", "other/": "<KeyCount>0"} {
+		if got := g.Do("GET", bucket+"?prefix="+url.QueryEscape(prefix), ""); !strings.Contains(got.Text, want) {
+			t.Errorf("%+q: %s %s", prefix, got.Status, got.Text)
 		}
 	}
 }

@@ -78,11 +78,8 @@ func (g gateway) list(w *xmlErrors, r *http.Request) error {
 	if err == nil {
 		err = g.fill(r.Context(), p, bucket, top)
 	}
-	if key, isFolder := strings.CutSuffix(strings.TrimPrefix(p.Prefix, top), "/"); err == nil && isFolder && p.KeyCount == 0 {
-		// rclone asks this of an object whose HEAD was refused, and takes an empty answer for a finished copy.
-		if object, absent := g.courses.Library.Descend(r.Context(), bucket.Entry, key); absent == nil {
-			err = g.courses.Library.CheckTakedown(r.Context(), object)
-		}
+	if err == nil && p.KeyCount == 0 {
+		err = g.checkEmpty(r.Context(), p, bucket, top)
 	}
 	if err != nil {
 		return err
@@ -95,6 +92,20 @@ func (g gateway) list(w *xmlErrors, r *http.Request) error {
 	}
 	bucket.MarkConfirmed(w)
 	writeXML(w, http.StatusOK, p)
+	return nil
+}
+
+// checkEmpty fails unless an empty page is the truth about its prefix. A client that syncs erases its copies on one.
+func (g gateway) checkEmpty(ctx context.Context, p *page, bucket files.Found, top string) error {
+	key, isFolder := strings.CutSuffix(strings.TrimPrefix(p.Prefix, top), "/")
+	object, absent := g.courses.Library.Descend(ctx, bucket.Entry, key)
+	switch {
+	case absent != nil:
+	case object.IsFolder() && key != "" && p.last == "" && p.MaxKeys > 0: // a read has found it, and a prefix goes by bytes
+		return api.Errorf(client.ErrInvalid, "the accents of %q are encoded otherwise in this course, as a Mac does: copy its name from a listing of the folder above", key)
+	case isFolder: // rclone asks this of an object whose HEAD was refused
+		return g.courses.Library.CheckTakedown(ctx, object)
+	}
 	return nil
 }
 

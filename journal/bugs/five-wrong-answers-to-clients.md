@@ -1,0 +1,13 @@
+# Five wrong answers to clients
+
+**Found by** an independent test of the clients and connectors, in plain use. Each script passes now, and so does its control. Each test fails without its fix.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| S3 listed a Mac's `Übung/` as empty, and `sync --delete` erased the student's copies. | Reads try both encodings of an accent, and a prefix goes by bytes. | An empty first page for a folder that a read finds is refused, with the cause. | `TestAFolderWhoseAccentsAreSpelledOtherwiseIsNotListedAsEmpty` |
+| A presigned link got 404 without `/s3`. | Only version 4's query counted as signed. | Version 2's does too. | `TestASignedRequestNeedsNoPathInItsEndpoint` |
+| After `fetch NAME/week -o NAME/week`, the next whole fetch left dropped files, and called one changed. | Receipts go by a copy's top folder, so neither fetch knew the other's files. | A fetch of a folder in its place in a copy reads that copy's receipt, and adds to it. | `TestAFetchOfOneFolderInPlaceAndThoseOfTheWholeRemoveEachOthersFiles` |
+| `fetch coding/C#/course/tides` fetched the course `tides`. | Any text before `#/course/` passed for a page's address. | That text must have a scheme, end in a slash, or have none. | `TestALinkToAnEditionsFolderPinsThatEdition` |
+| `search SQL course` found nothing. | Every word of up to three bytes was dropped as a filler. | If nothing else is left, the last such word stays. | `TestASearchForgivesHowPeopleType` |
+
+**What stays.** S3 does not serve the listing under the other spelling, since its keys must begin with the prefix. A folder that is called just `#` still reads as a link.
