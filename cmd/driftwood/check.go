@@ -20,7 +20,7 @@ type checkCommand struct {
 }
 
 func (checkCommand) Help() string {
-	return `It names each file that lacks three copies of some part, or that is retired, and then exits with 1. It fetches no file: the holders hash their copies. Of a course it also gives the dates of its retirements.
+	return `It names each file that lacks three copies of some part, or that is retired, and then exits with 1. It fetches no file: the holders hash their copies. Of a course it also checks the signed record, and gives the dates of its retirements.
 
 Examples:
 
@@ -39,6 +39,7 @@ func (c checkCommand) Run(ctx context.Context) error {
 	}
 	var pending *client.Pending
 	if from.edition != nil {
+		report.CheckRecords(ctx, c.client(), *from.edition)
 		pending = askPending(ctx, c.client(), client.PendingQuery{Course: from.edition.FullName()})()
 	}
 	switch {

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/known"
 )
 
 func TestASearchForgivesHowPeopleType(t *testing.T) {
@@ -206,5 +207,21 @@ func TestAPublisherAtItsQuotaWithdrawsACourseFromSearches(t *testing.T) {
 		w.ReachQuota()
 		w.change(alice)(alice.names.Withdraw(w.Context(), last.Name, nil))
 		w.expectCount(w.member(), courses-1)
+	})
+}
+
+// `health` counts each such note as a lost blob for ever.
+func TestPublishingAgainLeavesNoNoteOfTheCatalogueLost(t *testing.T) {
+	known.Issue(t, "is still lost")
+	inWorld(t, func(w world) {
+		alice := w.member()
+		edition := w.publish(alice, "algebra", "A course")
+		notes, err := alice.announcer.open.versions(w.Context())
+		w.must(err)
+		w.SetCopies(notes[0], 0)
+		w.change(alice)(alice.names.Publish(w.Context(), edition.Name, edition.Key))
+		if _, err := w.ReadNote(w.Context(), notes[0]); err != nil {
+			w.Errorf("the note is still lost: %v", err)
+		}
 	})
 }

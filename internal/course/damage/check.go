@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,8 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/course/names"
+	"driftwood/internal/ring"
 )
 
 const (
@@ -90,6 +93,22 @@ func Check(ctx context.Context, node *client.Client, root blob.Key, path string)
 	report.Hashed = report.Blobs - len(paths)
 	err = report.countCopies(ctx, node, paths)
 	return report, err
+}
+
+// CheckRecords adds the signed records by which a name leads to an edition. The node may have answered from its memory of them.
+func (r *Report) CheckRecords(ctx context.Context, node *client.Client, edition client.Edition) {
+	name, _ := names.Parse(edition.FullName()) // the node has written it
+	second, _ := ring.ParseID(edition.SharedWith)
+	keys, err := client.Retry(ctx, patience, func() ([]blob.Key, error) {
+		return names.NewestRecords(ctx, course.Remote(node), name, second, edition.Number)
+	})
+	r.note("(its signed record)", stateOf(safeCopies, err))
+	for _, key := range keys {
+		found, err := client.Retry(ctx, patience, func() (client.Placement, error) { return node.Where(ctx, key.String()) })
+		if !errors.Is(err, client.ErrGone) && !errors.Is(err, client.ErrNotFound) { // which readers pass over
+			r.note(fmt.Sprintf("(the signed record of edition %d)", key.Serial()), stateOf(len(found.Holders), err))
+		}
+	}
 }
 
 func (r *Report) countCopies(ctx context.Context, node *client.Client, paths map[blob.Key][]string) error {

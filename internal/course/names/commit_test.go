@@ -362,3 +362,20 @@ func TestAChangeThatOutlastsItsCallUndoesNoLaterOne(t *testing.T) {
 		})
 	}
 }
+
+func TestPublishingAgainMendsAnEditionsReservation(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice := w.member(true)
+		w.publish(alice, algebra, 1)
+		notes := w.notesOf(func() { w.publish(alice, algebra, 2) })
+		for _, key := range notes {
+			w.SetCopies(key, 0)
+		}
+		w.must(alice.Revise(w.Context(), algebra, Revision{Key: &blob.Key{2}, IsUploaded: true}))
+		for _, key := range notes {
+			if _, err := w.ReadNote(w.Context(), key); err != nil {
+				w.Errorf("%v: %v", key, err)
+			}
+		}
+	})
+}

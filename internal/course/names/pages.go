@@ -9,6 +9,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/ring"
 )
 
 // keysDownTo returns the signer's keys in a page of one of the series' labels, and in as many further pages as it takes to have
@@ -57,4 +58,21 @@ func (g *Registry) numbersBelow(ctx context.Context, of series, isEnough func(co
 		}
 		return page, nil
 	}
+}
+
+// NewestRecords lists those that a reader of an edition needs, or would take instead: its own, any newer, and the owner's last.
+// second is the course's second publisher, or zero.
+func NewestRecords(ctx context.Context, store course.Store, name Name, second ring.ID, number uint32) (keys []blob.Key, _ error) {
+	for _, of := range slices.Compact([]series{{name: name}, {name, second}}) {
+		page, err := store.NotesBelow(ctx, of.editions(), of.signer(), of.lastNumber())
+		if err != nil {
+			return nil, err
+		}
+		for i, key := range page.By(of.signer()) {
+			if key.Serial() >= number || i == 0 && of.second == 0 {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys, nil
 }

@@ -173,6 +173,8 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	}
 	if r.Number != s.newest.Number {
 		err = cmp.Or(g.reserve(finishing, r, &s), posts.Wait())
+	} else if own := r.series(); c.isUploaded { // a publication mends all of its edition
+		err = g.post(finishing, own.numbers(), r.Number, r.note)
 	}
 	if err == nil {
 		err = cmp.Or(g.commit(finishing, r, s), posts.Wait())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"driftwood/client"
@@ -161,6 +162,10 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 		return readRecord(patience, g.Store, g.Self.Network, name, key)
 	}
 	newest, unread := series{name: name}.newest(listing, served.owners(), read)
+	countsBelow := uint32(math.MaxUint32)
+	if !IsForGood(unread) && newest.draft().countsSecond() {
+		newest, countsBelow, unread = g.readGrantor(online, listing, newest)
+	}
 	found := sighting{
 		newest: join(newest, served), served: served, kept: kept,
 		confirmed: claims.Complete, inDoubt: !claims.Final(), final: true, gap: listing.Gap,
@@ -174,6 +179,7 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 	}
 	if seconds := (series{name, newest.Grant.To}); newest.draft().countsSecond() {
 		listing = listSeconds(seconds)
+		listing.Keys = slices.DeleteFunc(slices.Clone(listing.Keys), func(key blob.Key) bool { return key.Serial() > countsBelow })
 		found.newest, unread = seconds.newest(listing, found.newest, read)
 		found.newest, unread = g.finished(online, found.newest, unread)
 		found.weigh(listing, unread)

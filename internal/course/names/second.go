@@ -3,10 +3,13 @@ package names
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/member"
 	"driftwood/internal/ring"
@@ -108,6 +111,27 @@ func parseProof(network member.Network, proof []byte) record {
 		return parseRecord(network, proof).owners()
 	}
 	return join(parseRecord(network, fields.Bytes()), parseRecord(network, fields.Rest()))
+}
+
+// readGrantor is for a reader that cannot reach a record of the owner's which is newer than known. It tries their reservations.
+// A second publisher's edition has the terms of the owner's record before it, so none counts above one that is still unread.
+func (g *Registry) readGrantor(ctx context.Context, editions course.Listing, known record) (newest record, countsBelow uint32, unread error) {
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	t := tally{of: known.series()}
+	t.numbers, countsBelow = g.listOf(ctx, t.of, t.of.numbers()), math.MaxUint32
+	var missing []uint32
+	newest, unread = t.of.newest(editions, known, func(key blob.Key) (record, error) {
+		r, err := g.readEither(ctx, t, key)
+		if !hidesNothing(err) && !errors.Is(err, client.ErrLost) {
+			missing = append(missing, key.Serial())
+		}
+		return r, err
+	})
+	if len(missing) > 0 {
+		countsBelow = slices.Min(missing)
+	}
+	return newest, countsBelow, unread
 }
 
 // skipsANumber reports whether one between r's and its grantor's is missing in the listing of r's series.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -190,4 +191,34 @@ func (s *postsLater) PostNote(ctx context.Context, label string, serial uint32, 
 	}
 	s.post = func() error { return s.Store.PostNote(context.WithoutCancel(ctx), label, serial, text) }
 	return client.ErrRetryLater
+}
+
+func TestASecondPublishersEditionHasItsOwnDescriptionOrDoesNotCount(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, bob := w.member(true), w.member(true)
+		name := w.publish(alice, algebra, 1).Name
+		w.must(alice.Share(w.Context(), name, bob.Self.ID, nil))
+		var described Resolved
+		notes := w.notesOf(func() {
+			var err error
+			described, err = alice.Revise(w.Context(), name, Revision{Description: new("On Friday")})
+			w.must(described, err)
+		})
+		w.publish(bob, name, 2)
+		for _, test := range []struct {
+			asleep      []blob.Key
+			key         byte
+			description string
+		}{{[]blob.Key{described.Record}, 2, "On Friday"}, {notes, 1, ""}} {
+			w.Before(func(call coursetest.Call) error {
+				if call.Method == "ReadNote" && slices.Contains(test.asleep, call.Key) {
+					return client.ErrRetryLater
+				}
+				return nil
+			})
+			if got, err := w.member(false).Resolve(w.Context(), name); err != nil || got.Key[0] != test.key || got.Description != test.description || got.Confirmed != (test.key == 2) {
+				w.Errorf("with %d notes out of reach it is %+v, %v", len(test.asleep), got, err)
+			}
+		}
+	})
 }

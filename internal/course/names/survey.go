@@ -96,6 +96,8 @@ func (g *Registry) sharedInstead(ctx context.Context, own survey) (survey, error
 		return own, err
 	case len(owners) == 0 && !own.claims.Final():
 		return own, g.unsureIfFree(title, own.claims)
+	case len(owners) == 0 && title == "s3": // a request for /s3/NAME/PATH could then mean either course
+		return own, fmt.Errorf("%w: S3 clients could not tell a course named s3 from the gateway's own path: choose another name, or use s3@%s", client.ErrInvalid, g.Self.ID)
 	case len(others) == 0:
 		return own, nil
 	case len(owners) > 1:

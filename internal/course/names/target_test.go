@@ -117,6 +117,16 @@ func TestACourseStaysRestrictedWhenNoRecordThatSaysSoIsLeft(t *testing.T) {
 	}
 }
 
+func TestNobodyCanClaimTheTitleOfTheS3Gateway(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, s3 := w.member(true), Name{Title: "s3"}
+		w.expectNotOpen(alice, s3, client.ErrInvalid)
+		w.publish(alice, s3.by(alice.Self.ID), 1)
+		w.must(Resolved{}, alice.post(w.Context(), claimsLabel(s3.Title), 0, nil)) // as an earlier version did
+		w.publish(alice, s3, 2)
+	})
+}
+
 func TestAChangeGoesOnlyToTheCourseThatWasJudged(t *testing.T) {
 	inWorld(t, func(w world) {
 		alice, bob := w.member(true), w.member(true)
