@@ -37,7 +37,7 @@ func (f *fleet) busiest() (rate int) {
 
 // Each seed deals out runs and single orders of every kind and date to some nodes, and then has loss, sleep and restarts.
 func TestAnyBooksBecomeOneUnderTheCeilingAndThenRest(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40, Symptom: `orders, and one spends 5\d\d\d B/s`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40, Issue: true}, luck.UpTo(6000, `orders, and one spends (\d+) B/s`)) {
 		return
 	}
 	pool := takedowns(0, 900)
@@ -67,8 +67,11 @@ func TestAnyBooksBecomeOneUnderTheCeilingAndThenRest(t *testing.T) {
 		began := f.now
 		for slices.ContainsFunc(f.nodes, func(n *node) bool { return n.Len() < len(given) || n.asleep }) {
 			// The fleet also counts lost datagrams at their receivers.
-			if rate := int(float64(f.busiest()) * (1 - f.loss/2)); rate > upkeep.Limit || f.now-began > 20*time.Minute {
-				t.Fatalf("seed %d: after %v the nodes have %v of %d orders, and one spends %d B/s", seed, f.now-began, f.counts(), len(given), rate)
+			if rate := int(float64(f.busiest()) * (1 - f.loss/2)); rate > upkeep.Limit {
+				t.Errorf("seed %d: after %v the nodes have %v of %d orders, and one spends %d B/s", seed, f.now-began, f.counts(), len(given), rate)
+			}
+			if f.now-began > 20*time.Minute {
+				t.Fatalf("seed %d: the nodes still have %v of %d orders", seed, f.counts(), len(given))
 			}
 			n := f.nodes[dice.IntN(len(f.nodes))]
 			for _, n := range f.nodes {

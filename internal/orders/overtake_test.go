@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -171,20 +172,24 @@ func TestAKeyIsSettledThoughItsTagIsInManyLargeTakedowns(t *testing.T) {
 }
 
 func TestAClaimToALongBookHoldsANodeUpOnlyForAWhile(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Symptom: `after 2\.\d+s it is still behind`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40}, luck.UpTo(3, `it served a key after (\S+)`)) {
 		return
 	}
 	f := newFleet(5)
 	victim := f.add()
 	boast := f.impostor(victim, 0, func(a ask) page { return page{informed: true, has: MaxOrders, rung: len(a.ladder)} })
 	var served peer.Time
-	for began := f.now; !victim.Informed(f.now); f.step() {
+	began := f.now
+	for ; !victim.Informed(f.now); f.step() {
 		if boast(); served == 0 && victim.InformedOf(f.now, blob.Key{}) {
 			served = f.now - began
 		}
-		if f.now-began > promiseLife+time.Second || served == 0 && f.now-began > 2*time.Second {
-			t.Fatalf("after %v it is still behind, and served a key after %v", f.now-began, served)
+		if f.now-began > promiseLife+time.Second {
+			t.Fatalf("after %v it is still behind", f.now-began)
 		}
+	}
+	if served = cmp.Or(served, f.now-began); served > 2*time.Second {
+		t.Errorf("it served a key after %v", served)
 	}
 }
 
@@ -259,7 +264,7 @@ func returnTogether(t *testing.T, seed uint64, size int) {
 
 // It alone has the whole book, so the others can settle no key quickly without its word.
 func TestTheNodeThatTookALargeTakedownIsInformedSoonAfterASleep(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Symptom: `not within \d+ms`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40}, luck.UpTo(3, `a key was settled after (\S+)`)) {
 		return
 	}
 	f := newFleet(9)
@@ -273,5 +278,7 @@ func TestTheNodeThatTookALargeTakedownIsInformedSoonAfterASleep(t *testing.T) {
 	first.asleep = false
 	f.await(t, 10*time.Second, func(n *node) bool { return n != first || n.Informed(f.now) })
 	f.run(10 * time.Second)
-	f.await(t, inquiryPatience-step, func(n *node) bool { return n.InformedOf(f.now, blob.Key{}) })
+	if took := f.await(t, time.Minute, func(n *node) bool { return n.InformedOf(f.now, blob.Key{}) }); took > inquiryPatience-step {
+		t.Errorf("a key was settled after %v", took)
+	}
 }

@@ -43,7 +43,7 @@ func TestAGuestOfAFounderAlone(t *testing.T) {
 }
 
 func TestANodeChangesStandingWithItsNetwork(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Symptom: `found \{OK:true`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Logs: inTime}, luck.UpTo(5, `named its successor (\S+) after it had joined`)) {
 		return
 	}
 	w := grown(t, 40, 0, 0)
@@ -59,10 +59,22 @@ func TestANodeChangesStandingWithItsNetwork(t *testing.T) {
 	w.within(10*time.Second, "the ring closes over it", w.ringRight)
 	w.lookUpFromEverywhere()
 	move(nil)
+	var joinedAt time.Duration
 	w.within(25*time.Second, "it is a member again, and the next has stopped answering for its keys", func() bool {
+		if joinedAt == 0 && !n.Overlay.Guest() {
+			joinedAt = w.Now()
+		}
 		next := w.Running()[8].Overlay.Status()
 		return w.ringRight() && lists(n.ID, next.Predecessors[:1])
 	})
+	for w.Now() < joinedAt+10*time.Second { // promise T2 lets a lookup trail a join by five seconds
+		for _, l := range w.wrongLookups() {
+			if l.Found.Owner.ID != w.Running()[8].ID {
+				t.Fatalf("%v found %+v for %v", l.Origin.ID, l.Found, l.Target)
+			}
+			t.Errorf("a lookup named its successor %v after it had joined", l.Began-joinedAt)
+		}
+	}
 	w.lookUpFromEverywhere()
 }
 

@@ -51,7 +51,7 @@ func TestASilentKeeperIsMissedWithinThirteenSeconds(t *testing.T) {
 }
 
 func TestWhenAllKeepersDieTheListsEmptyAndFillAgain(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40, Symptom: `not within 1[04]s`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40, Logs: inTime}, luck.UpTo(30, heldLate)) {
 		return
 	}
 	w := grown(t, 120, 0.2, 0.3)

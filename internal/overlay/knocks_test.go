@@ -186,7 +186,7 @@ func TestARingHoldsWhileNearlyHalfOfAllDatagramsAreLost(t *testing.T) {
 }
 
 func TestTheDeadAreAskedNoLongerThanTheLossExplains(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40, Symptom: `not within 20s: the ring has closed`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40, Logs: inTime}, luck.UpTo(40, heldLate)) {
 		return
 	}
 	t.Parallel()

@@ -142,7 +142,8 @@ func (o *Overlay) findKeepers(now peer.Time) {
 	o.lookingUp = true
 	o.lookUpSelf(now, true, func(now peer.Time, found peer.Found) {
 		o.lookingUp = false
-		(*wiring)(o).foundSelf(now, found)
-		o.keepers.Suggest(now, found.Window)
+		if (*wiring)(o).foundSelf(now, found); found.OK {
+			o.keepers.Suggest(now, found.Window)
+		}
 	})
 }

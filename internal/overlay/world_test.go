@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,14 +71,21 @@ func (w world) keepersRight() bool {
 
 func (w world) right() bool { return w.ringRight() && w.keepersRight() }
 
-// within runs the simulation until a condition holds.
+// These are the log of within, and its complaint of a condition that came to hold too late.
+const inTime, heldLate = `^after \S+: `, `not within \S+ but after (\S+):`
+
+// within runs the simulation until a condition holds. If that is late, it waits on, to say by how much.
 func (w world) within(limit time.Duration, what string, holds func() bool) {
 	w.t.Helper()
 	began := w.Now()
-	if !w.reaches(limit, holds) {
+	switch {
+	case w.reaches(limit, holds):
+		w.t.Logf("after %v: %s", w.Now()-began, what)
+	case w.reaches(5*time.Minute, holds):
+		w.t.Errorf("not within %v but after %v: %s", limit, w.Now()-began, what)
+	default:
 		w.t.Fatalf("not within %v: %s (%d successors wrong, keepers %+v)", limit, what, w.WrongSuccessors(), w.CheckKeepers(1))
 	}
-	w.t.Logf("after %v: %s", w.Now()-began, what)
 }
 
 func (w world) reaches(limit time.Duration, holds func() bool) bool {
@@ -132,6 +140,14 @@ func lists(id ring.ID, tables ...[]peer.Info) bool {
 // lookUpFromEverywhere checks the owner and the window that each node finds for a random key.
 func (w world) lookUpFromEverywhere() {
 	w.t.Helper()
+	for _, l := range w.wrongLookups() {
+		w.t.Errorf("%v found %+v for %v", l.Origin.ID, l.Found, l.Target)
+	}
+}
+
+// wrongLookups is lookUpFromEverywhere that leaves the owners to its caller.
+func (w world) wrongLookups() []*fleet.Lookup {
+	w.t.Helper()
 	var records []*fleet.Lookup
 	for _, n := range w.Running() {
 		records = append(records, w.Lookup(n, ring.ID(w.Rand.Uint64()), true))
@@ -139,9 +155,6 @@ func (w world) lookUpFromEverywhere() {
 	w.Run(2 * time.Second)
 	right, keepers := w.Judge(), w.Keepers()
 	for _, l := range records {
-		if !right(l) {
-			w.t.Errorf("%v found %+v for %v", l.Origin.ID, l.Found, l.Target)
-		}
 		if len(l.Found.Window) != min(len(keepers), peer.WindowSize) {
 			w.t.Fatalf("a window has %d of %d keepers", len(l.Found.Window), len(keepers))
 		}
@@ -151,4 +164,5 @@ func (w world) lookUpFromEverywhere() {
 			}
 		}
 	}
+	return slices.DeleteFunc(records, right)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
@@ -24,6 +25,13 @@ func (s smallStore) Fetch(key blob.Key, size int64, purpose env.Purpose, first e
 func TestOnePublisherCannotFillTheStores(t *testing.T) {
 	b := benchOf(6, 5)
 	fillTheStores(t, b, b.lecturer(5), func([]blob.Key) {})
+}
+
+// It is what `authority issue` makes by default, and has no quota unless the operator gives it one.
+func TestAPublisherThatMayStoreCannotFillTheStores(t *testing.T) {
+	known.Issue(t, "another publisher's put is refused")
+	b := newBench()
+	fillTheStores(t, b, b.hosts[0], func([]blob.Key) {})
 }
 
 // Its blobs were acknowledged, so a revocation alone may delete none.

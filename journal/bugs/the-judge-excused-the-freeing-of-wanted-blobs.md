@@ -28,17 +28,18 @@ While freeing is off, nothing ends a want: retired blobs are held to every promi
 
 ## What it shows at ff820281
 
-The new judge was laid over that commit's nodes. Of the storms from 1000000000 to 1000000199, 46 fail.
+The new judge was laid over that commit's nodes. Of the 500 storms from 1000000000 on, 130 fail.
 
 | Breach | Storms | Seeds, less 1,000,000,000 |
 |---|---|---|
-| A wanted blob was freed | 3 | 59, 147, 151 |
+| A wanted blob was freed | 19 | 59, 147, 151, 221, 247 and others. In 275 the first copy that was freed was the last sound one |
+| A copy was freed whose tags had not been dead for the wait, by the orders that had succeeded | 2 | 350 and another |
 | A wanted blob was called freed | 1 | 115 |
-| A tag had not reached a holder after 150 s | 1 | 117 |
-| Dead copies stayed, all but one for over 25 minutes | 40 | 2, 4, 5, 6, 11, 23 and others |
-| Partitions stayed in doubt | 1 | 99 |
+| A tag had not reached a holder after 150 s | 3 | 117, 327, 363 |
+| Dead copies stayed, nearly all for over 25 minutes | 104 | 2, 4, 5, 6, 11, 23 and others |
+| [Partitions stayed in doubt](a-write-off-waited-for-a-machine-with-no-say.md) | 1 | 99 |
 
-The 40 appeared when the excuse for written-off holders was narrowed, so we suppose that one such holder kept every other from freeing.
+The 104 appeared when the excuse for written-off holders was narrowed, so we suppose that one such holder kept every other from freeing.
 
 ## Tests
 

@@ -63,6 +63,19 @@ We planted a slowdown: followers copy the list of keepers less often than every 
 - **A stale baseline.** Whoever mends a test must take its baseline off. Only a known issue says so by itself.
 - Baselines are a little high, since a test is rated only once it has missed.
 
+## Every miss has a bound
+
+A review found that half of the rated tests bounded no miss, and that a symptom anywhere in the output passed every other failure of that seed. One would have passed 0 puts of 100.
+So a symptom is now a pattern with one figure and its bound, and `luck.Rated` cannot be called without one. Each message of a failed seed must be such a symptom, or match the baseline's `Logs`. That overtakes two points of the list above, and [storms run on](../bugs/a-late-storm-was-not-judged-further.md).
+
+| Option | Verdict |
+|---|---|
+| Bounds written as ranges of digits in the pattern, with a second pattern for what may never be said | It was there. Few authors used it, and nobody could read it. |
+| A call in the test that reports a miss with its figure | It is the plainest, but helpers such as `endsWithin` serve strict tests too, and `tools/rate` must count failures at old commits. |
+| **A figure in the message, and a list of logs (kept)** | Go's test output does not tell a log from a failure, hence the list. |
+
+Tests that stopped at a limit now wait on, to have a figure. What that showed is in [the bug's page](../bugs/tests-that-had-been-loosened.md).
+
 ## Storms
 
 Which storms miss cannot be recorded, so the test of three pinned seeds is gone. `make test` still plays those and the 340, and demands safety of each. Among the 340 it allows seven misses, where 2.3 are expected and eight have a chance of 0.2%.

@@ -92,3 +92,13 @@ func TestARelayedListNamesItsKeepersAndDisplacesNoLongerOne(t *testing.T) {
 		t.Errorf("it names %v, and the list is %v", named, f.list)
 	}
 }
+
+// It has no neighbour on the ring to ask, and its keepers have all died just as it drew a new lot.
+func TestAGuestThatIsToldOfNoKeeperPollsItsOwnList(t *testing.T) {
+	f := newFollower(nil)
+	f.set([]peer.Info{member(first), member(second)}, true)
+	k := &Keepers{port: f.port, copier: f.copier}
+	if k.Suggest(0, nil); k.copier.index(k.copier.source.ID) < 0 {
+		t.Errorf("its source is %v, so it would keep its list for ever", k.copier.source)
+	}
+}

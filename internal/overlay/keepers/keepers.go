@@ -195,8 +195,11 @@ func (k *Keepers) Lost(now peer.Time) bool {
 	return k.copier.source.ID == 0 && (k.copier.isAtALoss() || k.copier.pollAt <= now+minPause)
 }
 
-// Suggest names keepers of which any should know the node's list.
+// Suggest names keepers of which any should know the node's list. If it names none, only a poll of that list can show that all have gone.
 func (k *Keepers) Suggest(now peer.Time, keepers []peer.Info) {
+	if len(keepers) == 0 {
+		keepers = k.copier.list
+	}
 	if len(keepers) > 0 && k.Lost(now) {
 		if keeper := keepers[k.port.Rand.IntN(len(keepers))]; gossip.Dialable(keeper.Addr) {
 			k.copier.source, k.copier.lot = keeper.Contact, uint8(k.port.Rand.Uint32()) // a lab of clones has one id

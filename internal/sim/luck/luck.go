@@ -7,7 +7,6 @@
 package luck
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"regexp"
@@ -21,15 +20,13 @@ import (
 type Baseline struct {
 	At         string // the commit
 	Missed, Of int    // seeds
-	// Symptom is a pattern for the test's output on a seed that misses a limit of time or bytes.
-	// A failure of any other kind is allowed on no seed.
-	Symptom string
-	// Never, if set, is a pattern for a failure that no seed may have, even beside the symptom.
-	// It is for a test's own checks of safety. Crashes and those of the judges are never allowed anyway.
-	Never string
+	// Logs is a pattern for the messages that are no failures, since a test's output does not tell the two apart.
+	Logs string
 	// Issue says that the misses are a bug in docs/known-issues.md. The test is then reported as skipped,
 	// and fails once it has stopped missing.
 	Issue bool
+
+	symptoms []Symptom
 }
 
 // Thorough names the environment variable that, if set, has a test play all its seeds however well the first ones go.
@@ -38,16 +35,17 @@ type Baseline struct {
 const Thorough = "DRIFTWOOD_THOROUGH"
 
 // Rated plays the calling test on its own seed and on others, each in a process of its own, and judges the results.
+// A seed may show the symptoms, within their bounds, and may fail in no other way.
 // It reports whether it has done so. In those processes it does nothing, so a test begins:
 //
-//	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40, Symptom: "puts and 404s work again"}) {
+//	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 40}, luck.UpTo(12, `a get took (\d+) datagrams`)) {
 //		return
 //	}
 //
 // It makes the test parallel, and so must come before any call of t.Parallel.
-func Rated(t *testing.T, base Baseline) bool {
+func Rated(t *testing.T, base Baseline, symptoms ...Symptom) bool {
 	t.Helper()
-	if base.At == "" || base.Symptom == "" || base.Missed < 1 || base.Missed > base.Of || base.Of < leastBaseline {
+	if base.symptoms = symptoms; base.At == "" || len(symptoms) == 0 || base.Missed < 1 || base.Missed > base.Of || base.Of < leastBaseline {
 		t.Fatalf("a baseline needs a commit, a symptom, and a miss among %d seeds or more: %+v", leastBaseline, base)
 	}
 	if os.Getenv(shift.Variable) != "" {
@@ -63,7 +61,7 @@ func Rated(t *testing.T, base Baseline) bool {
 	})
 	summary := fmt.Sprintf("it missed on %d of %d seeds, and at %s on %d of %d", len(misses), played, base.At, base.Missed, base.Of)
 	for _, miss := range misses {
-		summary += fmt.Sprintf("\n%v: %s", miss, strings.TrimSpace(regexp.MustCompile(".*(?:"+base.Symptom+").*").FindString(miss.Output)))
+		summary += "\n" + miss
 	}
 	switch {
 	case err != nil:
@@ -77,17 +75,18 @@ func Rated(t *testing.T, base Baseline) bool {
 }
 
 // judge plays more and more seeds, until it can tell whether the test has got worse.
-func (b Baseline) judge(thorough bool, play func(first, count int) []Play) (misses []Play, played int, err error) {
+func (b Baseline) judge(thorough bool, play func(first, count int) []Play) (misses []string, played int, err error) {
 	for _, look := range looks {
 		for _, p := range play(played, look-played) {
 			played++
 			if !p.Failed {
 				continue
 			}
-			if why := cmp.Or(p.Unsafe(), b.unexpected(p)); why != "" {
-				return misses, played, fmt.Errorf("with %v it failed in a way that no seed may (%s):\n%s", p, why, p.Output)
+			shown, err := b.symptomsOf(p)
+			if err != nil {
+				return misses, played, fmt.Errorf("with %v it failed in a way that no seed may (%w):\n%s", p, err, p.Output)
 			}
-			misses = append(misses, p)
+			misses = append(misses, fmt.Sprintf("%v: %s", p, shown[0]))
 		}
 		now, then := Rate{len(misses), played}, Rate{b.Missed, b.Of}
 		if now.WorseThan(then) {
@@ -101,12 +100,4 @@ func (b Baseline) judge(thorough bool, play func(first, count int) []Play) (miss
 		err = fmt.Errorf("it passes now, so take off its baseline and its row in docs/known-issues.md")
 	}
 	return misses, played, err
-}
-
-// unexpected says why a failure is no mere miss, if it is not.
-func (b Baseline) unexpected(p Play) string {
-	if !regexp.MustCompile(b.Symptom).MatchString(p.Output) {
-		return "its symptom is not " + b.Symptom
-	}
-	return regexp.MustCompile(b.Never).FindString(p.Output)
 }

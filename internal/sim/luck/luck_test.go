@@ -13,7 +13,16 @@ import (
 	"driftwood/internal/sim/whole"
 )
 
-var usual = Baseline{At: "then", Missed: 2, Of: 40, Symptom: "late", Never: "denied"}
+var (
+	symptoms   = []Symptom{UpTo(3, `late by (\S+)`), DownTo(0.5, `a share of (\S+)`)}
+	usual      = Baseline{At: "then", Missed: 2, Of: 40, Logs: "^it began", symptoms: symptoms}
+	lateOutput = says("it began", "late by 2.5s", "a share of 0.5")
+)
+
+// says is the output of a test with these messages.
+func says(messages ...string) string {
+	return "--- FAIL: Test\n    a_test.go:1: " + strings.Join(messages, "\n    a_test.go:2: ") + "\n"
+}
 
 // failing plays seeds that fail with the output given for their number.
 func failing(output func(n int) string) func(first, count int) []Play {
@@ -27,11 +36,13 @@ func failing(output func(n int) string) func(first, count int) []Play {
 }
 
 func lateOn(late func(n int) bool) func(first, count int) []Play {
-	return failing(func(n int) string { return map[bool]string{true: "late"}[late(n)] })
+	return failing(func(n int) string {
+		return map[bool]string{true: lateOutput}[late(n)]
+	})
 }
 
 func TestTheVerdictOnARunOfSeeds(t *testing.T) {
-	issue := Baseline{At: "then", Missed: 30, Of: 40, Symptom: "late", Issue: true}
+	issue := Baseline{At: "then", Missed: 30, Of: 40, symptoms: symptoms, Logs: usual.Logs, Issue: true}
 	for name, c := range map[string]struct {
 		base     Baseline
 		thorough bool
@@ -55,9 +66,12 @@ func TestTheVerdictOnARunOfSeeds(t *testing.T) {
 }
 
 func TestOneSeedThatIsUnsafeOrFailsInAnotherWayFailsTheTest(t *testing.T) {
-	outputs := []string{"late\npanic: nil map", "the blob has one copy", "late\na key was denied"}
+	outputs := []string{
+		says("late by 1s") + "panic: nil map", says("the blob has one copy"), says("late by 1s", "a key was denied"), says("it began"),
+		says("late by 1s", "late by 3.1s"), says("late by 1m"), says("late by ages"), says("a share of 0.49"), says("a share of NaN"),
+	}
 	for _, promise := range []whole.Promise{whole.RightBytes, whole.NoFalse404, whole.NothingLost, whole.SafeDeletion, whole.OneAnswer, "one that is added later"} {
-		outputs = append(outputs, fmt.Sprint(&whole.Breach{Promise: whole.AnswerInTime}, "late\n", &whole.Breach{Promise: promise}))
+		outputs = append(outputs, says((&whole.Breach{Promise: promise, Detail: "late by 1s"}).Error()))
 	}
 	for _, output := range outputs {
 		if _, _, err := usual.judge(false, failing(func(n int) string { return map[int]string{3: output}[n] })); err == nil {
@@ -95,7 +109,7 @@ func TestFalseAlarmsAreRareAndRegressionsAreCaught(t *testing.T) {
 	} {
 		dice, alarms, seeds := rand.New(rand.NewPCG(1, 1)), 0.0, 0
 		for range rounds {
-			base := Baseline{Of: 40, Symptom: "late"}
+			base := Baseline{Of: 40, Logs: usual.Logs, symptoms: symptoms}
 			for base.Missed == 0 { // a test that never missed has no baseline
 				for range base.Of {
 					base.Missed += map[bool]int{true: 1}[dice.Float64() < c.then]
@@ -117,13 +131,13 @@ const lateFrom = "LUCK_TEST_LATE_FROM"
 
 // Its own seed is late, and so are all from the one that the next test names.
 func TestARatedTestMayMissOnItsOwnSeed(t *testing.T) {
-	if Rated(t, usual) {
+	if Rated(t, usual, symptoms...) {
 		return
 	}
 	var from uint64 = math.MaxUint64
 	_, _ = fmt.Sscan(os.Getenv(lateFrom), &from) // it may be unset
 	if seed := shift.Seed(1); seed == 1 || seed >= from {
-		t.Error("late")
+		t.Error("late by 1s")
 	}
 }
 

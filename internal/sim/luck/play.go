@@ -40,7 +40,7 @@ var (
 	// timed are the promises of the simulators' judges that set a limit of time or bytes. Any other is one of safety.
 	timed = []string{
 		"an answer in time", "one ring", "full copies", "gets work again", "same records", "surplus copies make room",
-		"a drain ends", "puts and 404s work again", "traffic dies down", "no needless operator", "dead copies go",
+		"a drain ends", "puts and 404s work again", "traffic dies down", "no needless operator", "dead copies go", "tags reach every holder",
 	}
 )
 

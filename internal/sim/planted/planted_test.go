@@ -168,6 +168,9 @@ var scriptedPlants = map[string]scriptedPlant{
 	"delete the last surplus copies together": {
 		bug{"storage/repair/shed.go", "\tif placement.Hash(key, to) < ", "\treturn true\n\tif placement.Hash(key, to) < "},
 		"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
+	"drop repair's late replies in an overload": {
+		bug{"admission/inbox.go", "const StaleAfter = 10 * time.Second", "const StaleAfter = OverdueAfter"},
+		"sim/trial", "TestRepairGainsInEveryMinuteOfAnEndlessOverload", "under two thirds"},
 	// These tests miss on some seeds anyway, and are judged by their rate.
 	"lists of keepers are copied too seldom": {
 		bug{"overlay/keepers/serve.go", "minPause = 2 * time.Second", "minPause = 12 * time.Second"},

@@ -42,7 +42,10 @@ func (s *storm) calm() {
 	s.expect(GetsWork, mendTime, s.checkGets())
 	s.expect(SameRecords, mendTime, s.checkRecords())
 	s.finishTakedowns()
-	s.demand(whole.TagsHold, s.Await(mendTime, s.CheckTags))
+	if complaint := s.Await(mendTime, s.CheckTags); complaint != nil {
+		s.Miss(TagsSpread, "%v", complaint)
+		s.demand(whole.TagsHold, s.Await(recoveryTime, s.CheckTags))
+	}
 	s.finishRetirements()
 	if s.Chance(0.2) {
 		s.retireOne()

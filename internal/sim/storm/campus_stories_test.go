@@ -312,8 +312,9 @@ func TestADrainEndsAmongFullStores(t *testing.T) {
 	}
 }
 
+// See journal/bugs/new-labs-wait-their-turn-beside-full-stores.md.
 func TestAFewEmptyMachinesLetAFullFleetTakePutsAgain(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 6, Of: 40, Symptom: `only \d+ of 100 puts were acknowledged`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 6, Of: 40, Issue: true}, luck.UpTo(180, `puts were acknowledged, and all only after (\S+)`)) {
 		return
 	}
 	university(t, 54, 3, func(t *testing.T, s *storm) {
@@ -324,7 +325,12 @@ func TestAFewEmptyMachinesLetAFullFleetTakePutsAgain(t *testing.T) {
 		}
 		s.enrol(placement.SafeCopies, whole.Spec{AlwaysOn: true})
 		s.Run(20 * time.Second)
-		s.mustPut(s.Machines, 100)
+		if acked := len(s.putThrough(s.Machines, 100)); acked < 100 {
+			began := s.Now()
+			s.demand(PutsWork, s.AwaitTurns())
+			s.mustPut(s.Machines, 100)
+			t.Errorf("%d of 100 puts were acknowledged, and all only after %v", acked, s.Now()-began)
+		}
 		s.demand(GetsWork, s.checkGets()())
 	})
 }

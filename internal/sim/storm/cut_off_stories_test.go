@@ -96,7 +96,7 @@ func TestACutOffCampusListsNoNoteThatALabHasMadeUp(t *testing.T) {
 }
 
 func TestAHomeDoesNotRepeatASearchThatHasJustFailed(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Symptom: `and the second after`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Logs: waitsLog}, luck.UpTo(2.5, `and the second after (\S+)`)) {
 		return
 	}
 	h := hallOf(t, 4, 3, whole.Spec{})

@@ -115,17 +115,19 @@ func (s *storm) rebootInTurn(machines []*whole.Machine, limit time.Duration) {
 
 // awaitVotes waits as `/readyz?voting` lets an operator wait.
 func (s *storm) awaitVotes(m *whole.Machine, limit time.Duration) {
-	check := func() error {
-		if !m.Serving() || !m.Process.Storage.Voting() {
-			return fmt.Errorf("%v has no votes", m)
-		}
-		return nil
-	}
+	check := func() error { return checkVotes(m) }
 	complaint := s.Await(limit, check)
 	if complaint != nil {
 		m.TellFormerSeats()
 	}
 	s.outwait(NoOperator, complaint, check)
+}
+
+func checkVotes(m *whole.Machine) error {
+	if !m.Serving() || !m.Process.Storage.Voting() {
+		return fmt.Errorf("%v has no votes", m)
+	}
+	return nil
 }
 
 func (s *storm) lose(machines []*whole.Machine) { each(machines, (*whole.Machine).CutPower) }

@@ -10,7 +10,6 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -65,9 +64,6 @@ func TestAWriteOffEndsAForgeryOfTheHighestEpochThatIsBelieved(t *testing.T) {
 
 // A leader's proposal is known to nobody else, so one of real nodes must be taken on its word.
 func TestAConfigurationThatNeedsItsForgerHarmsOnlyWhatThatLeads(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 40, Symptom: `in doubt, and the forger led`, Issue: true}) {
-		return
-	}
 	s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
 	forger := s.Machines[39]
 	led := forger.Process.Storage.Stats().Reconfig.Partitions

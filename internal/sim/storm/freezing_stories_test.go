@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -27,8 +28,14 @@ func TestMachinesThatKeepFreezingStillRepair(t *testing.T) {
 	for _, m := range s.Select((*whole.Machine).Running) {
 		s.After(s.Between(0, 4*time.Second), func() { freeze(m.Process) })
 	}
-	s.Run(4 * whole.RepairTime) // of which each machine runs under a quarter
-	if short := slices.DeleteFunc(blobs, func(b *whole.Blob) bool { return len(b.Holders()) >= 3 }); len(short) > 0 {
-		t.Errorf("%d blobs still have under three copies", len(short))
+	began := s.Now()
+	s.demand(FullCopies, s.Await(4*whole.RepairTime, func() error { // of which each machine runs under a quarter
+		if i := slices.IndexFunc(blobs, func(b *whole.Blob) bool { return len(b.Holders()) < 3 }); i >= 0 {
+			return fmt.Errorf("%v still has under three copies", blobs[i])
+		}
+		return nil
+	}))
+	if took := s.Now() - began; took > whole.RepairTime && s.Broken == nil {
+		t.Skipf("known issue: third copies took %v", took)
 	}
 }

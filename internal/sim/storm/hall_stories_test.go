@@ -270,7 +270,9 @@ func TestTheOnlyLenderIsSoonFoundToHaveLeft(t *testing.T) {
 }
 
 func TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Symptom: `the lecture crossed`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Logs: waitsLog, Issue: true},
+		luck.UpTo(2.5, `the lecture crossed ([1-9]\S*) times`),
+		luck.UpTo(40, `after (\S+): <nil>`)) {
 		return
 	}
 	h := hallOf(t, 1, 6, whole.Spec{})

@@ -44,7 +44,12 @@ func kindOf[K rpc.Kind | gossip.Kind](cause whole.Cause, kind K) string {
 	return fmt.Sprintf("%v#%d", cause, kind)
 }
 
-func TestALeaderServesLittleOfItsNewcomersRecords(t *testing.T) {
+func TestALeaderServesLittleOfItsNewcomersRecords(t *testing.T) { takeInNewcomers(t, 0) }
+
+func TestALeaderServesLittleOfItsSuccessorsRecords(t *testing.T) { takeInNewcomers(t, 1) }
+
+// takeInNewcomers starts three labs, of which so many come before the leader, and so take its place.
+func takeInNewcomers(t *testing.T, leading int) {
 	university(t, 12, 3, func(t *testing.T, s *storm) {
 		const records = 100_000
 		catalogue := whole.Catalogue{}
@@ -55,7 +60,8 @@ func TestALeaderServesLittleOfItsNewcomersRecords(t *testing.T) {
 		leader := s.Pick(func(m *whole.Machine) bool { return m.ID == all.Keepers[0].ID })
 		var newcomers []*whole.Machine
 		for len(newcomers) < 3 {
-			if m := s.Add(whole.Spec{AlwaysOn: true}, leader); all.Anchor.DistanceTo(m.ID) > all.Anchor.DistanceTo(leader.ID) {
+			m := s.Add(whole.Spec{AlwaysOn: true}, leader)
+			if leads := all.Anchor.DistanceTo(m.ID) < all.Anchor.DistanceTo(leader.ID); leads == (len(newcomers) < leading) {
 				m.Start()
 				newcomers = append(newcomers, m)
 			}
@@ -67,7 +73,7 @@ func TestALeaderServesLittleOfItsNewcomersRecords(t *testing.T) {
 			}
 		}
 		if spent[leader] > 40*records/2 {
-			t.Errorf("the leader has spent %.0f bytes on pulls", spent[leader])
+			t.Errorf("the leader has spent %.1f bytes a record on pulls", spent[leader]/records)
 		}
 	})
 }

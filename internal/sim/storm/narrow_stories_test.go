@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -113,6 +114,19 @@ func TestCopiesBehindAnUplinkThatDropsLargePacketsAreReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANarrowUplinkBetweenTwoEqualCampusesIsReported(t *testing.T) {
+	known.Issue(t, "no node reports the narrow uplink")
+	campuses(t, []int{3, 3}, func(t *testing.T, s *storm) {
+		s.stocked(60)
+		behind, _ := split(s.Machines, 1)
+		narrowUplinks(behind, 1000)
+		s.Run(12 * time.Minute)
+		if !slices.ContainsFunc(s.Machines, func(m *whole.Machine) bool { return m.Process.Storage.Role.UplinkIsNarrow() }) && s.Broken == nil {
+			t.Error("no node reports the narrow uplink")
+		}
+	})
 }
 
 func TestNoCampusRetiresUnlessTheOthersCanGoOnWithoutIt(t *testing.T) {

@@ -15,7 +15,7 @@ func TestATinyPutAmongBusyKeepersTakesTwentyDatagrams(t *testing.T) {
 }
 
 func TestNoGetTakesOverEightDatagramsOfOffers(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Symptom: `a get took (9|1\d) datagrams`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40}, luck.UpTo(19, `a get took (\d+) datagrams`)) {
 		return
 	}
 	s := story(t, shape{Size: 30, Campuses: 5, AlwaysOn: 1})

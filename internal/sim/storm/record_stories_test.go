@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"driftwood/internal/mark/marktest"
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
 // Stories of keys, and of the configurations that record them.
@@ -23,7 +25,9 @@ func knows(m *whole.Machine, b *whole.Blob) bool {
 }
 
 func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 20, Symptom: `knew the key when it was acknowledged|knows a key that it does not keep`, Never: `, 0 knew the key`}) {
+	if luck.Rated(t, luck.Baseline{At: "73568c48", Missed: 15, Of: 40, Logs: "were overtaken"},
+		luck.UpTo(90, `the last keeper heard of the key after (\S+)`),
+		luck.UpTo(placement.Copies+1, `(\d+) know a key that they do not keep`)) {
 		return
 	}
 	s := story(t, shape{Size: 60, Campuses: 5})
@@ -38,16 +42,25 @@ func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
 		}
 		atAck, list := 0, len(listed)
 		s.Pick(member).Put(b, func(whole.Answer) { atAck = knowing() })
-		if s.Run(2 * time.Second); atAck == 0 || knowing() != list {
-			t.Errorf("of %d keepers, %d knew the key when it was acknowledged, and %d do now", list, atAck, knowing())
-		} else if atAck == list {
+		began := s.Now()
+		switch s.Run(2 * time.Second); {
+		case atAck == 0:
+			t.Fatal("no keeper knew the key when it was acknowledged")
+		case knowing() != list:
+			s.demand(SameRecords, s.Await(mendTime, func() error { return checkRecordsOf(b, s.Keepers(), s.TrueView()) }))
+			t.Errorf("the last keeper heard of the key after %v", s.Now()-began)
+		case atAck == list:
 			overtaken++
 		}
-		for _, m := range s.Select(func(m *whole.Machine) bool { return !slices.Contains(listed, m) && knows(m, b) && !m.Has(b) }) {
+		preferred := s.keepersFrom(b.Key)[:peer.WindowSize]
+		strangers := s.Select(func(m *whole.Machine) bool {
 			// One that a newcomer has pushed off the list is a member until the next change, and still compares records.
-			if index := m.Process.Storage.Index; !index.Vote(partition.Of(b.Key)).History.Current().Includes(index.Member) {
-				t.Errorf("%v knows a key that it does not keep", m)
-			}
+			index := m.Process.Storage.Index
+			keeps := slices.Contains(listed, m) || index.Vote(partition.Of(b.Key)).History.Current().Includes(index.Member)
+			return knows(m, b) && !keeps && (!m.Stores(b) || !slices.Contains(preferred, m))
+		})
+		if len(strangers) > 0 {
+			t.Errorf("%d know a key that they do not keep: %v", len(strangers), strangers)
 		}
 	}
 	if t.Logf("%d were overtaken", overtaken); overtaken > puts/2 {

@@ -27,6 +27,9 @@ func slowHallOf(t *testing.T, labs, students int, student whole.Spec) (h *lectur
 	return h, next
 }
 
+// waitsLog is what a class's reading logs.
+const waitsLog = "^waits "
+
 // demandRead has machines get a blob in the same instant, and bounds their waits and the crossings meanwhile.
 func (h *lectureHall) demandRead(b *whole.Blob, within time.Duration, crossings float64, readers ...*whole.Machine) {
 	h.t.Helper()
@@ -43,8 +46,11 @@ func (h *lectureHall) demandRead(b *whole.Blob, within time.Duration, crossings 
 	h.awaitAnswers(&waiting)
 	crossed := h.crossings() - before
 	h.t.Logf("waits of up to %v, and %.2f crossings", longest, crossed)
-	if longest > within || crossed > crossings {
-		h.t.Errorf("want %v and %.2f crossings at most", within, crossings)
+	if longest > within {
+		h.t.Errorf("a reader waited %v, want %v at most", longest, within)
+	}
+	if crossed > crossings {
+		h.t.Errorf("it crossed %.2f times, want %.2f at most", crossed, crossings)
 	}
 }
 
@@ -136,7 +142,9 @@ func TestALoneReaderOnASlowLinkBlamesALabOnlyOnce(t *testing.T) {
 }
 
 func TestAFullUplinkIsBlamedOnNoLab(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Symptom: `want 2s and 1.15 crossings`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 40, Logs: waitsLog},
+		luck.UpTo(3, `a reader waited (\S+), want`),
+		luck.UpTo(1.5, `it crossed (\S+) times, want`)) {
 		return
 	}
 	h := hallOf(t, 2, 1, whole.Spec{})
@@ -268,7 +276,9 @@ func TestAClassOfGuestsBehindAFullUplinkStaysWithItsSoundLab(t *testing.T) {
 
 // The holders bring the rest of such a file before a race has run its time, where its share of the lab's link needs many seconds.
 func TestAClassThatOpensSeveralSmallFilesLeavesASlowLab(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Symptom: `bytes have crossed|after [0-9.]+s: <nil>`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Issue: true},
+		luck.UpTo(5, `the files have crossed (\S+) times`),
+		luck.UpTo(10, `after (\S+): <nil>`)) {
 		return
 	}
 	t.Parallel()
@@ -304,6 +314,6 @@ func openBesideASlowLab(t *testing.T, count int, size int64) {
 	h.awaitAnswers(&waiting)
 	// Once for each lab, and once for the reader that races.
 	if crossed := h.BodyBytesInto(hallCampus) - before; crossed > 3*size*int64(len(files)) {
-		t.Errorf("%d bytes have crossed", crossed)
+		t.Errorf("the files have crossed %.2f times", float64(crossed)/float64(size*int64(len(files))))
 	}
 }

@@ -11,10 +11,31 @@ import (
 
 // See journal/bugs/a-slow-leader-held-up-the-others.md.
 func TestALabOnASlowLinkHoldsUpNoOtherLabsVotes(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 40, Symptom: `has no votes`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 40, Issue: true}, luck.UpTo(600, `they were back after (\S+)`)) {
 		return
 	}
 	rebootBeside(t, func(m *whole.Machine) { m.Lag = 2 * time.Second })
+}
+
+// timeReboots is rebootInTurn that says how late the first late lab's votes are. The operator vouches if the fleet asks for that.
+func (s *storm) timeReboots(t *testing.T, labs []*whole.Machine) {
+	for _, m := range labs {
+		m.ShutDown()
+		s.Run(s.Between(0, 15*time.Second))
+		m.Start()
+		began := s.Now()
+		if s.Await(serviceTime, func() error { return checkVotes(m) }) == nil {
+			continue
+		}
+		s.demand(Recovers, s.Await(recoveryTime, func() error {
+			if s.AsksForAVouch() && !s.AllVouchedFor() {
+				s.vouchTruly(m)
+			}
+			return checkVotes(m)
+		}))
+		t.Errorf("%v had no votes in time, and they were back after %v", m, s.Now()-began)
+		return
+	}
 }
 
 func TestALabOnASlowLinkHoldsUpNoOtherLabsDrain(t *testing.T) {
@@ -39,7 +60,7 @@ func rebootBeside(t *testing.T, trouble func(*whole.Machine)) {
 		leader := s.byRank()[0]
 		trouble(leader)
 		s.Run(30 * time.Second)
-		s.rebootInTurn(s.onCampus((leader.Campus+2)%3), serviceTime)
+		s.timeReboots(t, s.onCampus((leader.Campus+2)%3))
 	})
 }
 
@@ -72,12 +93,12 @@ func TestTwoLabsOnSlowLinksHoldUpNoOtherLab(t *testing.T) {
 
 // See journal/bugs/two-slow-labs-held-up-the-others.md.
 func TestTwoLabsOnTheSlowestLinksCostNoVouch(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "6a026468", Missed: 32, Of: 40, Symptom: `has no votes`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "6a026468", Missed: 32, Of: 40, Issue: true}, luck.UpTo(600, `they were back after (\S+)`)) {
 		return
 	}
 	campuses(t, []int{9}, func(t *testing.T, s *storm) {
 		labs := s.byRank()
 		labs[0].Lag, labs[1].Lag = 2500*time.Millisecond, 2500*time.Millisecond
-		s.rebootInTurn(labs[2:], serviceTime)
+		s.timeReboots(t, labs[2:])
 	})
 }

@@ -217,11 +217,15 @@ func together(t *testing.T, size int) *storm {
 }
 
 func TestTheFounderSoonHandsOverToALargeFleet(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 40, Symptom: `puts and 404s work again`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 40}, luck.UpTo(75, `puts and 404s worked after (\S+)`)) {
 		return
 	}
 	s := together(t, 150)
-	s.demand(PutsWork, s.Await(10*time.Second, s.checkService))
+	began := s.Now()
+	if s.Await(10*time.Second, s.checkService) != nil {
+		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+		t.Errorf("puts and 404s worked after %v", s.Now()-began)
+	}
 }
 
 func TestTheFoundersHandOffOutlivesItAndALeader(t *testing.T) {

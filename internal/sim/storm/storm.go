@@ -25,6 +25,7 @@ const (
 	FullCopies  whole.Promise = "full copies"
 	GetsWork    whole.Promise = "gets work again"
 	SameRecords whole.Promise = "same records"
+	TagsSpread  whole.Promise = "tags reach every holder"
 	SurplusGoes whole.Promise = "surplus copies make room"
 	DrainEnds   whole.Promise = "a drain ends"
 	PutsWork    whole.Promise = "puts and 404s work again"

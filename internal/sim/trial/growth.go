@@ -94,20 +94,24 @@ func (f *fleet) judgeGrowth() {
 	}
 	perSecond := float64(min(f.Nodes, 500)) / calling.Seconds()
 	var puts, absent tally
+	var refusedAt time.Duration
 	for after := lookGap; after <= absenceBy; after += lookGap {
 		f.Run(lookGap)
 		unborn, refusing, doubting := f.countPartitions()
 		f.say("  %2.0f s after the last start, of %d keepers' partitions: %d have no configuration, %d refuse puts, and %d are in doubt",
 			after.Seconds(), len(f.Keepers()), unborn, refusing, doubting)
+		if unborn+refusing > 0 && (after <= putsBy || refusedAt == after-lookGap) {
+			refusedAt = after
+		}
 		switch after {
 		case putsBy:
-			f.judge(unborn+refusing == 0, "every partition takes puts after %v: %d have no configuration, and %d refuse", after, unborn, refusing)
 			f.repeat(calling, perSecond, f.put(&puts))
 		case absenceBy:
 			f.judge(unborn+refusing+doubting == 0, "no partition is in doubt after %v: %d are", after, max(unborn, refusing, doubting))
 			f.repeat(calling, perSecond, f.getAbsent(&absent))
 		}
 	}
+	f.judge(refusedAt < putsBy, "every partition takes puts after %v: some refused until %v", putsBy, refusedAt)
 	f.Run(lastAnswer)
 	f.awaitKeepers()
 	f.judge(puts.percent(forEver) == 100, "puts are taken after %v: %v", putsBy, &puts)

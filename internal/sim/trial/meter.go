@@ -105,6 +105,20 @@ func (f *fleet) awaitRing() {
 		} else {
 			wrong := f.countWrongSuccessors()
 			f.verdicts[at].value, f.verdicts[at].line = float64(wrong), line+fmt.Sprintf("%d successors are still wrong", wrong)
+			f.demandRing(began, f.verdicts[at].phase)
+		}
+	}
+	look()
+}
+
+// demandRing holds a ring that has missed its target to the promise. It lets no time pass.
+func (f *fleet) demandRing(began time.Duration, phase string) {
+	at := len(f.verdicts)
+	f.judge(false, "the ring is no later than the %d rounds that are promised: %s", 2*ringRounds, phase)
+	var look func()
+	look = func() {
+		if f.verdicts[at].met = f.CheckRing() == nil; !f.verdicts[at].met && f.Now()-began < 2*ringRounds*overlay.DefaultRound {
+			f.After(time.Second, look)
 		}
 	}
 	look()

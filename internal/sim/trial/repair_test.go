@@ -10,10 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
-// No deadline can hold on such hosts: journal/bugs/repair-on-a-host-that-refusals-fill.md has the sum.
+// Repair misses its minute on such hosts: journal/bugs/repair-on-a-host-that-refusals-fill.md has the sum.
 // On these two seeds the last blobs once waited for over a minute.
 func TestRepairGainsInEveryMinuteOfAnEndlessOverload(t *testing.T) { gainOnSeeds(t, 12, 16) }
 
@@ -58,6 +59,10 @@ func gainOnSeeds(t *testing.T, seeds ...uint64) {
 			t.Logf("%d blobs at two copies are mended in %d minutes, with %d copies", short, minutes, made)
 			allNeeded.Add(int64(short))
 			allMade.Add(int64(made))
+			const mostMinutes = 10
+			if minutes > 1 {
+				known.Bounded(t, "known issue", false, []known.Miss{{What: "minutes until every blob has three copies", Figure: float64(minutes), Bound: mostMinutes}})
+			}
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
@@ -32,15 +33,24 @@ func (f *fleet) offTheList(blobs []*whole.Blob) (copies, recorded float64) {
 	return copies / float64(len(blobs)), recorded / float64(len(blobs))
 }
 
-func TestFullStoresAreAsPutsAndRepairLeaveThem(t *testing.T) {
+// Labs that close at night may send a fourth copy anywhere in view, as the stocking does.
+func TestFullStoresAreAsPutsAndRepairLeaveThem(t *testing.T) { compareStocking(t, true) }
+
+func TestFullStoresAreAsPutsLeaveThemAmongLabsThatStayOn(t *testing.T) {
+	known.Issue(t, "the stocking is unlike what puts leave")
+	compareStocking(t, false)
+}
+
+func compareStocking(t *testing.T, labsClose bool) {
 	if testing.Short() {
 		t.Skip("it simulates minutes")
 	}
 	t.Parallel()
 	play := func(f *fleet) {
 		f.blobSize = 1000
-		// Labs that close at night may send a fourth copy anywhere in view, as the stocking does.
-		f.prepare = func(m *whole.Machine) { m.SetHours(f.Calendar().Add(8*time.Hour), f.Calendar().Add(-time.Hour)) }
+		if labsClose {
+			f.prepare = func(m *whole.Machine) { m.SetHours(f.Calendar().Add(8*time.Hour), f.Calendar().Add(-time.Hour)) }
+		}
 		f.assemble()
 		f.Run(time.Minute)
 		putCopies, putRecorded := f.offTheList(f.stored)

@@ -42,19 +42,22 @@ func (f *fleet) busyHostsOfAFixedSize() {
 	s.endure(stopLoad)
 }
 
-// baselines are of the trials that miss a verdict on some seeds. A symptom begins as the test reports it, since the log has every verdict.
-var baselines = map[string]luck.Baseline{
-	"rush":       {At: "51aabf68", Missed: 5, Of: 20, Symptom: `_test.go:\d+: every partition takes puts after`},
-	"prices":     {At: "51aabf68", Missed: 2, Of: 184, Symptom: `_test.go:\d+: a get whose holders are cut off costs at most \d+ datagrams: \d\d\.`},
-	"busy-hosts": {At: "51aabf68", Missed: 10, Of: 20, Symptom: `_test.go:\d+: one ring within`},
+// rated are the trials that miss a verdict on some seeds.
+var rated = map[string]struct {
+	luck.Baseline
+	luck.Symptom
+}{
+	"rush":       {luck.Baseline{At: "51aabf68", Missed: 5, Of: 20}, luck.UpTo(20, `every partition takes puts after 10s: some refused until (\S+)`)},
+	"prices":     {luck.Baseline{At: "51aabf68", Missed: 2, Of: 184}, luck.UpTo(70, `a get whose holders are cut off costs at most \d+ datagrams: (\S+),`)},
+	"busy-hosts": {luck.Baseline{At: "51aabf68", Missed: 10, Of: 20}, luck.UpTo(30, `one ring within 20 rounds: .*, (\d+) successors are still wrong`)},
 }
 
 func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 	t.Parallel()
 	for _, trial := range All {
 		t.Run(trial.Name, func(t *testing.T) {
-			base, rated := baselines[trial.Name]
-			if base.Never = "FAIL  no false 404"; rated && luck.Rated(t, base) {
+			base, isRated := rated[trial.Name]
+			if base.Logs = "verdicts failed"; isRated && luck.Rated(t, base.Baseline, base.Symptom) {
 				return
 			}
 			t.Parallel()
@@ -78,7 +81,7 @@ func TestUpkeepStaysUnderItsLimitOnAPatchNight(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates minutes")
 	}
-	const seeds, meanBound, worstBound = 8, 5900, 6900 // B/s
+	const seeds, meanBound, worstBound = 8, 5584, 6900 // B/s
 	outages := All[slices.IndexFunc(All, func(trial Trial) bool { return trial.Name == "outages" })]
 	var played [seeds][]verdict
 	var playing sync.WaitGroup

@@ -156,7 +156,7 @@ func TestTinyGetsStayInTimeBesideARepair(t *testing.T) {
 }
 
 func TestTinyGetsStayInTimeBesideProofs(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "db2fd1d0", Missed: 17, Of: 40, Symptom: "gets were in time", Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "db2fd1d0", Missed: 17, Of: 40, Issue: true}, luck.DownTo(95, `(\S+)% of the gets were in time`)) {
 		return
 	}
 	readBesideProofs(t, measuredSize)
@@ -182,10 +182,7 @@ func readBesideProofs(t *testing.T, size sizing) {
 	host.Cores = 1.5 * size(w, host, b)
 	w.Poisson(100, func() { w.Pick((*Machine).Running).Get(w.NewBlob(0), func(Answer) {}) })
 	w.Run(10 * time.Second)
-	switch all, inTime, _ := read(w, b); {
-	case inTime < all*95/100: // which no rate excuses
-		t.Errorf("%d of %d gets were late or refused", all-inTime, all)
-	case inTime < all*99/100:
-		t.Errorf("%d of %d gets were in time", inTime, all)
+	if all, inTime, _ := read(w, b); inTime < all*99/100 {
+		t.Errorf("%.1f%% of the gets were in time", 100*float64(inTime)/float64(all))
 	}
 }

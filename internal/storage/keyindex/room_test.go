@@ -27,14 +27,14 @@ func bytesOfARecord() int {
 
 // A key and its location are 72 bytes.
 func TestARecordTakesLittleMoreThanItsBytes(t *testing.T) {
-	if size := bytesOfARecord(); size > recordBytes {
+	if size := bytesOfARecord(); size > 85 {
 		t.Errorf("a record takes %d bytes", size)
 	}
 }
 
 func TestAnIndexThatRoguesHaveFilledFitsTheMemoryOfANode(t *testing.T) {
 	known.Issue(t, "a full index takes")
-	if size := bytesOfARecord() * leastRoom / 1e6; size > 300 {
+	if size := bytesOfARecord() * mostRoom / 1e6; size > 300 {
 		t.Errorf("a full index takes %d MB", size)
 	}
 }

@@ -98,7 +98,7 @@ func (c rush) check(t *testing.T, mostDropped float64) {
 	}
 	t.Logf("mean %.2f, last %.2f (at worst %.2f) times the trunk's time; %.3f dropped; %.3f crossings", mean, last, worst, dropped, crossed)
 	if worst > 1.35 || crossed > 1.08 {
-		t.FailNow()
+		t.Fatal("the last body was late, or bodies crossed too often")
 	}
 	if dropped > mostDropped {
 		t.Errorf("the trunk dropped %.0f%%", 100*dropped)
@@ -121,7 +121,7 @@ func TestElevenFreshHomesLoseUnderATenthAtTheirTrunk(t *testing.T) {
 }
 
 func TestFortyHomesBehindOneTrunkLoseLittle(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 31, Of: 40, Symptom: `the trunk dropped 1[0-4]%`}) {
+	if luck.Rated(t, luck.Baseline{At: "ff820281", Missed: 16, Of: 40, Logs: "^mean "}, luck.UpTo(14, `the trunk dropped (\d+)%`)) {
 		return
 	}
 	t.Parallel()
@@ -192,7 +192,7 @@ func (t *transfer) relay() func(reader *node) *transfer {
 }
 
 func TestAChainOfFreshLaptopsAddsLittleToAFetch(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "854f7b1f", Missed: 4, Of: 40, Symptom: `got 2000000 of 2000000 bytes in 3[0-3]\d\.`}) {
+	if luck.Rated(t, luck.Baseline{At: "854f7b1f", Missed: 4, Of: 40, Logs: shares, Issue: true}, luck.UpTo(0.34, lateTwoMB)) {
 		return
 	}
 	t.Parallel()

@@ -115,9 +115,7 @@ func shareOf(link bottleneck, class, rival traffic.Class, rivals int, readOnly b
 }
 
 func TestABlobAtRiskHasItsShareOfALinkThatACrowdFills(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 20, Symptom: `of it, and is due`, Never: `class \d has 0\.(0\d|1[0-4]) of it`}) {
-		return
-	}
+	t.Parallel()
 	const clients = 40
 	for name, link := range bottlenecks {
 		t.Run(name, func(t *testing.T) {
@@ -125,9 +123,10 @@ func TestABlobAtRiskHasItsShareOfALinkThatACrowdFills(t *testing.T) {
 			// Where the link's rate has first to be found, that takes some of the time.
 			for class, want := range map[traffic.Class]float64{traffic.ThirdCopy: 0.5, traffic.LastCopy: 0.8} {
 				share := shareOf(link, class, traffic.Client, clients, false)
-				t.Logf("class %d has %.2f of it, and is due %.2f", class, share, want)
-				if share < 0.4*want || share > 1.1*want {
-					t.Fail()
+				if share < 0.4*want {
+					t.Errorf("class %d has only %.2f of it, and is due %.2f", class, share, want)
+				} else if share > 1.1*want {
+					t.Errorf("class %d takes %.2f of it, and is due %.2f", class, share, want)
 				}
 			}
 		})
@@ -147,8 +146,8 @@ func demandShares(t *testing.T, links ...string) {
 }
 
 func TestABlobAtRiskHasItsShareOfALinkHoweverManyClientsFillIt(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 20, Symptom: `slow \w+ with 40 clients: a third copy has 0\.(2[7-9]|[3-5]\d), and a last one 0\.[5-8]`,
-		Never: `limit with|with 2 clients|a third copy has (0\.([01]|2[0-6]|[6-9])|1)|a last one (0\.([0-4]|9)|1)`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 1, Of: 20, Issue: true},
+		luck.DownTo(0.27, `slow \w+ with 40 clients: a third copy has (0\.[0-5]\d), and a last one 0\.[5-8]`)) {
 		return
 	}
 	t.Parallel()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/sim/luck"
 )
 
@@ -68,7 +67,7 @@ func (n *network) shareBesideCubic(rtt, buffer time.Duration, sources, size, atO
 }
 
 func TestACubicDownloadKeepsAFairShare(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 20, Symptom: `TCP had 0\.(3[5-9]|40)`, Never: `TCP had 0\.([0-2]|3[0-4]|8[1-9]|9)`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 3, Of: 20}, luck.DownTo(0.35, `TCP had (0\.[0-4]\d)`)) {
 		return
 	}
 	t.Parallel()
@@ -84,16 +83,15 @@ func TestACubicDownloadKeepsAFairShare(t *testing.T) {
 		t.Run(fmt.Sprint(c.rtt, c.buffer, c.sources, c.atOnce), func(t *testing.T) {
 			t.Parallel()
 			share := newNetwork(1).shareBesideCubic(c.rtt, c.buffer, c.sources, c.size, c.atOnce)
-			t.Logf("TCP had %.2f", share)
 			if share < 0.4 || share > 0.8 {
-				t.Fail()
+				t.Errorf("TCP had %.2f", share)
 			}
 		})
 	}
 }
 
 func TestACubicDownloadKeepsAFairShareBehindAShallowBuffer(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 40, Symptom: `TCP had`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 40}, luck.DownTo(0.15, `TCP had (\S+)`)) {
 		return
 	}
 	t.Parallel()
@@ -120,7 +118,8 @@ func moveToARadio(t *testing.T, seed uint64, before time.Duration, loss float64)
 }
 
 func TestALongDownloadDoesNotTakeARadioForAShallowBuffer(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 11, Of: 40, Symptom: `got 33554432 of 33554432 bytes in`}) {
+	if luck.Rated(t, luck.Baseline{At: "ff820281", Missed: 5, Of: 40, Logs: shares},
+		luck.UpTo(5, lateLong), luck.UpTo(1.5, `took (\S+) times the floor`)) {
 		return
 	}
 	t.Parallel()
@@ -132,14 +131,13 @@ func TestALongDownloadDoesNotTakeARadioForAShallowBuffer(t *testing.T) {
 }
 
 func TestALongDownloadDoesNotTakeABadRadioForAShallowBuffer(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 13, Of: 40, Symptom: `worse than its bound|got 33554432 of 33554432 bytes in`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "ff820281", Missed: 5, Of: 40, Logs: shares, Issue: true},
+		luck.UpTo(5, lateLong),
+		luck.UpTo(2, `took (\S+) times the floor`)) {
 		return
 	}
 	t.Parallel()
-	const aim, bound = 1.25, 2
-	var misses []known.Miss
-	if floors := moveToARadio(t, 1, 5*ms, 0.05); floors > aim {
-		misses = append(misses, known.Miss{What: "times the floor, at 5% loss", Figure: floors, Bound: bound})
+	if floors := moveToARadio(t, 1, 5*ms, 0.05); floors > 1.25 {
+		t.Errorf("at 5%% loss it took %.2f times the floor", floors)
 	}
-	known.Bounded(t, "known issue", false, misses)
 }

@@ -60,7 +60,7 @@ func (h *node) deny(source *node, times, claimed float64) {
 }
 
 func TestAReaderThatDeniesLossIsHeldToItsShare(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 11, Of: 40, Symptom: `beside the liar`}) {
+	if luck.Rated(t, luck.Baseline{At: "ff820281", Missed: 2, Of: 40}, luck.UpTo(4, `beside the liar .* took (\S+) times as long`)) {
 		return
 	}
 	t.Parallel()
@@ -73,8 +73,10 @@ func TestAReaderThatDeniesLossIsHeldToItsShare(t *testing.T) {
 		first := reader.get(twoMB, source).wait().took // whose losses give the liar away
 		n.runFor(time.Second)
 		next, long := reader.get(twoMB, source).wait().took, reader.get(5*twoMB, source).wait().took
-		if t.Log(c, alone, first, next, long); first > 7*alone/2 || next > 5*alone/2 || long > 2*5*alone {
-			t.Errorf("%v: a get took %v alone, and beside the liar %v and then %v; five times as much took %v", c, alone, first, next, long)
+		for i, get := range []struct{ took, most time.Duration }{{first, 7 * alone / 2}, {next, 5 * alone / 2}, {long / 5, 2 * alone}} {
+			if get.took > get.most {
+				t.Errorf("%v: beside the liar get %d took %.2f times as long as alone", c, i, get.took.Seconds()/alone.Seconds())
+			}
 		}
 	}
 }

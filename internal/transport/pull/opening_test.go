@@ -56,7 +56,7 @@ func slowestBeside(wait, rtt time.Duration) time.Duration {
 }
 
 func TestSourcesThatWaitForTheirDisksLeaveTheLinkToThoseThatAreSending(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "b0df8154", Missed: 4, Of: 40, Symptom: `the slowest take [12]\.\d+s`, Never: `the slowest take 1h`}) {
+	if luck.Rated(t, luck.Baseline{At: "b0df8154", Missed: 4, Of: 40}, luck.UpTo(3, `the slowest take (\S+),`)) {
 		return
 	}
 	t.Parallel()
@@ -65,9 +65,8 @@ func TestSourcesThatWaitForTheirDisksLeaveTheLinkToThoseThatAreSending(t *testin
 			t.Parallel()
 			const wait = 700 * ms
 			prompt, waiting := slowestBeside(0, rtt), slowestBeside(wait, rtt)
-			t.Logf("the slowest take %v, and %v from prompt disks", waiting, prompt)
 			if waiting > prompt+wait+300*ms {
-				t.Fail()
+				t.Errorf("the slowest take %v, and %v from prompt disks", waiting, prompt)
 			}
 		})
 	}

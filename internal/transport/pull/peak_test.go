@@ -108,7 +108,7 @@ func TestQueuesOnOtherCampusesDoNotSlowALabForItsOwn(t *testing.T) {
 }
 
 func TestALongDownloadGoesOnWhenItsRouteBecomesLonger(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "b0df8154", Missed: 1, Of: 40, Symptom: `got 33554432 of 33554432 bytes in 5\.`}) {
+	if luck.Rated(t, luck.Baseline{At: "b0df8154", Missed: 1, Of: 40, Logs: shares}, luck.UpTo(6, lateLong)) {
 		return
 	}
 	t.Parallel()

@@ -3,14 +3,9 @@ package pull
 import (
 	"testing"
 	"time"
-
-	"driftwood/internal/sim/luck"
 )
 
 func TestReorderingIsNotLoss(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 6, Of: 40, Symptom: `got 2000000 of 2000000 bytes in`}) {
-		return
-	}
 	t.Parallel()
 	for _, c := range []struct{ rtt, jitter time.Duration }{{2 * ms, 8 * ms}, {12 * ms, 10 * ms}, {40 * ms, 8 * ms}, {2 * ms, 20 * ms}} {
 		for seed := range uint64(3) {

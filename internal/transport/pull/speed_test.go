@@ -18,6 +18,9 @@ const twoMB = 2_000_000
 // floor is a round trip plus the body's time on a laptop's link, headers not counted.
 func floor(size int, rtt time.Duration) time.Duration { return rtt + wireTime(size, laptop) }
 
+// These are the log of endsWithin, and its complaint of a transfer that is whole but late.
+const shares, lateTwoMB, lateLong = `^\d+ bytes in \S+ shares`, `got 2000000 of 2000000 bytes in (\S+),`, `got 33554432 of 33554432 bytes in (\S+),`
+
 func endsWithin(t *testing.T, tr *transfer, limit time.Duration) {
 	t.Helper()
 	tr.wait()
@@ -182,7 +185,7 @@ func TestACrowdDoesNotOverflowASource(t *testing.T) {
 }
 
 func TestRepairYieldsAtBothEnds(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 22, Of: 40, Symptom: `got 2000000 of 2000000 bytes in 2[12]\d\.`}) {
+	if luck.Rated(t, luck.Baseline{At: "ff820281", Missed: 1, Of: 40, Logs: shares}, luck.UpTo(0.23, lateTwoMB)) {
 		return
 	}
 	t.Parallel()
@@ -242,9 +245,6 @@ func TestWaitingForACoreIsNotCongestion(t *testing.T) {
 }
 
 func TestANewLaptopSoonFindsThatItsLinkIsFast(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 8, Of: 40, Symptom: `got 2000000 of 2000000 bytes in`}) {
-		return
-	}
 	t.Parallel()
 	n := newNetwork(1)
 	h, other := n.add(10*lab, 0), n.warm(lab, 0)

@@ -66,8 +66,7 @@ func (n *network) divide(rate float64, depth time.Duration, sources []*node) {
 }
 
 func TestGetsAreInTimeWhileLastCopiesFillTheirTrunk(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 20, Symptom: `\{200000000 true 0.25\}: 99 gets in 100 took up to [2-9]\.\d+s`,
-		Never: `copies had 0\.[0-3]|\{50000000 false 0.4\}: 99 gets in 100 took up to ([2-9]|\d\d)\.\d+s|took up to 1h`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 2, Of: 20, Issue: true}, luck.UpTo(7, `true 0.25\}: 99 gets in 100 took up to (\S+)`)) {
 		return
 	}
 	t.Parallel()
@@ -78,7 +77,7 @@ func TestGetsAreInTimeWhileLastCopiesFillTheirTrunk(t *testing.T) {
 
 // A node whose gets have once been late must catch up, however long the split lasts.
 func TestGetsStayInTimeThroughALongSplit(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 14, Of: 20, Symptom: `\{50000000 false 0.55\}: 99 gets in 100 took`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "ff820281", Missed: 6, Of: 40, Issue: true}, luck.UpTo(6, `99 gets in 100 took up to (\S+)`)) {
 		return
 	}
 	if testing.Short() {
@@ -91,9 +90,11 @@ func TestGetsStayInTimeThroughALongSplit(t *testing.T) {
 func (c split) check(t *testing.T, span time.Duration, leastCopied float64) {
 	times, copied := c.run(1, span)
 	most := times[len(times)*99/100]
-	t.Logf("%v: 99 gets in 100 took up to %v, and copies had %.2f", c, most, copied)
-	if most > 2*time.Second || copied < leastCopied {
-		t.Fail()
+	if most > 2*time.Second {
+		t.Errorf("%v: 99 gets in 100 took up to %v", c, most)
+	}
+	if copied < leastCopied {
+		t.Errorf("%v: copies had %.2f", c, copied)
 	}
 }
 

@@ -15,7 +15,7 @@ func TestNoHomeOfABellIsLeftFarBehind(t *testing.T) {
 
 // Its usher has died, or has yet to be upgraded. At 51aabf68 this missed on no seed of 20.
 func TestNoHomeOfABellIsLeftFarBehindWithNoUsher(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "b0df8154", Missed: 6, Of: 20, Symptom: `in 24 bells, [4-7] bodies took over`, Issue: true}) {
+	if luck.Rated(t, luck.Baseline{At: "ff820281", Missed: 6, Of: 40, Issue: true}, luck.UpTo(7, `in 24 bells, (\d+) bodies took over`)) {
 		return
 	}
 	t.Parallel()
@@ -59,7 +59,7 @@ func checkStragglers(t *testing.T, hasUsher bool) {
 }
 
 func TestAGetDoesNotInheritTheWindowOfASpareCopyThatHasGivenWay(t *testing.T) {
-	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 20, Symptom: `a get takes [345]\d\d\.\d+ms beside a spare copy`}) {
+	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 5, Of: 20}, luck.UpTo(0.6, `a get takes (\S+) beside a spare copy`)) {
 		return
 	}
 	t.Parallel()
