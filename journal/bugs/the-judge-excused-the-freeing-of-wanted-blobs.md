@@ -33,7 +33,7 @@ The new judge was laid over that commit's nodes. Of the 500 storms from 10000000
 | Breach | Storms | Seeds, less 1,000,000,000 |
 |---|---|---|
 | A wanted blob was freed | 19 | 59, 147, 151, 221, 247 and others. In 275 the first copy that was freed was the last sound one |
-| A copy was freed whose tags had not been dead for the wait, by the orders that had succeeded | 2 | 350 and another |
+| A copy was freed whose tags had not been dead for the wait, by the orders that had succeeded | 2 | 350, 422 |
 | A wanted blob was called freed | 1 | 115 |
 | A tag had not reached a holder after 150 s | 3 | 117, 327, 363 |
 | Dead copies stayed, nearly all for over 25 minutes | 104 | 2, 4, 5, 6, 11, 23 and others |

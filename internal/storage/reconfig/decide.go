@@ -162,15 +162,28 @@ func (l *leader) pieces() (pieces []piece) {
 
 // writeOff stops waiting for the machines that are written off, once all the others have had their say.
 func (l *leader) writeOff() {
-	catchingUp := func(f *follower) bool { return f.report != nil && f.report.CatchingUp }
-	if len(l.Index.Orders.Gone) == 0 || slices.ContainsFunc(l.followers, catchingUp) {
+	if len(l.Index.Orders.Gone) == 0 {
 		return
 	}
-	for _, p := range l.pieces() {
+	pieces := l.pieces()
+	if slices.ContainsFunc(l.followers, func(f *follower) bool { return f.mayYetHaveASay(pieces) }) {
+		return
+	}
+	for _, p := range pieces {
 		if !p.awaitsVoter() && p.votersKnow() {
 			l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(p.orders, quorum.Voters(p.votes)...) })
 		}
 	}
+}
+
+// mayYetHaveASay reports whether a follower is catching up, and is on the list or can hand something off. One that is asked only for
+// its former disk's sake has no word to give. It may also be too far from the list to believe its leader, and so never catch up.
+func (f *follower) mayYetHaveASay(pieces []piece) bool {
+	if f.report == nil || !f.report.CatchingUp {
+		return false
+	}
+	awaitsIt := func(p piece) bool { return slices.ContainsFunc(p.history().Pending(), f.report.Member.ActsFor) }
+	return f.listed || slices.ContainsFunc(pieces, awaitsIt)
 }
 
 // count notes how many partitions fall short.

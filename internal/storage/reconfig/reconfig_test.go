@@ -226,3 +226,27 @@ func TestAReportsCountIsJudgedOnItsOwnSpanToo(t *testing.T) {
 		t.Error("a report that agrees on both spans is taken to differ")
 	}
 }
+
+// See journal/bugs/a-write-off-waited-for-a-machine-with-no-say.md.
+func TestAWriteOffWaitsOnlyForThoseWhoMayYetHaveASay(t *testing.T) {
+	all := members(10)
+	h := quorum.Found(config(1, true, all[:5])).With(config(2, true, all[5:]))
+	pieces := []piece{{span: partition.Everything, votes: []quorum.Vote{{Member: all[5], History: h}}}}
+	heir, emptied := all[0], all[0]
+	heir.Incarnation++
+	emptied.Incarnation, emptied.Disk = heir.Incarnation, heir.Disk+1
+	for name, c := range map[string]struct {
+		member            quorum.Member
+		listed, isAwaited bool
+	}{
+		"a former member":         {all[0], false, true},
+		"its heir":                {heir, false, true},
+		"its new disk, on a list": {emptied, true, true},
+		"its new disk, off it":    {emptied, false, false},
+	} {
+		f := follower{listed: c.listed, report: &report.Report{Member: c.member, CatchingUp: true}}
+		if f.mayYetHaveASay(pieces) != c.isAwaited {
+			t.Errorf("%s is waited for: %v", name, !c.isAwaited)
+		}
+	}
+}
