@@ -70,6 +70,7 @@ type Node struct {
 	silentFrom peer.Time                                                           // when the first search began that no lab has answered, or zero
 	heardAt    peer.Time                                                           // when a datagram last came
 	detours    detours
+	taps       int64 // and answers to them, that came while it could not route
 	writeOffs  member.WriteOffCount
 }
 
@@ -131,7 +132,8 @@ func (n *Node) Start(now peer.Time, boot storage.Boot) {
 	n.Storage.Inventory.LogStored()
 	n.Orders = orders.New(now, orders.Config{
 		Self: n.Link.Credential.ID, Network: n.config.Authority, Sender: n.sender(mux.Orders), Rand: n.config.NewRand(), Ceiling: n.Mux.Ceiling,
-		Partner: n.Overlay.RandomMember, Calling: n.Link.Calling, Pongs: n.config.Pongs, Unread: n.Mux.NoteUnread, Founder: boot.Founding == keyindex.Founder,
+		Partner: n.Overlay.RandomMember, Acquaintances: n.Overlay.Acquaintances, Calling: n.calling,
+		Signs: n.signs, Unread: n.Mux.NoteUnread, Founder: boot.Founding == keyindex.Founder,
 		Keep: n.config.Host.KeepOrder, KeepSheet: n.config.Host.KeepSheet, Obey: n.obey,
 	})
 	n.attach(mux.Storage, n.Orders.Guard(n.Storage))
@@ -168,6 +170,9 @@ func (n *Node) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
 		n.Mux.NoteDatagram(from, datagram)
 		n.Overlay.ReceiveProbe(now, datagram)
 	case overlay.IsTap(datagram):
+		if !n.Overlay.Ready() {
+			n.taps++
+		}
 		n.Overlay.ReceiveTap(now, from, datagram)
 	default:
 		n.detours.note(now, from)

@@ -118,6 +118,20 @@ func (l overheard) Receive(now peer.Time, from peer.Identity, message []byte) {
 	}
 }
 
+// calling is link.Link.Calling. A node that starts taps at its join addresses before it sends them a hello.
+func (n *Node) calling(now peer.Time) (waiting, challenged bool) {
+	waiting, challenged = n.Link.Calling(now)
+	return waiting || n.Overlay.IsAtTheDoor(now), challenged
+}
+
+// signs counts what shows, before any session, that somebody is there.
+func (n *Node) signs() int64 {
+	if n.config.Pongs == nil {
+		return n.taps
+	}
+	return n.taps + n.config.Pongs()
+}
+
 // CatchUp holds a client back while the node may be missing a general order. It calls done once.
 func (n *Node) CatchUp(now peer.Time, done func(peer.Time, error)) {
 	n.awaitOrders(now, catchUpPatience, n.Orders.Briefed, done)
@@ -130,9 +144,7 @@ func (n *Node) CatchUpOn(now peer.Time, key blob.Key, done func(peer.Time, error
 
 // CatchUpOnFollowed is CatchUpOn for a key of a followed course, which is to open at once where nobody answers, or hardly anybody.
 func (n *Node) CatchUpOnFollowed(now peer.Time, key blob.Key, done func(peer.Time, error)) {
-	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool {
-		return n.Orders.InformedOf(now, key) || n.Orders.Unanswered(now) || n.Orders.IsPoor(now, n.heardAt)
-	}, done)
+	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.MayServeFollowed(now, key, n.heardAt) }, done)
 }
 
 // IsHopeless reports to a client that no other node can be asked, since the link has not even brought the general orders.
@@ -159,12 +171,12 @@ func (n *Node) CatchUpOnCached(now peer.Time, key blob.Key, done func(peer.Time,
 }
 
 // awaitOrders counts no gap between two polls as over longestPoll, so that a sleep does not use its patience up.
-// Nor does the time in which the node finds out that it is alone.
+// Nor does the time in which the node finds out that nobody else will answer.
 func (n *Node) awaitOrders(now peer.Time, patience time.Duration, knows func(peer.Time) bool, done func(peer.Time, error)) {
 	switch {
 	case knows(now) || n.Orders.Offline(now):
 		done(now, nil)
-	case patience <= 0 && !n.Orders.SeemsAlone(now):
+	case patience <= 0 && !n.Orders.AwaitsTheSilent(now):
 		done(now, ErrCatchingUp)
 	default:
 		n.Orders.Hasten(now)

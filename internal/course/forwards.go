@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/held"
 )
 
 // A part that has a proof can come forwards: only the stretch that is wanted, in the reader's order, and each step
@@ -63,7 +64,7 @@ func (r *run) lead() int64 {
 
 // openForwards returns no body if less than the whole part was wanted, and that has come.
 func (r *run) openForwards(t *transfer) (Body, error) {
-	if err := CheckKey(r.ctx, r.library.store, t.Key); err != nil { // what is here already takes no get
+	if err := CheckKey(held.InMemory(r.ctx), r.library.store, t.Key); err != nil { // what is here already takes no get
 		return Body{}, err
 	}
 	ctx, cancel := context.WithCancel(r.ctx)

@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/memo"
+	"driftwood/internal/held"
 )
 
 const (
@@ -87,7 +88,7 @@ func NewLibrary(store Store) *Library {
 // or else a file of its own bytes.
 func (l *Library) Root(ctx context.Context, key blob.Key) (manifest.Entry, error) {
 	if root, ok := l.roots.Get(key); ok {
-		return root, CheckKey(ctx, l.store, key)
+		return root, CheckKey(held.InMemory(ctx), l.store, key)
 	}
 	body, err := l.open(ctx, key, blob.MaxSize)
 	if err != nil {
@@ -163,7 +164,7 @@ func (l *Library) list(ctx context.Context, entry manifest.Entry, limit int) (li
 		if err != nil {
 			return listing{}, err
 		}
-	} else if err := CheckKey(ctx, l.store, entry.Key); err != nil {
+	} else if err := CheckKey(held.InMemory(ctx), l.store, entry.Key); err != nil {
 		return listing{}, err
 	}
 	if folder.size != entry.Size || folder.count != entry.Count {
@@ -297,8 +298,15 @@ func (l *Library) IsSameFile(ctx context.Context, a, b manifest.Entry) (bool, er
 // CheckTakedown returns client.ErrGone if a file was taken down by its key or by its sum. The sum of a
 // file that was cut is no blob's key, so no get would notice. That of an encrypted file is told to nobody.
 func (l *Library) CheckTakedown(ctx context.Context, file manifest.Entry) error {
-	if err := CheckKey(ctx, l.store, file.Key); err != nil || !file.IsCut() || file.Secret != "" {
+	if err := CheckKey(ctx, l.store, file.Key); err != nil {
 		return err
+	}
+	return l.checkSum(ctx, file)
+}
+
+func (l *Library) checkSum(ctx context.Context, file manifest.Entry) error {
+	if !file.IsCut() || file.Secret != "" {
+		return nil
 	}
 	return CheckKey(context.WithValue(ctx, sumOf{}, file.Key), l.store, file.Sum)
 }
@@ -339,7 +347,10 @@ func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifes
 // partsOf is outerParts, but remembers them where files are read by ranges. Each needs the manifest, and a full disk has no cache.
 func (l *Library) partsOf(ctx context.Context, entry manifest.Entry) (manifest.List, error) {
 	if parts, ok := l.files.Get(entry); ok {
-		return parts, l.CheckTakedown(ctx, entry)
+		if err := CheckKey(held.InMemory(ctx), l.store, entry.Key); err != nil {
+			return nil, err
+		}
+		return parts, l.checkSum(ctx, entry)
 	}
 	parts, err := l.outerParts(ctx, entry)
 	if err == nil && entry.IsCut() && l.Watch != nil {

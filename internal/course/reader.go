@@ -1,6 +1,7 @@
 package course
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -27,6 +28,7 @@ type Reader struct {
 	library *Library
 	ctx     context.Context
 	file    manifest.Entry
+	vigil   *Vigil
 
 	offset int64
 	part   *transfer   // the one last read
@@ -38,14 +40,14 @@ type Reader struct {
 
 // NewReader returns a Reader of file, which the caller must close. Set its fields before the first Read.
 func (l *Library) NewReader(ctx context.Context, file manifest.Entry) *Reader {
-	return &Reader{library: l, ctx: ctx, file: file}
+	return &Reader{library: l, ctx: ctx, file: file, vigil: l.NewVigil(ctx, file)}
 }
 
 func (r *Reader) Read(p []byte) (n int, _ error) {
 	if r.offset >= r.file.Size {
 		return 0, io.EOF
 	}
-	if r.err != nil {
+	if r.err = cmp.Or(r.err, r.vigil.Err()); r.err != nil {
 		return 0, r.err
 	}
 	n, r.err = r.read(p)

@@ -58,6 +58,7 @@ func (n *Node) serveAs(ctx context.Context, key blob.Key, body *spool.Body, read
 	if err != nil {
 		return nil, explain(errors.Join(err, closer.Close()))
 	}
+	reader = unlessBanned{reader, n.shelf, key}
 	return loan{io.NewSectionReader(reader, 0, body.Size()), reader, closer, sync.OnceFunc(giveBack), &body.Outline}, nil
 }
 
@@ -65,6 +66,27 @@ func (n *Node) serveAs(ctx context.Context, key blob.Key, body *spool.Body, read
 type source interface {
 	io.ReaderAt
 	View(offset int64) []byte
+}
+
+// unlessBanned ends an answer whose blob is taken down while it is being sent.
+type unlessBanned struct {
+	source
+	shelf *shelf.Shelf
+	key   blob.Key
+}
+
+func (s unlessBanned) View(offset int64) []byte {
+	if s.shelf.IsBanned(s.key) {
+		return nil
+	}
+	return s.source.View(offset)
+}
+
+func (s unlessBanned) ReadAt(p []byte, offset int64) (int, error) {
+	if s.shelf.IsBanned(s.key) {
+		return 0, explain(env.ErrGone)
+	}
+	return s.source.ReadAt(p, offset)
 }
 
 // A loan is a body that a client is reading.

@@ -16,6 +16,7 @@ import (
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/held"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -116,16 +117,17 @@ func (n *Node) catchUpOn(ctx context.Context, key blob.Key) error {
 		return nil
 	}
 	catchUp := n.core.CatchUpOn
-	if n.isOnlyCached(key) {
+	if n.isOnlyCached(key, held.IsInMemory(ctx)) {
 		catchUp = n.core.CatchUpOnCached
 	}
 	_, err := await(ctx, n, func(now peer.Time, done func(peer.Time, error)) { catchUp(now, key, done) })
 	return err
 }
 
-// isOnlyCached reports whether the node holds a body that is neither a durable copy nor part of a followed course.
-func (n *Node) isOnlyCached(key blob.Key) bool {
+// isOnlyCached reports whether the node holds or remembers a body that is neither a durable copy nor part of a followed course.
+func (n *Node) isOnlyCached(key blob.Key, isRemembered bool) bool {
 	_, isHeld := n.shelf.Holds(key)
+	isHeld = isHeld || isRemembered
 	_, isKept := n.shelf.Store.Size(key)
 	if folder := n.followed.Load(); isHeld && !isKept && folder != nil {
 		_, isKept = folder.Size(key)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"driftwood/internal/core"
 	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/held"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -281,6 +284,23 @@ func TestAHolderThatWasOffServesNoOwnCopyThatWasTakenDown(t *testing.T) {
 	}
 }
 
+func TestATakedownEndsTheAnswerThatIsSendingItsBlob(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(1000)
+	f.put(f.nodes[0], data)
+	var fetched api.Fetched
+	if err := f.retry(func() (err error) { fetched, err = f.nodes[0].Get(t.Context(), blob.KeyOf(data)); return err }); err != nil {
+		t.Fatal(err)
+	}
+	defer fetched.Body.Close()
+	f.order(member.TakedownOf(blob.KeyOf(data)))
+	if viewed := fetched.Body.(api.Buffered).Next(1); len(viewed) > 0 {
+		t.Error("it sends on from memory")
+	}
+	if rest, err := io.ReadAll(fetched.Body); len(rest) > 0 || !errors.Is(err, client.ErrGone) {
+		t.Errorf("it sends %d more bytes, and ends with %v", len(rest), err)
+	}
+}
+
 func TestANodeThatStartsWithNoNetworkServesOnlyWhatItFollowsOrStores(t *testing.T) {
 	f, data := newFleet(t).grow(3), randomBlob(1000)
 	f.put(f.nodes[0], data)
@@ -304,6 +324,9 @@ func TestANodeThatStartsWithNoNetworkServesOnlyWhatItFollowsOrStores(t *testing.
 	}
 	if _, err := laptop.TakenDown(t.Context(), key); !errors.Is(err, core.ErrOffline) { // which those ask that remember a folder
 		t.Errorf("the question whether it is down ends with %v", err)
+	}
+	if _, err := laptop.TakenDown(held.InMemory(t.Context()), blob.Key{1}); !errors.Is(err, core.ErrOffline) {
+		t.Errorf("the same, for a blob that is only in memory, ends with %v", err)
 	}
 	folder, _, err := pinned.Open(vfs.NewMem(1 << 30))
 	if err != nil {

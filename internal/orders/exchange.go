@@ -56,7 +56,7 @@ func (g *Gossip) mayHurry(now peer.Time) bool { return g.maySearch(now, span{bot
 
 func (g *Gossip) maySearch(now peer.Time, s span) bool {
 	forNews := !g.book.isOld(s) && g.config.Ceiling.Fits(now, upkeep.Ring, peer.MaxDatagram) // answers leave room for that
-	return forNews || g.hasRoom(now, s) || g.haste.Allows(now)
+	return forNews || g.hasRoom(now, s) || g.pace.haste.Allows(now)
 }
 
 // charge counts bytes. Those that another node has caused cannot overdraw the ceiling.
@@ -75,8 +75,8 @@ func isLarge(o member.Order) bool {
 
 // chargeAsk counts the bytes of an ask of this node's, or of its answer.
 func (g *Gossip) chargeAsk(now peer.Time, a pendingAsk, bytes int) {
-	if !g.hasRoom(now, a.ladder[0].span) && !a.download && g.haste.Allows(now) {
-		g.haste.Spend(now, bytes)
+	if !g.hasRoom(now, a.ladder[0].span) && !a.download && g.pace.haste.Allows(now) {
+		g.pace.haste.Spend(now, bytes)
 	}
 	g.charge(now, bytes, a.induced)
 }
@@ -91,6 +91,7 @@ func (g *Gossip) ask(now peer.Time, a pendingAsk) {
 	}
 	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
 	g.asks = append(g.asks, a)
+	g.expect(a.to.ID)
 	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{nonce: a.nonce, follows: a.follows, tight: !g.hasRoom(now, a.ladder[0].span), ladder: a.ladder}.encode()))
 }
 
@@ -182,7 +183,7 @@ func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 }
 
 func (g *Gossip) newPage(now peer.Time, nonce uint32, to ring.ID) page {
-	return page{nonce: nonce, informed: g.Informed(now), lacking: g.downloading() || g.vetting.isBehind, crowded: g.book.isCrowded() || g.vetting.isBehind, has: g.book.takedowns(), lead: g.leadFor(to)}
+	return page{nonce: nonce, informed: g.Informed(now), lacking: g.downloading() || g.catchUp.members.isBehind, crowded: g.book.isCrowded() || g.catchUp.members.isBehind, has: g.book.takedowns(), lead: g.leadFor(to)}
 }
 
 func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
@@ -209,13 +210,13 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 	if p.rung < len(a.ladder) && a.ladder[p.rung].count == 0 {
 		most := maxPageOrders
 		// One that is catching up keeps its room for that, or an eager asker could use it all up.
-		if a.tight || !g.hasRoom(now, a.ladder[p.rung].span) || !g.informed && g.downloading() {
+		if a.tight || !g.hasRoom(now, a.ladder[p.rung].span) || !g.isAt(informed) && g.downloading() {
 			most = 1
 		}
 		p.orders, p.more = g.bookFor(a.ladder[p.rung].span, a.isShort).page(a.ladder[p.rung:], most)
 		if most == 1 && slices.ContainsFunc(p.orders, isLarge) {
-			if g.trickle.Allows(now) {
-				g.trickle.Spend(now, len(p.orders[0].Marshal()))
+			if g.pace.trickle.Allows(now) {
+				g.pace.trickle.Spend(now, len(p.orders[0].Marshal()))
 			} else {
 				p.orders, p.more = nil, true
 			}
@@ -233,10 +234,10 @@ func (g *Gossip) matches(now peer.Time, b *book, theirs rung) (same, known bool)
 		return mine == theirs, true
 	}
 	if theirs.count > cheapRung {
-		if !g.hashing.Allows(now) {
+		if !g.pace.hashing.Allows(now) {
 			return false, false
 		}
-		g.hashing.Spend(now, theirs.count)
+		g.pace.hashing.Spend(now, theirs.count)
 	}
 	return b.rung(theirs.span) == theirs, true
 }
@@ -251,7 +252,7 @@ func (g *Gossip) take(now peer.Time, orders []member.Order, tell bool) (news []m
 			return news, false
 		}
 		if isLarge(order) { // A node that is handed such orders by the operator has no more to wait for.
-			g.slowUntil = now + slowLife
+			g.fetch.slowUntil = now + slowLife
 		}
 		news = append(news, order)
 	}
@@ -286,14 +287,15 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 	}
 	*among = slices.Delete(*among, i, i+1)
 	if news > 0 && p.more && p.has > g.book.takedowns()+recent { // it has shown that, and the next page may wait long for room
-		g.backlogUntil = now + slowLife
+		g.fetch.backlogUntil = now + slowLife
 	}
 	g.noteLeads(now, from.Contact, p)
 	g.noteAnswer(now, asked, p)
 	g.noteBacklog(now, from.Contact, asked, p)
 	// A download ends here unless this page shows that there is more. A partner that is itself behind is no judge of that.
 	if asked.download && (p.informed && !p.lacking || p.rung < len(asked.ladder) || !g.isPatient(now)) {
-		g.missing, g.settleAt, g.witnessed = span{}, now+settleTime, nil
+		g.fetch.missing = span{}
+		g.catchUp.all.reopen(now)
 	}
 	next := pendingAsk{to: asked.to, follows: true, promised: true, induced: asked.induced, peek: asked.peek}
 	switch {
@@ -304,7 +306,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 	case asked.ladder[p.rung].count > 0:
 		s := asked.ladder[p.rung].span
 		if asked.download {
-			g.missing = s
+			g.fetch.missing = s
 		} else if asked.whole && s.low == bottom && (g.downloading() || g.canWait() && (!g.maySearch(now, s) || g.searching(now))) {
 			break
 		} else if asked.whole && s.low == middle && p.crowded && g.fetchesMembers() { // the search would end in the download's span
@@ -331,8 +333,8 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		g.ask(now, next)
 	}
 	g.peek(now, asked, p, news > 0)
-	if asked.download && !g.downloading() && !g.informed {
-		g.nextAsk = now
+	if asked.download && !g.downloading() && !g.isAt(informed) {
+		g.pace.nextAsk = now
 	}
 	g.notice(now)
 	return true
@@ -341,18 +343,25 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 // noteAnswer takes what an answer shows of how far the node has caught up.
 func (g *Gossip) noteAnswer(now peer.Time, asked pendingAsk, p page) {
 	if asked.whole && p.rung >= len(asked.ladder) {
-		g.comparedAt = max(g.comparedAt, asked.sentAt)
+		g.reach.comparedAt = max(g.reach.comparedAt, asked.sentAt)
 	}
-	if asked.sentAt < g.awakeSince {
+	if asked.sentAt < g.reach.awakeSince {
 		return
 	}
-	g.heard(now)
-	g.noteTrip(now, now-asked.sentAt)
-	if delete(g.owing, asked.to.ID); !g.informed && !g.briefed {
-		g.answered[asked.to.ID] = true
+	g.noteReach(now, asked)
+	if asked.whole && p.informed && asked.agreesOnOthers(p) {
+		g.catchUp.others.witness(now, asked.to.ID)
 	}
-	if asked.whole && p.informed {
-		g.witness(now, asked, p)
+	if asked.whole && p.informed && p.agreed >= len(asked.ladder) {
+		g.catchUp.all.witness(now, asked.to.ID)
+	}
+}
+
+func (g *Gossip) noteReach(now peer.Time, answered pendingAsk) {
+	g.heard(now)
+	g.noteTrip(now, now-answered.sentAt)
+	if !g.isAt(informed) {
+		g.catchUp.debts[answered.to.ID] = memberDebt{debt: settled}
 	}
 }
 
@@ -373,8 +382,8 @@ func (g *Gossip) peek(now peer.Time, asked pendingAsk, p page, hadNews bool) {
 	if short > 0 {
 		gap = pulse
 	}
-	if asked.hidesTakedowns(p) && p.has > 0 && now-g.peekedAt >= gap || asked.peek && hadNews && short > 0 && short <= recent {
-		g.peekedAt = now
+	if asked.hidesTakedowns(p) && p.has > 0 && now-g.pace.peekedAt >= gap || asked.peek && hadNews && short > 0 && short <= recent {
+		g.pace.peekedAt = now
 		newest := slices.DeleteFunc(slices.Clone(g.book.ladder()), func(r rung) bool { return !r.ofTakedowns() || r.count > 2*recent })
 		g.ask(now, pendingAsk{to: asked.to, ladder: newest, follows: true, induced: asked.induced, peek: true})
 	}
@@ -383,11 +392,11 @@ func (g *Gossip) peek(now peer.Time, asked pendingAsk, p page, hadNews bool) {
 // download goes on with a span of which a page has come. The node fetches one at a time, the other kinds before takedowns.
 // It keeps to a partner only while half of each page is new, or that could keep it from all others with one order at a time.
 func (g *Gossip) download(now peer.Time, next pendingAsk, rest span, news int) {
-	if g.downloading() && (rest.ofTakedowns() || !g.missing.ofTakedowns()) || rest.low.compare(rest.high) >= 0 {
+	if g.downloading() && (rest.ofTakedowns() || !g.fetch.missing.ofTakedowns()) || rest.low.compare(rest.high) >= 0 {
 		return
 	}
 	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.download })
-	g.missing, g.resumeAt, g.witnessed = rest, now+g.stretch(resumeAfter), nil
+	g.fetch.missing, g.fetch.resumeAt, g.catchUp.all.witnesses = rest, now+g.stretch(resumeAfter), nil
 	if news >= pageRoom/2 && g.hasRoom(now, rest) {
 		next.download, next.ladder = true, g.book.split(rest)
 		g.ask(now, next)
@@ -405,16 +414,16 @@ func (g *Gossip) searching(now peer.Time) bool {
 }
 
 // downloading reports whether the node knows of a span in which it lacks orders.
-func (g *Gossip) downloading() bool { return g.missing != span{} }
+func (g *Gossip) downloading() bool { return g.fetch.missing != span{} }
 
 // resume has some other partner go on with a download that has paused, or whose page was lost.
 func (g *Gossip) resume(now peer.Time) {
-	if !g.downloading() || now < g.resumeAt {
+	if !g.downloading() || now < g.fetch.resumeAt {
 		return
 	}
 	if partner, ok := g.partner(now); ok {
 		g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.download })
-		g.resumeAt = now + g.stretch(resumeAfter)
-		g.ask(now, pendingAsk{to: partner, ladder: g.book.split(g.missing), follows: true, download: true})
+		g.fetch.resumeAt = now + g.stretch(resumeAfter)
+		g.ask(now, pendingAsk{to: partner, ladder: g.book.split(g.fetch.missing), follows: true, download: true})
 	}
 }

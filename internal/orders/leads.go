@@ -60,11 +60,11 @@ func (l *leads) drop(test func(lead) bool) {
 // noteLeads takes what a page says of its sender's book, and of another's.
 func (g *Gossip) noteLeads(now peer.Time, from peer.Contact, p page) {
 	mine, l := g.book.takedowns(), &g.leads
-	if g.informed {
+	if g.catchUp.stage == informed {
 		if !g.lags(now, p) {
 			return
 		}
-		g.informed, g.briefed, g.witnessed = false, true, nil
+		g.catchUp.stage, g.catchUp.all.witnesses = briefed, nil
 	}
 	if l.drop(func(other lead) bool { return other.ID == from.ID }); p.has > mine {
 		l.proved = append(l.proved, lead{from, p.has, now})
@@ -103,7 +103,7 @@ func (l *leads) giveUp(now peer.Time, silent []lead) {
 func (g *Gossip) hasLeads(now peer.Time) bool {
 	mine := g.book.takedowns()
 	g.leads.drop(func(l lead) bool {
-		return l.has <= mine || now-l.heardAt > staleAfter && now >= g.slowUntil || !g.believes(now)
+		return l.has <= mine || now-l.heardAt > staleAfter && now >= g.fetch.slowUntil || !g.believes(now)
 	})
 	return len(g.leads.all()) > 0
 }
@@ -120,10 +120,10 @@ func (g *Gossip) leadFor(id ring.ID) lead {
 // partner draws whom to ask for orders. That is a lead only if the others have had nothing for a while.
 func (g *Gossip) partner(now peer.Time) (peer.Contact, bool) {
 	gap := leadGap
-	if now < g.slowUntil {
+	if now < g.fetch.slowUntil {
 		gap = slowLeadGap
 	}
-	if all := g.leads.all(); len(all) > 0 && now >= g.leads.askAt && now-g.learntAt > gap {
+	if all := g.leads.all(); len(all) > 0 && now >= g.leads.askAt && now-g.fetch.learntAt > gap {
 		g.leads.askAt = now + gap
 		return all[g.config.Rand.IntN(len(all))].Contact, true
 	}

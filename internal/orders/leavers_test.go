@@ -194,7 +194,7 @@ func TestANewcomerThatIsSentNoRevocationsKeepsAskingAboutMembers(t *testing.T) {
 		for range d / step {
 			for _, n := range f.nodes[:4] {
 				reader.Send(f.now, peer.Contact{ID: n.id}, ask{follows: true, ladder: new(book).ladder()}.encode())
-				n.trickle.Spend(f.now, pageRoom) // as if it were always first
+				n.pace.trickle.Spend(f.now, pageRoom) // as if it were always first
 			}
 			f.step()
 		}

@@ -33,7 +33,7 @@ type list struct {
 	keys    []blob.Key // so far
 	lacking []blob.Key // the sheets that have been named, and have not come
 
-	holders tally // the other nodes that have said that they have it all
+	holders []ring.ID // the other nodes that have said that they have it all
 	pollAt  peer.Time
 }
 
@@ -124,7 +124,7 @@ func (g *Gossip) receiveProof(now peer.Time, sheet member.Sheet) bool {
 	if g.takeSheet(now, sheet) != nil {
 		g.config.KeepSheet(g.lists.sheets[sheet.Key()])
 	}
-	return len(g.inquiries) > 0
+	return len(g.catchUp.keys) > 0
 }
 
 // SubmitWrit is Submit for an order that comes from the authority, with its list.
@@ -284,7 +284,7 @@ func (g *Gossip) Holders(now peer.Time, key blob.Key) int {
 			}
 		}
 	}
-	return len(l.holders.ids)
+	return len(l.holders)
 }
 
 func (g *Gossip) answerIsWhole(now peer.Time, asker peer.Contact, key blob.Key) {
@@ -294,7 +294,7 @@ func (g *Gossip) answerIsWhole(now peer.Time, asker peer.Contact, key blob.Key) 
 }
 
 func (g *Gossip) receiveWhole(now peer.Time, holder ring.ID, key blob.Key) {
-	if l := g.lists.all[key]; l != nil && now < l.pollAt+askLife {
-		l.holders.add(now, holder)
+	if l := g.lists.all[key]; l != nil && now < l.pollAt+askLife && len(l.holders) < witnesses {
+		l.holders = withID(l.holders, holder)
 	}
 }

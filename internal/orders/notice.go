@@ -20,8 +20,8 @@ func (g *Gossip) Notify(now peer.Time, shutOut []peer.Contact, order member.Orde
 }
 
 func (g *Gossip) receiveNotice(now peer.Time, r *wire.Reader) {
-	if order := member.ReadOrder(r); r.OK() && !g.book.has(order) && g.notices.Allows(now) {
-		g.notices.Spend(now, 1)
+	if order := member.ReadOrder(r); r.OK() && !g.book.has(order) && g.pace.notices.Allows(now) {
+		g.pace.notices.Spend(now, 1)
 		g.learn(now, order, true)
 	}
 }

@@ -3,7 +3,7 @@
 //
 // The orders are a set that only grows, but for those whose place a Lapse takes, and each proves itself. So a member can withhold an order
 // from one partner for one exchange, and can neither forge nor undo any. A node that has started,
-// slept or been cut off knows that it may have missed some: see Informed.
+// slept or been cut off knows that it may have missed some: see stage, and panel.go for whose word it takes.
 //
 // It waits only for the general orders, which are few. Those about certain keys or members come by the thousand, at the pace of upkeep,
 // and meanwhile it asks its partners about each key (query.go) and each member (vetting.go) that it deals with.
@@ -34,11 +34,6 @@ const (
 	oversleep = 2 * time.Second
 	// staleAfter is how long without a word from anybody counts as being cut off.
 	staleAfter = 30 * time.Second
-	// witnesses is how many informed partners must have nothing more before a node has caught up. One is
-	// not enough: it may be the very member that the missing order expels.
-	witnesses = 3
-	// witnessTime is how long a node looks for the others after the first, as there may be none.
-	witnessTime = 2 * eagerPeriod
 	// maxHastened is the asks of three eager rounds.
 	maxHastened = 3 * (witnesses + 1)
 	// settleTime is how long a node looks for an informed partner once it hears anybody at all.
@@ -70,10 +65,12 @@ type Config struct {
 	Ceiling *upkeep.Ceiling
 	// Partner draws a live member. It is cheapest if the link has a session with it.
 	Partner func() (peer.Info, bool)
-	// Calling is link.Link.Calling.
+	// Acquaintances lists the members that the node has heard from or of, dead or alive.
+	Acquaintances func() []ring.ID
+	// Calling reports whether a first word to somebody may yet be answered, and whether a handshake has got halfway.
 	Calling func(peer.Time) (waiting, challenged bool)
-	// Pongs, if set, is datagram.Socket.Pongs.
-	Pongs func() int64
+	// Signs, if set, counts what has come before any session: pongs by TCP, and taps or their answers.
+	Signs func() int64
 	// Unread, if set, is told the IP bytes of each message that Guard keeps from its layer.
 	Unread func(bytes int)
 	// Founder says that the node starts a new network, so there is nothing that it can have missed.
@@ -87,74 +84,82 @@ type Config struct {
 	Obey func(now peer.Time, order member.Order)
 }
 
+// A stage is which orders a node has compared since it last started, slept or was cut off.
+type stage uint8
+
+const (
+	behind   stage = iota
+	vetting        // the general ones, by the shortcut
+	briefed        // all but the takedowns
+	informed       // all
+	alone          // it has founded a network and never had a partner, so there are none to miss
+)
+
 // Gossip is one node's set of orders. It is a peer.Layer.
 type Gossip struct {
 	config  Config
 	book    book
 	general book // the book's general orders
 	lists   lists
+
+	reach    reach
+	catchUp  catchUp
+	fetch    fetch
+	pace     pace
+	leads    leads
+	behindAt peer.Time // when it was last not informed
+
 	asks    []pendingAsk
+	overdue []pendingAsk // nothing waits for these any more
 
-	overdue  []pendingAsk  // nothing waits for these any more
-	trip     time.Duration // the longest that an answer has lately taken, at tripAt
-	tripAt   peer.Time
-	owing    map[ring.ID]peer.Time // when each last spoke, of the members that were asked and are not among the answered
-	answered map[ring.ID]bool      // while it was not briefed
-	spokenAt peer.Time             // when any member last spoke, likewise
-
-	freezingSince peer.Time // when the latest row of short sleeps began
-	comparedAt    peer.Time // when it last asked a partner that had nothing more
-
-	missing  span           // of the download, or zero
-	resumeAt peer.Time      // when to go on with it, unless a page comes
-	haste    peer.Allowance // bytes of asks that the ceiling has no room for
-	trickle  peer.Allowance // bytes of large takedowns that it sends though either side has no room
-	hashing  peer.Allowance // orders that are hashed for others
-
-	notices peer.Allowance // signatures that are checked unasked
-
-	short       shortcut
-	vetting     vetting
-	inquiries   map[tag]*inquiry
-	leads       leads
 	clientBytes int64
+}
 
-	nextPulse peer.Time
-	nextAsk   peer.Time
-	askedAt   peer.Time
-	peekedAt  peer.Time
-	rumours   int // partners yet to be told
-	hastened  int // asks, since it last fell behind
-	// neededAt is when IsPoor was first asked since then, or zero.
-	neededAt peer.Time
+// catchUp is all that a node forgets when it falls behind.
+type catchUp struct {
+	stage       stage
+	all, others panel // on the whole book, and on all but its takedowns
+	debts       map[ring.ID]memberDebt
+	hastened    int       // asks
+	neededAt    peer.Time // when IsPoor was first asked, or zero
 
-	alone        bool // a founder that has never had a partner
-	informed     bool
-	hadAll       bool      // it has been informed, with every list, at some time since awakeSince
-	briefed      bool      // it has caught up with all but the takedowns
-	briefers     tally     // the informed partners that had nothing more but takedowns, while it was behind
-	briefAt      peer.Time // when to make do without them
+	short   shortcut
+	members members
+	keys    map[tag]*keyInquiry
+}
+
+// fetch is the orders that a node knows to be on their way.
+type fetch struct {
+	missing      span      // of the download, or zero
+	resumeAt     peer.Time // when to go on with it, unless a page comes
 	learntAt     peer.Time // when it last got a new order, or fell behind
 	slowUntil    peer.Time // a large takedown may be on its way until then, though no order comes
 	backlogUntil peer.Time // and so may a long row of separate ones
-	heardAt      peer.Time // when it last had a sign that it is not cut off
-	behindAt     peer.Time // when it was last not informed
-	awakeSince   peer.Time
-	calledAt     peer.Time // when it was first seen to have called anybody since then, if hasCalled
-	hasCalled    bool
-	oldPongs     int64     // those from before awakeSince
-	witnessed    []ring.ID // the informed partners that had nothing more, while it was behind
-	settleAt     peer.Time // when to make do with the answers so far
+}
+
+// pace is when a node speaks, and how much.
+type pace struct {
+	nextAsk, askedAt, peekedAt peer.Time
+	rumours                    int // partners yet to be told
+
+	haste   peer.Allowance // bytes of asks that the ceiling has no room for
+	trickle peer.Allowance // bytes of large takedowns that it sends though either side has no room
+	hashing peer.Allowance // orders that are hashed for others
+	notices peer.Allowance // signatures that are checked unasked
 }
 
 // New returns a Gossip that knows no orders.
 func New(now peer.Time, config Config) *Gossip {
-	g := &Gossip{config: config, lists: newLists(), nextPulse: now, awakeSince: now, calledAt: now, freezingSince: peer.Never, alone: config.Founder}
-	g.haste = peer.Allowance{Rate: 100, Burst: 4000}                      // a rumour at once, and a quarter of what the ceiling leaves over
-	g.trickle = peer.Allowance{Rate: 250, Burst: 2000}                    // an order every few seconds, so that they never stop
-	g.hashing = peer.Allowance{Rate: 8 * MaxOrders, Burst: 8 * MaxOrders} // a few hundredths of a core
-	g.notices = peer.Allowance{Rate: 10, Burst: 10}
-	g.fallBehind(now)
+	g := &Gossip{config: config, lists: newLists(), reach: reach{nextPulse: now, awakeSince: now, calledAt: now, freezingSince: peer.Never}}
+	g.pace = pace{
+		haste:   peer.Allowance{Rate: 100, Burst: 4000},                    // a rumour at once, and a quarter of what the ceiling leaves over
+		trickle: peer.Allowance{Rate: 250, Burst: 2000},                    // an order every few seconds, so that they never stop
+		hashing: peer.Allowance{Rate: 8 * MaxOrders, Burst: 8 * MaxOrders}, // a few hundredths of a core
+		notices: peer.Allowance{Rate: 10, Burst: 10},
+	}
+	if g.fallBehind(now); config.Founder {
+		g.catchUp.stage = alone
+	}
 	return g
 }
 
@@ -176,16 +181,16 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 	}
 	g.config.Keep(order)
 	g.obey(now, order)
-	if order.Kind == member.TakedownList && g.informed {
+	if order.Kind == member.TakedownList && g.isAt(informed) {
 		g.lists.newUntil = now + newFor
 	} else if order.Kind == member.TakedownList {
 		g.lists.catchUp(now + g.stretch(listPatience))
 	}
 	if !order.IsTakedown() { // there may be more
-		g.briefAt = now + settleTime
+		g.catchUp.others.lookOn(now)
 	}
-	if g.learntAt = now; tell && (g.informed || g.alone) { // What a node learns in catching up is news to nobody else.
-		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, max(now, g.askedAt+eagerPeriod))
+	if g.fetch.learntAt = now; tell && g.isAt(informed) { // What a node learns in catching up is news to nobody else.
+		g.pace.rumours, g.pace.nextAsk = rumourLength, min(g.pace.nextAsk, max(now, g.pace.askedAt+eagerPeriod))
 	}
 	return true
 }
@@ -243,134 +248,158 @@ func (g *Gossip) Subjects() int {
 // Informed reports whether the node has caught up since it last started, slept or was cut off.
 func (g *Gossip) Informed(now peer.Time) bool {
 	g.notice(now)
-	return g.informed || g.alone
+	return g.isAt(informed)
 }
+
+// Briefed reports whether the node has caught up with the general orders. See InformedOf and InformedAbout for the others.
+func (g *Gossip) Briefed(now peer.Time) bool {
+	g.notice(now)
+	return g.isAt(vetting)
+}
+
+// IsAlone reports whether the node has founded a network, and has never had a partner.
+func (g *Gossip) IsAlone() bool { return g.isAt(alone) }
+
+// isAt reports whether the node has come to a stage, or past it.
+func (g *Gossip) isAt(s stage) bool { return g.catchUp.stage >= s }
 
 // notice comes first in every call, since any of them may be the first after a sleep.
 func (g *Gossip) notice(now peer.Time) {
 	switch {
-	case now > g.nextPulse+oversleep:
+	case now > g.reach.nextPulse+oversleep:
 		g.wake(now)
-	case (g.informed || g.isBriefed()) && now-g.heardAt > staleAfter:
+	case g.isAt(alone):
+	case g.isAt(vetting) && now-g.reach.heardAt > staleAfter:
 		g.fallBehind(now)
-	case !g.informed:
-		if g.reviewShortcut(now); !g.isBriefed() {
-			g.lists.hurry(now)
-			g.lists.catchUp(now + g.stretch(listPatience))
-		}
-		owed := g.isOwed(now)
-		settled := g.briefers.enough(now) || now >= g.briefAt && g.expects(bottom) && !owed
-		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || settled && !g.expects(middle)
-		g.behindAt = now
-		// Amid a large takedown all partners may be behind alike, and the rest still to come.
-		settled = now >= g.settleAt && !g.expects(bottom) && (len(g.witnessed) > 0 || now >= g.slowUntil && !owed)
-		g.informed = !g.hasLeads(now) && !g.downloading() && (len(g.witnessed) == witnesses || settled)
+	case !g.isAt(informed):
+		g.advance(now)
 	}
-	g.hadAll = g.hadAll || !g.alone && g.hasTakedowns(now)
+	g.reach.hadAll = g.reach.hadAll || !g.isAt(alone) && g.hasTakedowns(now)
+}
+
+// advance moves a node to the stage that its partners' answers allow.
+func (g *Gossip) advance(now peer.Time) {
+	c := &g.catchUp
+	if g.reviewShortcut(now); !g.isAt(vetting) {
+		g.lists.hurry(now)
+		g.lists.catchUp(now + g.stretch(listPatience))
+	}
+	if g.agrees(now, &c.others, g.expects(middle)) {
+		c.stage = max(c.stage, briefed)
+	}
+	// Amid a large takedown all partners may be behind alike, and the rest still to come.
+	expectsMore := g.expects(bottom) || len(c.all.witnesses) == 0 && now < g.fetch.slowUntil
+	if g.behindAt = now; !g.hasLeads(now) && !g.downloading() && g.agrees(now, &c.all, expectsMore) {
+		c.stage = informed
+	}
+}
+
+// agrees reports whether a comparison of books is over. A partner that has promised more is awaited like one that speaks.
+func (g *Gossip) agrees(now peer.Time, p *panel, expectsMore bool) bool {
+	owed := speaking
+	if !expectsMore {
+		owed = g.owed(now, p)
+	}
+	return g.judge(now, p, owed, reachTime) == answered
 }
 
 // believes reports whether a partner's mere word that it has more takedowns still holds the node up.
 func (g *Gossip) believes(now peer.Time) bool {
-	return g.isPatient(now) || now < g.slowUntil || now < g.backlogUntil
+	return g.isPatient(now) || now < g.fetch.slowUntil || now < g.fetch.backlogUntil
 }
 
 // lacks reports whether the node knows that there are orders which it has yet to fetch.
 func (g *Gossip) lacks() bool { return g.downloading() || len(g.leads.all()) > 0 }
 
 // canWait reports whether the node's asks can wait for room. One with leads is safe meanwhile, as it asks them about each key.
-func (g *Gossip) canWait() bool { return g.informed || g.briefed && len(g.leads.proved) > 0 }
+func (g *Gossip) canWait() bool {
+	return g.isAt(informed) || g.isAt(briefed) && len(g.leads.proved) > 0
+}
 
 // expects reports whether orders above a place are on their way.
 func (g *Gossip) expects(above place) bool {
-	return g.missing.high.compare(above) > 0 || slices.ContainsFunc(g.asks, func(a pendingAsk) bool {
+	return g.fetch.missing.high.compare(above) > 0 || slices.ContainsFunc(g.asks, func(a pendingAsk) bool {
 		return a.promised && a.ladder[0].high.compare(above) > 0
 	})
 }
 
 // heard notes that there is a network to ask.
 func (g *Gossip) heard(now peer.Time) {
-	g.heardAt, g.settleAt, g.briefAt = now, min(g.settleAt, now+settleTime), min(g.briefAt, now+settleTime)
+	g.reach.heardAt = now
+	g.catchUp.all.hear(now, settleTime)
+	g.catchUp.others.hear(now, settleTime)
 }
 
 func (g *Gossip) fallBehind(now peer.Time) {
-	g.short, g.vetting = shortcut{}, vetting{}
-	g.hastened, g.neededAt, g.owing, g.answered = 0, 0, map[ring.ID]peer.Time{}, map[ring.ID]bool{}
-	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
-	g.briefed, g.briefers, g.briefAt, g.inquiries, g.learntAt = false, tally{}, peer.Never, map[tag]*inquiry{}, now
+	g.pace.nextAsk, g.fetch.learntAt = now, now
+	if !g.isAt(alone) {
+		g.catchUp = catchUp{debts: map[ring.ID]memberDebt{}, keys: map[tag]*keyInquiry{}}
+	}
 }
 
 // Deadline implements peer.Layer.
 func (g *Gossip) Deadline() peer.Time {
-	return min(g.nextPulse, g.nextAsk, g.lists.deadline(), g.short.deadline(), g.vetting.deadline())
+	return min(g.reach.nextPulse, g.pace.nextAsk, g.lists.deadline(), g.catchUp.short.deadline(), g.catchUp.members.deadline())
 }
 
 // Tick implements peer.Layer.
 func (g *Gossip) Tick(now peer.Time) {
 	g.notice(now)
-	g.nextPulse = now + pulse
+	g.reach.nextPulse = now + pulse
+	g.noteAcquaintances()
 	g.expire(now)
 	g.forgetInquiries(now)
 	g.seekSheets(now)
 	g.takeShortcut(now)
 	g.vet(now)
-	if g.resume(now); now < g.nextAsk {
+	if g.resume(now); now < g.pace.nextAsk {
 		return
 	}
-	behind, partners := !g.informed && !g.hearsNobody(now) && !(g.isBriefed() && g.lacks()), 1
-	if behind && !g.downloading() && g.mayHurry(now) {
+	isEager, partners := !g.hearsNobody(now) && !g.isAt(informed) && !(g.isAt(vetting) && g.lacks()), 1
+	if isEager && !g.downloading() && g.mayHurry(now) {
 		partners = witnesses + 1 // one to spare
 	}
-	if !g.mayHurry(now) && g.canWait() && now-g.askedAt < calmPeriod && now-g.heardAt <= 2*calmPeriod {
-		g.nextAsk = now + pulse
+	if !g.mayHurry(now) && g.canWait() && now-g.pace.askedAt < calmPeriod && now-g.reach.heardAt <= 2*calmPeriod {
+		g.pace.nextAsk = now + pulse
 		return
 	}
 	for range partners {
-		g.askAnybody(now)
+		g.askAnybody(now, isEager)
 	}
-	switch g.askedAt = now; {
-	case (g.rumours > 0 || behind) && g.mayHurry(now):
-		g.nextAsk = now + max(eagerPeriod, g.trip/4)
-	case g.rumours > 0 || !g.informed || now-g.heardAt > 2*calmPeriod:
-		g.nextAsk = now + pulse
+	switch g.pace.askedAt = now; {
+	case (g.pace.rumours > 0 || isEager || g.isAt(alone)) && g.mayHurry(now):
+		g.pace.nextAsk = now + max(eagerPeriod, g.reach.trip/4)
+	case g.pace.rumours > 0 || g.catchUp.stage != informed || now-g.reach.heardAt > 2*calmPeriod:
+		g.pace.nextAsk = now + pulse
 	default:
-		g.nextAsk = now + calmPeriod
+		g.pace.nextAsk = now + calmPeriod
 	}
 }
 
 // Hasten is for a client that waits until the node is briefed. It asks for the witnesses that are missing, without
 // waiting for the next round: a newcomer knows nobody in its first, and in its second it only fetches what it lacks.
 func (g *Gossip) Hasten(now peer.Time) {
-	for range witnesses + 1 - len(g.witnessed) - len(g.asks) {
-		if g.Briefed(now) || g.downloading() || g.hastened == maxHastened || !g.mayHurry(now) {
+	for range witnesses + 1 - len(g.catchUp.all.witnesses) - len(g.asks) {
+		if g.Briefed(now) || g.downloading() || g.catchUp.hastened == maxHastened || !g.mayHurry(now) {
 			return
 		}
 		partner, ok := g.partner(now)
-		if ok && !g.awaits(partner.ID) && !slices.Contains(g.witnessed, partner.ID) {
-			g.hastened++
+		if ok && !g.awaits(partner.ID) && !slices.Contains(g.catchUp.all.witnesses, partner.ID) {
+			g.catchUp.hastened++
 			g.ask(now, pendingAsk{to: partner})
 		}
 	}
 }
 
-func (g *Gossip) askAnybody(now peer.Time) {
+// askAnybody spares the witnesses of a node that only looks for more of them.
+func (g *Gossip) askAnybody(now peer.Time, isEager bool) {
 	partner, ok := g.partner(now)
-	if !ok {
+	if !ok || isEager && slices.Contains(g.catchUp.all.witnesses, partner.ID) {
 		return
 	}
-	if g.alone {
-		g.alone, g.informed, g.heardAt = false, true, now
+	if g.isAt(alone) {
+		g.catchUp.stage, g.reach.heardAt = informed, now
 	}
-	g.rumours = max(0, g.rumours-1)
+	g.pace.rumours = max(0, g.pace.rumours-1)
 	g.ask(now, pendingAsk{to: partner})
-}
-
-// witness notes how much of the whole book an informed partner has just the same.
-func (g *Gossip) witness(now peer.Time, asked pendingAsk, p page) {
-	id := asked.to.ID
-	if asked.agreesOnOthers(p) {
-		g.briefers.add(now, id)
-	}
-	if p.agreed >= len(asked.ladder) && len(g.witnessed) < witnesses && !slices.Contains(g.witnessed, id) {
-		g.witnessed, g.settleAt = append(g.witnessed, id), min(g.settleAt, now+witnessTime)
-	}
 }

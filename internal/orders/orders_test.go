@@ -236,7 +236,7 @@ func TestOnePartnerThatWithholdsOrdersCannotFoolASleeper(t *testing.T) {
 			n.Submit(f.now, order)
 		}
 		f.run(4 * time.Second)
-		sleeper.asleep, withholder.informed, withholder.heardAt = false, true, f.now
+		sleeper.asleep, withholder.catchUp.stage, withholder.reach.heardAt = false, informed, f.now
 		f.await(t, 5*time.Second, func(n *node) bool { return n != sleeper || f.informed(n) })
 		if sleeper.Len() <= i {
 			t.Fatalf("it would serve without order %d", i)

@@ -208,7 +208,7 @@ func TestLeadsAreNoWitnesses(t *testing.T) {
 	victim.config.Partner = func() (peer.Info, bool) { return peer.Info{Contact: peer.Contact{ID: ring.ID(f.dice.IntN(6))}}, true }
 	victim.InformedOf(f.now, all[0].Key())
 	for _, liar := range liars {
-		victim.Receive(f.now, liar, page{nonce: victim.inquiries[tagOf(all[0].Key())].nonce, informed: true, has: MaxOrders}.encode())
+		victim.Receive(f.now, liar, page{nonce: victim.catchUp.keys[tagOf(all[0].Key())].nonce, informed: true, has: MaxOrders}.encode())
 	}
 	f.await(t, time.Second, func(n *node) bool { return n != victim || n.InformedOf(f.now, all[0].Key()) })
 	if !victim.book.has(all[0]) {

@@ -3,6 +3,7 @@ package orders
 import (
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 )
 
@@ -16,9 +17,15 @@ func (g *Gossip) IsPoor(now, lastDatagram peer.Time) bool {
 	if g.Informed(now) || g.lacks() || g.lists.isBehind(now) {
 		return false
 	}
-	if g.neededAt == 0 {
-		g.neededAt = max(now, time.Nanosecond)
+	if g.catchUp.neededAt == 0 {
+		g.catchUp.neededAt = max(now, time.Nanosecond)
 	}
-	hasCalled := g.hasCalled || now-g.awakeSince > firstHello
-	return hasCalled && now-max(g.neededAt, g.calledAt, lastDatagram) > promptTrip || now-g.neededAt >= poorAfter
+	hasCalled := g.reach.hasCalled || now-g.reach.awakeSince > firstHello
+	return hasCalled && now-max(g.catchUp.neededAt, g.reach.calledAt, lastDatagram) > promptTrip || now-g.catchUp.neededAt >= poorAfter
+}
+
+// MayServeFollowed reports whether the node's own user may have a key of a followed course. Those open with no network too,
+// so they wait for the silent no longer than a good link takes.
+func (g *Gossip) MayServeFollowed(now peer.Time, key blob.Key, lastDatagram peer.Time) bool {
+	return g.InformedOf(now, key) || g.Unanswered(now) || g.IsPoor(now, lastDatagram) || !g.isAt(vetting) && g.hasHeardAllBut(now, promptTrip)
 }

@@ -30,7 +30,7 @@ func TestALinkThatWorksIsNotFoundPoorBeforeItHasBroughtATakedown(t *testing.T) {
 		f.run(20 * time.Second)
 		n := f.add()
 		n.delay = delay
-		f.await(t, time.Minute, func(m *node) bool { return m != n || n.IsPoor(f.now, n.heardAt) || m.Len() == 1 })
+		f.await(t, time.Minute, func(m *node) bool { return m != n || n.IsPoor(f.now, n.reach.heardAt) || m.Len() == 1 })
 		if n.Len() == 0 {
 			t.Error("it would serve the file at a delay of", delay)
 		}

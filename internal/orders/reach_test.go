@@ -242,7 +242,7 @@ func turnsToTCP(t *testing.T, after time.Duration) *node {
 	n, began := f.add(), f.now
 	partner := n.config.Partner
 	n.calling = true
-	n.config.Pongs = func() int64 { return int64((f.now - began) / (4 * time.Second)) }
+	n.config.Signs = func() int64 { return int64((f.now - began) / (4 * time.Second)) }
 	n.config.Partner = func() (peer.Info, bool) { p, ok := partner(); return p, ok && f.now-began > after }
 	for _, other := range f.nodes[:6] { // nobody calls a laptop
 		partner := other.config.Partner
@@ -264,7 +264,7 @@ func TestANodeThatTurnsToTCPServesNothingThatWasTakenDown(t *testing.T) {
 func TestPongsFromBeforeASleepDoNotHoldAnOfflineNodesUserBack(t *testing.T) {
 	f := newFleet(6)
 	n := f.nodes[0]
-	n.asleep, n.delay, n.config.Pongs = true, time.Hour, func() int64 { return 9 }
+	n.asleep, n.delay, n.config.Signs = true, time.Hour, func() int64 { return 9 }
 	f.run(20 * time.Second)
 	n.asleep = false
 	f.await(t, reachTime+2*pulse, func(m *node) bool { return m != n || m.Offline(f.now) })

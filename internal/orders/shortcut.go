@@ -21,11 +21,8 @@ type shortcut struct {
 	askAt peer.Time
 	asks  []pendingAsk
 
-	general   tally // the briefed partners that have just the same general orders
-	compared  tally // any that have no more of them
-	takedowns tally // those that have every takedown, and just the same
-
-	hasGeneral, hasTakedowns bool
+	general, takedowns panel
+	hasTakedowns       bool
 }
 
 // shortLadder describes the whole book but for the orders about members.
@@ -45,7 +42,7 @@ func (g *Gossip) bookFor(s span, isShort bool) *book {
 
 // noteBacklog takes the shortcut if a partner has many orders about members, or knows of them, and this node is far from having them.
 func (g *Gossip) noteBacklog(now peer.Time, from peer.Contact, asked pendingAsk, p page) {
-	s, v := &g.short, &g.vetting
+	s, v := &g.catchUp.short, &g.catchUp.members
 	if p.crowded && (asked.hidesTakedowns(p) || !g.book.isCrowded()) {
 		if asked.hidesTakedowns(p) || !v.isBehind {
 			v.shownAt = now
@@ -64,7 +61,7 @@ func (g *Gossip) noteBacklog(now peer.Time, from peer.Contact, asked pendingAsk,
 func (g *Gossip) needsShortcut() bool { return !g.hasMembers() || g.fetchesMembers() }
 
 // fetchesMembers reports whether the download is in the section that has the orders about members.
-func (g *Gossip) fetchesMembers() bool { return g.downloading() && !g.missing.ofTakedowns() }
+func (g *Gossip) fetchesMembers() bool { return g.downloading() && !g.fetch.missing.ofTakedowns() }
 
 func (s *shortcut) deadline() peer.Time {
 	if !s.isOn {
@@ -74,11 +71,11 @@ func (s *shortcut) deadline() peer.Time {
 }
 
 func (g *Gossip) takeShortcut(now peer.Time) {
-	s := &g.short
+	s := &g.catchUp.short
 	if now < s.deadline() {
 		return
 	}
-	switch v := &g.vetting; {
+	switch v := &g.catchUp.members; {
 	case v.isBehind && now-v.shownAt > slowLife: // the last node that had them all may be gone
 		v.isBehind = false
 	case v.isBehind && now-v.shownAt > slowLeadGap && v.source.Addr.IsValid():
@@ -89,11 +86,11 @@ func (g *Gossip) takeShortcut(now peer.Time) {
 		return
 	}
 	partners := witnesses + 1 // one to spare
-	switch isDone := s.hasGeneral && (s.hasTakedowns || now-s.since > offlineAfter); {
-	case isDone || g.informed:
+	switch isDone := g.isAt(vetting) && (s.hasTakedowns || now-s.since > offlineAfter); {
+	case isDone || g.isAt(informed):
 		partners, s.askAt = 1, now+calmPeriod
 	case g.mayHurry(now):
-		s.askAt = now + max(eagerPeriod, g.trip/4)
+		s.askAt = now + max(eagerPeriod, g.reach.trip/4)
 	default:
 		s.askAt = now + pulse
 	}
@@ -118,14 +115,15 @@ func (g *Gossip) askShort(now peer.Time, a pendingAsk) {
 		a.ladder = g.shortLadder()
 	}
 	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
-	s := &g.short
+	s := &g.catchUp.short
+	g.expect(a.to.ID)
 	s.asks = append(s.asks[max(0, len(s.asks)+1-maxShortcutAsks):], a)
 	g.charge(now, g.config.Sender.Send(now, a.to, ask{nonce: a.nonce, follows: true, isShort: true, ladder: a.ladder}.encode()), false)
 }
 
 // receiveShort reports whether the page answers an ask of the shortcut. As in exchange.go, each search narrows down to an order.
 func (g *Gossip) receiveShort(now peer.Time, from peer.Identity, p page) bool {
-	s := &g.short
+	s := &g.catchUp.short
 	i := slices.IndexFunc(s.asks, func(a pendingAsk) bool { return a.nonce == p.nonce && a.to.ID == from.ID })
 	if i < 0 {
 		return false
@@ -138,8 +136,7 @@ func (g *Gossip) receiveShort(now peer.Time, from peer.Identity, p page) bool {
 		return true
 	}
 	g.noteLeads(now, from.Contact, p)
-	g.noteTrip(now, now-asked.sentAt)
-	g.heard(now)
+	g.noteReach(now, asked)
 	lacksGeneral := p.rung < len(asked.ladder) && !asked.ladder[p.rung].ofTakedowns()
 	if asked.whole && !lacksGeneral {
 		s.noteAgreement(now, from.ID, asked, p)
@@ -159,26 +156,22 @@ func (g *Gossip) receiveShort(now peer.Time, from peer.Identity, p page) bool {
 
 // noteAgreement takes the answer to a whole ladder from a partner that has no more general orders.
 func (s *shortcut) noteAgreement(now peer.Time, id ring.ID, asked pendingAsk, p page) {
-	s.compared.add(now, id)
+	s.general.hear(now, settleTime)
 	if p.informed && asked.agreesOnOthers(p) {
-		s.general.add(now, id)
+		s.general.witness(now, id)
 	}
 	if p.informed && !p.lacking && p.agreed >= len(asked.ladder) {
-		s.takedowns.add(now, id)
+		s.takedowns.witness(now, id)
 	}
 }
 
-// reviewShortcut settles as notice does: on three witnesses, or on fewer once no more are to be expected.
 func (g *Gossip) reviewShortcut(now peer.Time) {
-	s := &g.short
+	s := &g.catchUp.short
 	if len(g.leads.all()) > 0 {
-		s.takedowns, s.hasTakedowns = tally{}, false
+		s.takedowns, s.hasTakedowns = panel{}, false
 	}
-	if len(s.compared.ids) == 0 {
-		return
+	if s.general.isOpen && g.agrees(now, &s.general, slices.ContainsFunc(s.asks, func(a pendingAsk) bool { return a.promised })) {
+		g.catchUp.stage = max(g.catchUp.stage, vetting)
 	}
-	expects := slices.ContainsFunc(s.asks, func(a pendingAsk) bool { return a.promised })
-	allAreBehind := now-s.compared.firstAt >= settleTime && !g.isOwed(now) // as after a power cut of everybody
-	s.hasGeneral = s.hasGeneral || len(s.general.ids) == witnesses || !expects && (s.general.enough(now) || allAreBehind)
-	s.hasTakedowns = s.hasTakedowns || s.hasGeneral && s.takedowns.enough(now)
+	s.hasTakedowns = s.hasTakedowns || g.isAt(vetting) && s.takedowns.isOpen && g.agrees(now, &s.takedowns, false)
 }

@@ -27,7 +27,8 @@ const (
 	maxHeld = 256
 )
 
-type vetting struct {
+// members is what a node knows of the orders about members, until it has them all.
+type members struct {
 	// isBehind holds from when a node that is catching up meets the backlog until it agrees with a partner that has it all.
 	// Those may have no room to send it for minutes, so it lasts for as long as any shows that it has more, which one last did at shownAt.
 	isBehind bool
@@ -42,13 +43,8 @@ type vetting struct {
 
 // A memberInquiry is the queries about some members. It takes more of them until it is first sent.
 type memberInquiry struct {
-	nonce   uint32
+	inquiry
 	members []ring.ID
-	askAt   peer.Time
-	beganAt peer.Time
-	asked   []ring.ID
-	whole   tally // the partners that have every order about members
-	heard   tally // those, and the partners that are still fetching them too
 }
 
 type heldMessage struct {
@@ -61,7 +57,7 @@ type heldMessage struct {
 // InformedAbout reports whether the node would have the orders about a member, if there were any. If not, it tries to find out,
 // so the caller should soon call again.
 func (g *Gossip) InformedAbout(now peer.Time, id ring.ID) bool {
-	v := &g.vetting
+	v := &g.catchUp.members
 	switch {
 	case !g.Briefed(now):
 		return false
@@ -73,7 +69,7 @@ func (g *Gossip) InformedAbout(now peer.Time, id ring.ID) bool {
 	if i := slices.IndexFunc(v.inquiries, func(q *memberInquiry) bool { return q.asked == nil && len(q.members) < member.MaxNamed }); i >= 0 {
 		v.inquiries[i].members = append(v.inquiries[i].members, id)
 	} else if len(v.inquiries) < maxVettings {
-		q := &memberInquiry{nonce: g.config.Rand.Uint32(), members: []ring.ID{id}, askAt: now + vetGap, beganAt: now}
+		q := &memberInquiry{inquiry{nonce: g.config.Rand.Uint32(), askAt: now + vetGap, beganAt: now}, []ring.ID{id}}
 		for _, partner := range g.drawPartners(vetAhead, func(other ring.ID) bool { return other == id || v.vetted[other] }) {
 			q.members = append(q.members, partner.ID)
 		}
@@ -84,10 +80,10 @@ func (g *Gossip) InformedAbout(now peer.Time, id ring.ID) bool {
 
 // hasMembers reports whether the node has caught up with the orders about members.
 func (g *Gossip) hasMembers() bool {
-	return (g.informed || g.alone || g.briefed) && !g.vetting.isBehind
+	return g.isAt(briefed) && !g.catchUp.members.isBehind
 }
 
-func (v *vetting) deadline() peer.Time {
+func (v *members) deadline() peer.Time {
 	first := peer.Never
 	for _, q := range v.inquiries {
 		first = min(first, q.askAt)
@@ -97,9 +93,9 @@ func (v *vetting) deadline() peer.Time {
 
 // vet ends the inquiries that have their witnesses, and goes on with the rest.
 func (g *Gossip) vet(now peer.Time) {
-	v := &g.vetting
+	v := &g.catchUp.members
 	v.inquiries = slices.DeleteFunc(v.inquiries, func(q *memberInquiry) bool {
-		witnessed := g.isWitnessed(now, q)
+		witnessed := g.isAnswered(now, &q.inquiry)
 		if witnessed {
 			v.clear(q.members)
 		}
@@ -107,11 +103,11 @@ func (g *Gossip) vet(now peer.Time) {
 	})
 	for _, q := range v.inquiries {
 		if now >= q.askAt {
-			q.askAt = now + max(eagerPeriod, g.trip/4)
-			for _, partner := range g.drawPartners(witnesses+1, func(id ring.ID) bool { return slices.Contains(q.heard.ids, id) }) {
+			q.askAt = now + max(eagerPeriod, g.reach.trip/4)
+			for _, partner := range g.drawPartners(witnesses+1, func(id ring.ID) bool { return slices.Contains(q.heard, id) }) {
 				g.askAbout(now, q, partner)
 			}
-			if v.source.Addr.IsValid() && len(q.whole.ids) == 0 {
+			if v.source.Addr.IsValid() && !q.hasWhole {
 				g.askAbout(now, q, v.source)
 			}
 		}
@@ -119,18 +115,9 @@ func (g *Gossip) vet(now peer.Time) {
 	g.release(now)
 }
 
-func (g *Gossip) isWitnessed(now peer.Time, q *memberInquiry) bool {
-	patience := inquiryPatience // while those orders spread, there may be nobody in reach who has them all
-	if g.vetting.source.Addr.IsValid() {
-		patience = leadPatience
-	}
-	return q.whole.enough(now) || len(q.whole.ids) > 0 && len(q.heard.ids) == witnesses ||
-		len(q.heard.ids) > 0 && now-q.heard.firstAt >= g.stretch(patience)
-}
-
 // release hands over the messages whose senders are vetted, and drops those of the revoked.
 func (g *Gossip) release(now peer.Time) {
-	v := &g.vetting
+	v := &g.catchUp.members
 	held := v.held
 	v.held = nil
 	for _, h := range held {
@@ -145,7 +132,7 @@ func (g *Gossip) release(now peer.Time) {
 	}
 }
 
-func (v *vetting) clear(members []ring.ID) {
+func (v *members) clear(members []ring.ID) {
 	if v.vetted == nil || len(v.vetted) >= maxVetted {
 		v.vetted = map[ring.ID]bool{}
 	}
@@ -156,15 +143,15 @@ func (v *vetting) clear(members []ring.ID) {
 
 // hold keeps a message from its layer until its sender is vetted.
 func (g *Gossip) hold(now peer.Time, layer peer.Layer, from peer.Identity, message []byte) {
-	if len(g.vetting.held) == maxHeld {
+	if len(g.catchUp.members.held) == maxHeld {
 		g.unread(from)
 		return
 	}
-	g.vetting.held = append(g.vetting.held, heldMessage{layer, from, slices.Clone(message), now})
+	g.catchUp.members.held = append(g.catchUp.members.held, heldMessage{layer, from, slices.Clone(message), now})
 }
 
 func (g *Gossip) dropHeld(from ring.ID) {
-	g.vetting.held = slices.DeleteFunc(g.vetting.held, func(h heldMessage) bool {
+	g.catchUp.members.held = slices.DeleteFunc(g.catchUp.members.held, func(h heldMessage) bool {
 		if h.from.ID == from {
 			g.unread(h.from)
 		}
@@ -177,17 +164,15 @@ func (g *Gossip) askAbout(now peer.Time, q *memberInquiry, to peer.Contact) {
 	for _, at := range g.book.placesAbout(q.members) {
 		m.has = append(m.has, at.mark())
 	}
-	if m.has = m.has[:min(len(m.has), maxMemberMarks)]; !slices.Contains(q.asked, to.ID) {
-		q.asked = append(q.asked, to.ID)
-	}
+	m.has, q.asked = m.has[:min(len(m.has), maxMemberMarks)], withID(q.asked, to.ID)
 	g.charge(now, g.config.Sender.Send(now, to, m.encode()), false)
 }
 
 func (g *Gossip) answerAbout(now peer.Time, asker peer.Contact, q memberQuery) {
 	p := g.newPage(now, q.nonce, asker.ID)
 	p.informed, p.lacking, p.lead = g.hasMembers(), g.fetchesMembers(), lead{}
-	if g.vetting.isBehind && g.vetting.source.Addr.IsValid() {
-		p.lead = lead{Contact: g.vetting.source, has: 1}
+	if g.catchUp.members.isBehind && g.catchUp.members.source.Addr.IsValid() {
+		p.lead = lead{Contact: g.catchUp.members.source, has: 1}
 	}
 	p.orders, p.more = g.book.others(g.book.placesAbout(q.members), q.has)
 	g.charge(now, g.config.Sender.Send(now, asker, p.encode()), true)
@@ -195,26 +180,30 @@ func (g *Gossip) answerAbout(now peer.Time, asker peer.Contact, q memberQuery) {
 
 // receiveAbout reports whether the page answers a query about members.
 func (g *Gossip) receiveAbout(now peer.Time, from peer.Identity, p page) bool {
-	i := slices.IndexFunc(g.vetting.inquiries, func(q *memberInquiry) bool { return q.nonce == p.nonce && slices.Contains(q.asked, from.ID) })
+	i := slices.IndexFunc(g.catchUp.members.inquiries, func(q *memberInquiry) bool { return q.nonce == p.nonce && slices.Contains(q.asked, from.ID) })
 	if i < 0 {
 		return false
 	}
-	q := g.vetting.inquiries[i]
+	q := g.catchUp.members.inquiries[i]
 	g.charge(now, from.Cost, false)
 	news, genuine := g.take(now, p.orders, false)
 	q.members = slices.DeleteFunc(q.members, g.isRevoked) // nothing more need be known of those
 	switch {
 	case !genuine:
-		q.asked = slices.DeleteFunc(q.asked, func(id ring.ID) bool { return id == from.ID })
+		q.dismiss(from.ID)
 	case p.more && len(news) > 0:
 		g.askAbout(now, q, from.Contact)
 	case !p.more:
-		if q.heard.add(now, from.ID); p.informed && !p.lacking {
-			q.whole.add(now, from.ID)
-			g.vetting.source = from.Contact
-		} else if !g.vetting.source.Addr.IsValid() && p.lead.ID != g.config.Self {
-			g.vetting.source = p.lead.Contact
+		isWhole, look := p.informed && !p.lacking, inquiryPatience
+		if isWhole {
+			g.catchUp.members.source = from.Contact
+		} else if !g.catchUp.members.source.Addr.IsValid() && p.lead.ID != g.config.Self {
+			g.catchUp.members.source = p.lead.Contact
 		}
+		if g.catchUp.members.source.Addr.IsValid() {
+			look = leadPatience
+		}
+		q.take(now, from.ID, isWhole, g.stretch(look))
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
@@ -66,6 +67,20 @@ func (o *Overlay) Successor() ring.ID { return o.table.Successor() }
 // It is a neighbour or a finger, so news spreads over the ring in O(log N) steps.
 func (o *Overlay) RandomMember() (peer.Info, bool) {
 	return o.preferMember(func(peer.Info) bool { return true })
+}
+
+// IsAtTheDoor reports whether the node cannot route yet, and waits for a join address to answer its tap.
+func (o *Overlay) IsAtTheDoor(now peer.Time) bool { return !o.routable && o.port.IsTapping(now) }
+
+// Acquaintances lists the members that the node has heard from or of, those of an earlier run too. Some are dead, and some come twice.
+func (o *Overlay) Acquaintances() (ids []ring.ID) {
+	for _, e := range slices.Concat(o.table.Ring.Members(), o.table.Ring.Hearsay()) {
+		ids = append(ids, e.ID)
+	}
+	for i := range o.samples.Len() {
+		ids = append(ids, o.samples.At(i).ID)
+	}
+	return ids
 }
 
 // preferMember is RandomMember, but picks one that suits if it can.

@@ -20,3 +20,4 @@ It now lets pass the keepers' own configuration that outbids the forgery, as its
 **Another test that passed by luck.** `TestAClassSharesOneFetch/guests` failed on 11 of 40 other seeds before this change, and the change dealt it one of those.
 Twenty seconds after their start, up to seven of thirty guests have not heard of the campus's only lab, and each fetches for itself. All had after 35 s.
 The test now waits for that, and fails if it takes over forty rounds. It passes on 40 seeds of 40.
+An independent check found its verdicts as strict. It no longer demands that guests know a lone lab after twenty seconds, which nothing promises.

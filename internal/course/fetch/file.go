@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -93,8 +94,9 @@ func (j *job) isInPlace(path string, info fs.FileInfo, entry manifest.Entry) boo
 }
 
 func (d *download) startParts() error {
+	vigil := d.library.NewVigil(d.ctx, d.entry)
 	for span, err := range d.library.Spans(d.ctx, d.entry, 0) {
-		if err != nil || d.gone.Load() {
+		if err = cmp.Or(err, vigil.Err()); err != nil || d.gone.Load() {
 			return err
 		}
 		if !d.entry.IsCut() { // it has its place in the window already

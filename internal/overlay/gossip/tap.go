@@ -71,6 +71,11 @@ func (p *Port) Tap(now peer.Time, to netip.AddrPort, kind Kind, priority upkeep.
 	p.Count(now, kind, link.Cost(to, w))
 }
 
+// IsTapping reports whether a tap may yet be answered.
+func (p *Port) IsTapping(now peer.Time) bool {
+	return len(p.taps) > 0 && now-p.taps[len(p.taps)-1].sentAt <= tapLife
+}
+
 func (p *Port) tag(text []byte) uint32 {
 	if p.Tag == nil {
 		return 0
