@@ -117,9 +117,9 @@ func (n *Node) share(now peer.Time, r *Reader) {
 	n.alarms.SetUnless(now+inTime, func() bool { return n.searches[r.Key] != s }, func(now peer.Time) { n.shed(now, s) })
 }
 
-// mayOutlast reports whether a client's search has failed only because every lab is silent, and that is news. They may all be restarting.
+// mayOutlast reports whether a client's search has failed only because every lab is silent, or was while it ran, and that is news. They may all be restarting.
 func (n *Node) mayOutlast(now peer.Time, s *search, err error) bool {
-	if !n.peers.Unanswered(now) {
+	if !n.peers.Unanswered(now) && n.silentAt <= s.began {
 		n.silentFrom = 0
 		return false
 	}

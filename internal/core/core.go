@@ -68,6 +68,7 @@ type Node struct {
 	searches   map[blob.Key]*search
 	find       func(peer.Time, blob.Key, func(peer.Time, blobs.Got)) blobs.Pending // blobs.Service.Get
 	silentFrom peer.Time                                                           // when the first search began that no lab has answered, or zero
+	silentAt   peer.Time                                                           // when no lab was last seen to answer
 	heardAt    peer.Time                                                           // when a datagram last came
 	detours    detours
 	taps       int64 // and answers to them, that came while it could not route
@@ -164,7 +165,9 @@ func (n *Node) NoteWait(now peer.Time, datagram []byte, waited time.Duration) {
 
 // Receive handles a datagram from anybody, and does not keep it.
 func (n *Node) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
-	n.heardAt = now
+	if n.heardAt = now; n.peers.Unanswered(now) { // this may be the datagram that ends it
+		n.silentAt = now
+	}
 	switch {
 	case overlay.IsProbe(datagram):
 		n.Mux.NoteDatagram(from, datagram)
