@@ -27,3 +27,6 @@ That also mends two stories that passed by luck (simulated): `TestALabThatReturn
 A dead join address costs a node with under three witnesses half a second more. No message has changed.
 
 **Tests.** `panel_test.go` in `internal/orders`.
+
+**A test that the change dealt a bad seed.** `TestHoldersDoNotCallThoseAgainWhomTheirViewsHaveGivenUp` allowed 600 bytes in eight seconds, and saw 728. Nearly all of that falls in the eighth second, when repair begins and new partners greet each other.
+It now allows 200 in seven. On 24 seeds that is 0 to 75 bytes, and 473 to 756 without the saving that it tests (simulated).

@@ -115,8 +115,8 @@ func TestHoldersDoNotCallThoseAgainWhomTheirViewsHaveGivenUp(t *testing.T) {
 		lost := s.Machines[:2]
 		spent := s.watchKinds(kindOf(whole.Holders, rpc.Heartbeat))
 		each(lost, (*whole.Machine).Destroy)
-		s.Run(8 * time.Second)
-		if mean := spent.meanOf(s.Members()); mean > 600 {
+		s.Run(7 * time.Second) // the views give them up after five, and repair brings heartbeats of its own after seven
+		if mean := spent.meanOf(s.Members()); mean > 200 {
 			t.Errorf("a lab has spent %.0f bytes on heartbeats", mean)
 		}
 		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
