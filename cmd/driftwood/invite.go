@@ -167,8 +167,12 @@ var errDoorEnded = errors.New("this door key has been ended, so no node takes wh
 
 // keepInContact returns once ctx ends, or the server's key does.
 func keepInContact(ctx context.Context, issuer *authority.Authority, flags apiFlags, log *slog.Logger) error {
+	room := member.MaxOfKind
 	for failing := false; ctx.Err() == nil; _ = pause(ctx, contactPeriod) {
 		_, err := contact(ctx, issuer, flags)
+		if err == nil && issuer.IsDoor() {
+			room, err = learnRevocations(ctx, issuer, flags.client(), room)
+		}
 		if doors, _ := doorsAt(ctx, issuer, flags.client()); doors.HasEnded(issuer.Signer().Number) {
 			return errDoorEnded
 		}

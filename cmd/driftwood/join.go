@@ -83,12 +83,13 @@ func (c joinCommand) source(ctx context.Context, path string) (obtain func() err
 }
 
 // signIn lets a machine that has signed in before keep its key, so that it counts as the same one.
-func (c joinCommand) signIn(ctx context.Context, token enrol.Token, path string, old member.Credential, isRepeat bool) error {
-	key := member.NewKey()
+func (c joinCommand) signIn(ctx context.Context, token enrol.Token, path string, old member.Credential, isRepeat bool) (err error) {
+	var login *enrol.Login
 	if isRepeat {
-		key = old.PrivateKey
+		login, err = enrol.JoinAgain(ctx, token, old)
+	} else {
+		login, err = enrol.JoinByLogin(ctx, token, member.NewKey())
 	}
-	login, err := enrol.JoinByLogin(ctx, token, key)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"driftwood/internal/host/folders"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/member/enrol"
 )
@@ -122,6 +123,9 @@ func (c revokeCommand) revokePerson(ctx context.Context) error {
 func (c revokeCommand) bar(ctx context.Context, root *authority.Authority) (authority.Bar, error) {
 	where := cmp.Or(c.Door, root.LastDoor())
 	if info, err := os.Stat(where); err == nil && info.IsDir() {
+		if folders.IsAnothers(where) {
+			return authority.Bar{}, usageError{fmt.Errorf("%s is another account's, whose server could not read what root writes there: name the server with --door HOST:PORT", where)}
+		}
 		door, err := doorDir{where}.open()
 		if err != nil {
 			return authority.Bar{}, err

@@ -331,6 +331,7 @@ func TestASealedExamOpensByItsLecturerOrOnACampusThatIsCutOffByItsCode(t *testin
 	}
 	s.expect(lab, "/files/exam~"+strings.ToUpper(exam.Code)+paper, 200, "corrected")
 	s.readsAll(lab, "exam~"+exam.Code)
+	s.expect(lab, "/files/exam~"+exam.Code+"/", 428, "use exam~"+strings.ReplaceAll(exam.Code, "-", "")+"/@editions/")
 }
 
 func TestATimeOfDayIsTheNextSuchAndAPastDateIsRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -189,6 +190,20 @@ func endRevocations(ctx context.Context, issuer *authority.Authority, node *clie
 		return err
 	}
 	return node.SubmitOrder(ctx, lapse.Marshal())
+}
+
+// learnRevocations keeps a door from renewing a member that the root has revoked, or giving out its id again.
+// The list may be long, so it is read only if the room for revocations has changed. The result is that room.
+func learnRevocations(ctx context.Context, door *authority.Authority, node *client.Client, before int) (int, error) {
+	room, err := roomForOrders(ctx, door, node)
+	if err != nil || room.Revocations == before {
+		return before, err
+	}
+	lacked, err := revokedUnawares(ctx, door, node)
+	if err := cmp.Or(err, door.NoteRevoked(lacked)); err != nil {
+		return before, err
+	}
+	return room.Revocations, nil
 }
 
 // revokedUnawares returns the members whose revocations the node has, and the authority's folder lacks.

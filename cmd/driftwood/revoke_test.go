@@ -86,6 +86,7 @@ func TestARevocationWaitsWhileItIsUnsafeUnlessItIsUrgent(t *testing.T) {
 type answering struct {
 	clerk
 	answers map[string][]any
+	listed  []client.Order
 	calls   []string
 }
 
@@ -101,7 +102,7 @@ func (a *answering) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.mu.Unlock()
 	switch {
 	case r.URL.Path == "/v1/orders" && r.Method == http.MethodGet:
-		_ = json.NewEncoder(w).Encode([]client.Order{})
+		_ = json.NewEncoder(w).Encode(a.listed)
 	case len(answers) == 0:
 		a.clerk.ServeHTTP(w, r)
 	case answers[0] == nil:

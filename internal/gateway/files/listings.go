@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -76,7 +77,11 @@ func (c *Courses) CheckListable(r *http.Request, folder Found) error {
 }
 
 // refuseFor returns a 428 that gives another path under the name. Many clients show only the status line, so that has it too.
-func refuseFor(r *http.Request, name names.Name, better, why string) error {
+func refuseFor(r *http.Request, asked names.Name, better, why string) error {
+	name := asked.String()
+	if _, code := names.CutCode(cmp.Or(r.PathValue("ref"), r.PathValue("bucket"))); code != "" { // which the other address needs too
+		name += "~" + string(code)
+	}
 	api.SetReason(r, fmt.Sprintf("Use %s/%s instead", name, better))
 	return api.Errorf(client.ErrNeedsCondition, "%s: use %s/%s instead", why, name, better)
 }

@@ -60,7 +60,7 @@ func (a *Authority) Bar(name string, now time.Time) (Bar, error) {
 			bar.Machines = append(bar.Machines, m.ID)
 		}
 	}
-	return bar, a.noteRevoked(bar.Machines) // so that none gets its id again if the bar is lifted
+	return bar, a.NoteRevoked(bar.Machines) // so that none gets its id again if the bar is lifted
 }
 
 func (a *Authority) onlyOneCalled(name string) (Person, error) {

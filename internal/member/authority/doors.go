@@ -136,7 +136,7 @@ func (a *Authority) HandOut(out string, stolen bool, heard Heard, now time.Time)
 	case stolen:
 		doors.Ended = doors.Latest
 	}
-	if err := a.checkPlaceForDoor(out, stolen); err != nil {
+	if err := a.checkPlaceForDoor(out, stolen, doors); err != nil {
 		return Handout{}, err
 	}
 	door := &Authority{dir: out, signer: a.issuer.Door(doors.Latest+1, doors.Ended, now)}
@@ -166,7 +166,7 @@ func (a *Authority) EndDoors(heard member.Doors, now time.Time) (member.Order, e
 	return a.Order(a.issuer.Door(latest, latest, now).Doors, now)
 }
 
-func (a *Authority) checkPlaceForDoor(out string, stolen bool) error {
+func (a *Authority) checkPlaceForDoor(out string, stolen bool, doors member.Doors) error {
 	if way, err := filepath.Rel(out, a.dir); err == nil && filepath.IsLocal(way) {
 		return fmt.Errorf("%s holds the root, which must not go to the server: name a new folder", out)
 	}
@@ -178,14 +178,16 @@ func (a *Authority) checkPlaceForDoor(out string, stolen bool) error {
 		return fmt.Errorf("cannot make a door there: %w", err)
 	case !isDoor(out):
 		return fmt.Errorf("%s is not empty, and is no door: name a new folder", out)
-	case stolen:
+	}
+	switch old, err := OpenToAdmit(out); {
+	case err != nil:
+		return err
+	case old.Network() != a.Network():
+		return fmt.Errorf("%s is a door of another network, %v: name a new folder", out, old.Network())
+	case stolen, doors.HasEnded(old.signer.Number):
 		return fmt.Errorf("the thief may have added tokens to %s: name a new folder", out)
 	}
-	old, err := OpenToAdmit(out)
-	if err == nil && old.Network() != a.Network() {
-		return fmt.Errorf("%s is a door of another network, %v: name a new folder", out, old.Network())
-	}
-	return err
+	return nil
 }
 
 // furnish gives a door what it needs to take over the root's readers. To the door all revocations have ended, since it gives none to a node.
@@ -198,7 +200,7 @@ func (a *Authority) furnish(door *Authority, revoked []ring.ID, now time.Time) (
 			return 0, err
 		}
 	}
-	if err := errors.Join(door.noteRevoked(revoked), a.noteLastDoor(door.dir)); err != nil {
+	if err := errors.Join(door.NoteRevoked(revoked), a.noteLastDoor(door.dir)); err != nil {
 		return 0, err
 	}
 	dirs, err := a.openInvitations(now, Invitation.isForReaders)
@@ -211,8 +213,8 @@ func (a *Authority) furnish(door *Authority, revoked []ring.ID, now time.Time) (
 	return moved, err
 }
 
-// noteRevoked has a door renew some members no more. The name of each file says all.
-func (a *Authority) noteRevoked(ids []ring.ID) error {
+// NoteRevoked has a server renew some members no more. The name of each file says all.
+func (a *Authority) NoteRevoked(ids []ring.ID) error {
 	for _, id := range ids {
 		if _, err := createOrRead(filepath.Join(a.dir, "orders", endedDir, member.Revocation(id).Name()), nil); err != nil {
 			return err

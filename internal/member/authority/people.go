@@ -72,6 +72,11 @@ func PersonID(p signin.Person) string {
 func (a *Authority) SignIn(logins Logins, proof signin.Proof, key member.PublicKey, now time.Time) (Grant, error) {
 	now = now.UTC()
 	grant, err := a.change(PersonID(proof.Person), "signed-in", func(p *Person) (Grant, error) {
+		if member.FoldName(p.Name) != member.FoldName(proof.Name) {
+			if _, err := a.release(nameAt(logins, p.Name), p.ID); err != nil {
+				return Grant{}, err
+			}
+		}
 		p.Person, p.Campus = proof.Person, logins.Campus
 		m, err := a.takeOut(p, key)
 		if err != nil {

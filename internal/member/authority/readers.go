@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"driftwood/internal/member"
@@ -20,7 +19,7 @@ import (
 
 const namesDir = "names"
 
-// A holder is the person who has a name's key. The key changes when the name passes to another, and when its holder is barred.
+// A holder is the person who has a name's key. The key changes when the name passes to another, and when its holder takes another or is barred.
 type holder struct {
 	Name    string `json:"name"` // the file's, which is a hash
 	Person  string `json:"person"`
@@ -83,16 +82,33 @@ func (a *Authority) keyAtLogin(logins Logins, name, person string) (ed25519.Priv
 	return a.readerKey(h), nil
 }
 
-// changeKeysOf leaves a barred person out of the editions to come, under every name that they have had.
+// release ends a person's hold on a name, if they have it, and so leaves them out of the editions to come.
+func (a *Authority) release(name, person string) (holder, error) {
+	return a.changeHolder(name, func(h *holder) {
+		if h.Person == person {
+			h.Person, h.Changes = "", h.Changes+1
+		}
+	})
+}
+
+// holderNow goes by the bars too, since the root keeps those, and a door that was restored may lack what followed from them.
+func (a *Authority) holderNow(name string) (holder, error) {
+	h, err := a.holderOf(name)
+	if err != nil || h.Person == "" {
+		return h, err
+	}
+	if isBarred, err := a.IsBarred(h.Person); !isBarred {
+		return h, err
+	}
+	return a.release(name, h.Person)
+}
+
+// changeKeysOf releases every name that a barred person has had.
 func (a *Authority) changeKeysOf(person string) error {
 	holders, err := readAll[holder](filepath.Join(a.dir, namesDir))
 	for _, h := range holders {
 		if err == nil && h.Person == person {
-			_, err = a.changeHolder(h.Name, func(h *holder) {
-				if h.Person == person {
-					h.Person, h.Changes = "", h.Changes+1
-				}
-			})
+			_, err = a.release(h.Name, person)
 		}
 	}
 	return err
@@ -122,7 +138,7 @@ func (a *Authority) Readers(publisher member.Certificate, names []string, now ti
 		if err != nil {
 			return nil, err
 		}
-		h, err := a.holderOf(nameAt(logins, name))
+		h, err := a.holderNow(nameAt(logins, name))
 		if err != nil {
 			return nil, err
 		}
@@ -134,10 +150,15 @@ func (a *Authority) Readers(publisher member.Certificate, names []string, now ti
 // loginsOf finds whose name a text is. A bare one is of the publisher's campus, or else of the network's only provider.
 func loginsOf(all []Logins, campus, text string) (_ Logins, name string, _ error) {
 	name, isQualified := text, false
-	if slash := strings.LastIndex(text, "/"); slash >= 0 {
-		campus, name, isQualified = text[:slash], text[slash+1:], true
+	indexOf := func(campus string) int {
+		return slices.IndexFunc(all, func(l Logins) bool { return member.FoldName(l.Campus) == member.FoldName(campus) })
 	}
-	at := slices.IndexFunc(all, func(l Logins) bool { return member.FoldName(l.Campus) == member.FoldName(campus) })
+	for slash, r := range text { // both a campus and a name may have slashes, and the longest campus counts
+		if r == '/' && (!isQualified || indexOf(text[:slash]) >= 0) {
+			campus, name, isQualified = text[:slash], text[slash+1:], true
+		}
+	}
+	at := indexOf(campus)
 	differs := func(l Logins) bool { return l.Issuer != all[0].Issuer || l.NameClaim != all[0].NameClaim }
 	if at < 0 && !isQualified && len(all) > 0 && !slices.ContainsFunc(all, differs) {
 		at = 0

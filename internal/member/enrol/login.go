@@ -36,6 +36,13 @@ func JoinByLogin(ctx context.Context, token Token, key ed25519.PrivateKey) (*Log
 	return begin(ctx, &Login{applicant: token.applicant(key), public: token.Secret})
 }
 
+// JoinAgain is JoinByLogin for a machine that has had a login, perhaps at another server. It keeps its key, and its person's reader keys.
+func JoinAgain(ctx context.Context, token Token, old member.Credential) (*Login, error) {
+	applicant := token.applicant(old.PrivateKey)
+	applicant.Receipt, applicant.LoginKeys = old.Receipt, old.LoginKeys
+	return begin(ctx, &Login{applicant: applicant, public: token.Secret})
+}
+
 // LoginAgain begins a login for a machine that has had one, and keeps its key. heard is what its node knows of the doors, if that runs.
 func LoginAgain(ctx context.Context, old member.Credential, heard member.Doors) (*Login, error) {
 	if !old.Login().Exists() {

@@ -58,22 +58,27 @@ func TestWhichLoginsCount(t *testing.T) {
 		visit
 		refusal string
 	}{
-		"a list":              {visit{claims: claims{"affiliation": []string{"member", "staff"}}}, ""},
-		"claims at userinfo":  {visit{claims: claims{"affiliation": nil}, userinfo: claims{"affiliation": []string{"student"}}}, ""},
-		"one of two clients":  {visit{claims: claims{"aud": []string{"other", "driftwood"}, "azp": "driftwood"}}, ""},
-		"expired":             {visit{claims: claims{"exp": time.Now().Unix() - 1}}, "has expired"},
-		"old":                 {visit{claims: claims{"iat": time.Now().Unix() - 3600}}, "has expired"},
-		"another key":         {visit{claims: claims{"nonce": "Y2FybA"}}, "another machine"},
-		"no key":              {visit{claims: claims{"nonce": nil}}, "another machine"},
-		"another audience":    {visit{claims: claims{"aud": "moodle"}}, "expected audience"},
-		"another party":       {visit{claims: claims{"aud": []string{"moodle", "driftwood"}, "azp": "moodle"}}, "another program"},
-		"another issuer":      {visit{claims: claims{"iss": "https://login.example.com"}}, "different provider"},
-		"forged":              {visit{forged: true}, "signature"},
-		"nobody":              {visit{claims: claims{"sub": nil}}, "who signed in"},
-		"a graduate":          {visit{claims: claims{"affiliation": []string{"alum", "ex-student"}}}, `is not student or staff (the provider says "alum" "ex-student")`},
-		"no claim":            {visit{claims: claims{"affiliation": nil}}, "says nothing of it"},
-		"another's claims":    {visit{claims: claims{"affiliation": nil}, userinfo: claims{"sub": "id-emmy", "affiliation": "student"}}, "another person"},
-		"the token goes over": {visit{claims: claims{"affiliation": "alum", "preferred_username": nil}, userinfo: claims{"affiliation": "student"}}, "may not join"},
+		"a list":               {visit{claims: claims{"affiliation": []string{"member", "staff"}}}, ""},
+		"claims at userinfo":   {visit{claims: claims{"affiliation": nil}, userinfo: claims{"affiliation": []string{"student"}}}, ""},
+		"one of two clients":   {visit{claims: claims{"aud": []string{"other", "driftwood"}, "azp": "driftwood"}}, ""},
+		"a list of addresses":  {visit{claims: claims{"affiliation": nil}, userinfo: claims{"affiliation": "student", "email": []string{"a@example.edu"}}}, ""},
+		"dated ahead":          {visit{claims: claims{"iat": time.Now().Unix() + 86400}}, "clock"},
+		"joined values":        {visit{claims: claims{"affiliation": "member student"}}, "as one text"},
+		"too many values":      {visit{claims: claims{"affiliation": nil, "_claim_names": claims{"affiliation": "a"}, "_claim_sources": claims{"a": claims{"endpoint": "http://127.0.0.1:1"}}}}, "too many to list"},
+		"expired":              {visit{claims: claims{"exp": time.Now().Unix() - 1}}, "has expired"},
+		"old":                  {visit{claims: claims{"iat": time.Now().Unix() - 3600}}, "has expired"},
+		"another key":          {visit{claims: claims{"nonce": "Y2FybA"}}, "another machine"},
+		"no key":               {visit{claims: claims{"nonce": nil}}, "another machine"},
+		"another audience":     {visit{claims: claims{"aud": "moodle"}}, "expected audience"},
+		"another party":        {visit{claims: claims{"aud": []string{"moodle", "driftwood"}, "azp": "moodle"}}, "another program"},
+		"another issuer":       {visit{claims: claims{"iss": "https://login.example.com"}}, "different provider"},
+		"forged":               {visit{forged: true}, "signature"},
+		"nobody":               {visit{claims: claims{"sub": nil}}, "who signed in"},
+		"a graduate":           {visit{claims: claims{"affiliation": []string{"alum", "ex-student"}}}, `is not student or staff (the provider says "alum" "ex-student")`},
+		"a remembered account": {visit{claims: claims{"affiliation": "alum"}}, "private window"},
+		"no claim":             {visit{claims: claims{"affiliation": nil}}, "says nothing of it"},
+		"another's claims":     {visit{claims: claims{"affiliation": nil}, userinfo: claims{"sub": "id-emmy", "affiliation": "student"}}, "another person"},
+		"the token goes over":  {visit{claims: claims{"affiliation": "alum", "preferred_username": nil}, userinfo: claims{"affiliation": "student"}}, "may not join"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got, err := u.signIn(name, c.visit); c.refusal != "" {
@@ -83,7 +88,7 @@ func TestWhichLoginsCount(t *testing.T) {
 			}
 		})
 	}
-	if people, err := u.Authority.People(); err != nil || len(people) != 3 {
+	if people, err := u.Authority.People(); err != nil || len(people) != 4 {
 		t.Errorf("the door has recorded %+v (%v)", people, err)
 	}
 }

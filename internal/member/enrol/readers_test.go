@@ -1,12 +1,17 @@
 package enrol
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
+	"driftwood/internal/member/signin"
 )
 
 func openWithNames(t *testing.T) (*university, member.Credential) {
@@ -112,5 +117,110 @@ func TestWhoMayAskForReadersAndByWhichNames(t *testing.T) {
 func TestANameThatAPersonMayHaveChosenBringsNoKey(t *testing.T) {
 	if keys := openUniversity(t).signedIn("ada").LoginKeys; len(keys) > 0 {
 		t.Error("it brings one")
+	}
+}
+
+func TestAnUnverifiedAddressMeetsNoRequirementAndNamesNobody(t *testing.T) {
+	u := openUniversity(t)
+	u.logins.Require = map[string][]string{"email": {"guest@example.org"}}
+	must(t, u.Authority.SetLogins(u.logins))
+	expectRefusal(t, "not verified")(u.signIn("carl", visit{claims: claims{"email": "guest@example.org", "email_verified": false}}))
+	u.logins.Require, u.logins.NameClaim = nil, "email"
+	must(t, u.Authority.SetLogins(u.logins))
+	expectRefusal(t, "not verified")(u.signIn("carl", visit{claims: claims{"email": "ada@example.edu"}, userinfo: claims{"email_verified": false}}))
+	_, err := u.signIn("ada", visit{claims: claims{"email": "ada@example.edu"}, userinfo: claims{"email_verified": true}})
+	must(t, err)
+}
+
+func TestOneWhoHasTakenAnotherNameLosesTheKeyOfTheFormer(t *testing.T) {
+	u, lecturer := openWithNames(t)
+	first := u.signedIn("ada")
+	renamed, err := u.signIn("CS/2021/044", visit{claims: claims{"sub": "id-ada"}})
+	if must(t, err); opens(first, u.keyOf(t, lecturer, "ada")) || u.keyOf(t, lecturer, "ada").HasSignedIn {
+		t.Error("she opens what is meant for the name's next holder")
+	}
+	if !opens(renamed, u.keyOf(t, lecturer, "north/CS/2021/044")) {
+		t.Error("her new name does not open")
+	}
+}
+
+// restoreNames returns a function that puts the door's names back as they are now.
+func (u *university) restoreNames(t *testing.T) func() {
+	names, backup := filepath.Join(u.dir, "names"), filepath.Join(t.TempDir(), "names")
+	must(t, os.CopyFS(backup, os.DirFS(names)))
+	return func() { must(t, errors.Join(os.RemoveAll(names), os.CopyFS(names, os.DirFS(backup)))) }
+}
+
+func TestARestoredDoorThatHasItsBarsRevivesNoRevokedKey(t *testing.T) {
+	u, lecturer := openWithNames(t)
+	stolen, restore := u.signedIn("ada"), u.restoreNames(t)
+	_, err := u.Authority.Bar("ada", u.Now())
+	must(t, err)
+	if restore(); opens(stolen, u.keyOf(t, lecturer, "ada")) {
+		t.Error("the next edition is encrypted to the revoked key")
+	}
+}
+
+func TestARestoredDoorGivesNoNameBackToItsFormerHolder(t *testing.T) {
+	known.Issue(t, "the former holder opens")
+	u, lecturer := openWithNames(t)
+	first, restore := u.signedIn("ada"), u.restoreNames(t)
+	_, err := u.signIn("ada", visit{claims: claims{"sub": "another"}})
+	must(t, err)
+	if restore(); opens(first, u.keyOf(t, lecturer, "ada")) {
+		t.Error("the former holder opens the next edition")
+	}
+}
+
+func TestARevokedPersonStaysOutWhereEachClientHasItsOwnSubjects(t *testing.T) {
+	known.Issue(t, "has joined again")
+	u, _ := openWithNames(t)
+	u.signedIn("ada")
+	_, err := u.Authority.Bar("ada", u.Now())
+	must(t, err)
+	if u.logins.Client = "second"; u.Authority.SetLogins(u.logins) != nil {
+		return
+	}
+	proof := signin.Proof{Person: signin.Person{Issuer: u.logins.Issuer, Subject: "ada-at-the-second", Name: "ada"}, Digest: "1"}
+	if _, err := u.Authority.SignIn(u.logins, proof, member.PublicKeyOf(member.NewKey()), u.Now()); err == nil {
+		t.Error("she has joined again")
+	}
+}
+
+func TestTheFolderOfADoorThatWasEndedGetsNoNewKey(t *testing.T) {
+	u := openUniversity(t)
+	_, err := u.root.EndDoors(member.Doors{}, u.Now())
+	must(t, err)
+	if _, err := u.root.HandOut(u.dir, false, authority.Heard{}, u.Now()); err == nil || !strings.Contains(err.Error(), "thief") {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestJoiningAgainAfterATheftKeepsTheEarlierReaderKeys(t *testing.T) {
+	u, lecturer := openWithNames(t)
+	old, earlier := u.signedIn("ada"), u.keyOf(t, lecturer, "ada")
+	u.openDoor(t, true)
+	login, err := JoinAgain(t.Context(), u.publicToken(), old)
+	must(t, err)
+	again, err := u.finish(login, func() string {
+		_, code, _ := u.approve(login.URL(), "ada", visit{})
+		return u.callback(login, "&code="+code)
+	})
+	if must(t, err); !opens(again, earlier) || !opens(again, u.keyOf(t, lecturer, "ada")) {
+		t.Errorf("she has %d keys", len(again.LoginKeys))
+	}
+}
+
+func TestARestoredRootHandsOutNoKeyThatWasUsed(t *testing.T) {
+	known.Issue(t, "is the stolen one")
+	u, backup := openUniversity(t), filepath.Join(t.TempDir(), "root")
+	must(t, os.CopyFS(backup, os.DirFS(u.rootDir)))
+	told, err := u.root.Doors()
+	must(t, err)
+	u.openDoor(t, false) // with no node in reach
+	restored, err := authority.Open(backup)
+	must(t, err)
+	if next, err := restored.HandOut(t.TempDir(), true, authority.Heard{Doors: told}, u.Now()); err == nil && !next.Order.Doors().HasEnded(u.signedIn("thief").Door) {
+		t.Error("the new key is the stolen one")
 	}
 }

@@ -18,13 +18,27 @@ var usualNames = []string{"preferred_username", "email", "sub"}
 // claims are what a provider says of a person.
 type claims map[string]any
 
-// values returns a claim as a list of texts. A name with dots that is no claim's is a path, such as realm_access.roles.
-func (c claims) values(name string) (texts []string) {
-	value, exists := c[name]
-	if outer, inner, isPath := strings.Cut(name, "."); !exists && isPath {
-		within, _ := c[outer].(map[string]any)
-		return claims(within).values(inner)
+// find returns a claim. A name with dots that is no claim's is a path, such as realm_access.roles, whose steps may have dots too.
+func (c claims) find(name string) any {
+	if value, exists := c[name]; exists {
+		return value
 	}
+	for at := range len(name) {
+		if within, isObject := c[name[:at]].(map[string]any); isObject && name[at] == '.' {
+			if value := claims(within).find(name[at+1:]); value != nil {
+				return value
+			}
+		}
+	}
+	return nil
+}
+
+// values returns a claim as a list of texts. An address that the provider calls unverified is only what somebody has typed, and counts for nothing.
+func (c claims) values(name string) (texts []string) {
+	if c.isUnverified(name) {
+		return nil
+	}
+	value := c.find(name)
 	list, isList := value.([]any)
 	if !isList {
 		list = []any{value}
@@ -42,11 +56,19 @@ func (c claims) values(name string) (texts []string) {
 	return texts
 }
 
-// under returns these claims with others laid over them.
+func (c claims) isUnverified(name string) bool {
+	return name == "email" && slices.Contains(c.values("email_verified"), "false")
+}
+
+// under returns these claims with others laid over them. A null hides nothing.
 func (c claims) under(others claims) claims {
 	all := claims{}
-	maps.Copy(all, c)
 	maps.Copy(all, others)
+	for name, value := range c {
+		if all[name] == nil {
+			all[name] = value
+		}
+	}
 	return all
 }
 
@@ -56,6 +78,9 @@ func (c claims) suffice(s Settings) bool {
 		if c.values(claim) == nil {
 			return false
 		}
+	}
+	if restsOnEmail := s.NameClaim == "email" || s.Require["email"] != nil; restsOnEmail && c["email_verified"] == nil {
+		return false
 	}
 	name := c.name(s)
 	return name != "" && name != c["sub"]
@@ -67,9 +92,7 @@ func (c claims) name(s Settings) string {
 		tried = []string{s.NameClaim}
 	}
 	for _, claim := range tried {
-		names := c.values(claim)
-		isUnverified := claim == "email" && slices.Contains(c.values("email_verified"), "false")
-		if len(names) > 0 && !isUnverified && isName(names[0]) {
+		if names := c.values(claim); len(names) > 0 && isName(names[0]) {
 			return names[0]
 		}
 	}
@@ -84,21 +107,33 @@ func isName(text string) bool {
 func (c claims) admit(s Settings) (string, error) {
 	name := c.name(s)
 	if name == "" {
-		return "", Refusal("the provider gives no login name for this account: ask the network's operator to check --name-claim and --scopes")
+		return "", Refusal(fmt.Sprintf("the provider gives no login name for this account (it says %.300s): ask the network's operator to check --name-claim and --scopes", c.inWords(s.NameClaim, nil)))
 	}
 	for _, claim := range slices.Sorted(maps.Keys(s.Require)) {
 		has, wanted := c.values(claim), s.Require[claim]
 		if !slices.ContainsFunc(has, func(value string) bool { return slices.Contains(wanted, value) }) {
-			return "", Refusal(fmt.Sprintf("the account %s may not join, since its %s is not %s (the provider says %.200s): sign in with another account, or ask the network's operator",
-				name, claim, strings.Join(wanted, " or "), inWords(has)))
+			return "", Refusal(fmt.Sprintf("the account %s may not join, since its %s is not %s (the provider says %.300s): sign in with another account, in a private window or after signing out there, or ask the network's operator",
+				name, claim, strings.Join(wanted, " or "), c.inWords(claim, wanted)))
 		}
 	}
 	return name, nil
 }
 
-func inWords(values []string) string {
-	if len(values) == 0 {
+// inWords tells what the provider has said of a claim, and why that does not count if it seems to.
+func (c claims) inWords(claim string, wanted []string) string {
+	values := c.values(claim)
+	elsewhere, _ := c["_claim_names"].(map[string]any)
+	said := strings.Trim(fmt.Sprintf("%q", values), "[]")
+	parts := strings.FieldsFunc(strings.Join(values, " "), func(r rune) bool { return strings.ContainsRune(" ;,", r) })
+	switch {
+	case c.isUnverified(claim):
+		return "that the address is not verified"
+	case len(values) == 0 && elsewhere[claim] != nil:
+		return "that there are too many to list, so it must be set to send only those that matter"
+	case len(values) == 0:
 		return "nothing of it"
+	case slices.ContainsFunc(parts, func(part string) bool { return slices.Contains(wanted, part) }): // to split it would admit a "former student"
+		return fmt.Sprintf("%.200s as one text, where it must be set to send a list", said)
 	}
-	return strings.Trim(fmt.Sprintf("%q", values), "[]")
+	return said
 }

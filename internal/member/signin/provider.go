@@ -7,11 +7,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -162,6 +165,9 @@ func (p *Provider) verify(ctx context.Context, raw string, key member.PublicKey,
 	if err != nil {
 		return nil, Refusal(fmt.Sprintf("this login cannot be shown to be from this network's provider, and for this network (%.300v): sign in again, or tell the network's operator", err))
 	}
+	if token.IssuedAt.Sub(now) > maxAge { // it would make every later one look like a replay
+		return nil, Refusal("this login is dated in the future: ask the network's operator to check the server's clock, and the provider's")
+	}
 	var party struct {
 		Authorized string `json:"azp"`
 	}
@@ -185,18 +191,45 @@ func (p *Provider) claimsOf(ctx context.Context, token *oidc.IDToken, tokens *oa
 	if known.suffice(p.settings) || p.found.UserInfoEndpoint() == "" {
 		return known, nil
 	}
-	var more claims
-	info, err := p.found.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
-	if err == nil {
-		err = info.Claims(&more)
-	}
+	more, err := p.userInfo(ctx, tokens)
 	switch {
 	case err != nil:
 		return nil, unavailable(err)
-	case info.Subject != token.Subject:
+	case more["sub"] != token.Subject:
 		return nil, Refusal("the provider has described another person than the one who signed in: tell the network's operator")
 	}
 	return more.under(known), nil
+}
+
+// userInfo takes the claims as they come. The library's call refuses an answer whose email is a list.
+func (p *Provider) userInfo(ctx context.Context, tokens *oauth2.Token) (info claims, _ error) {
+	const maxAnswer = 1 << 20
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.found.UserInfoEndpoint(), nil)
+	if err != nil {
+		return nil, err
+	}
+	tokens.SetAuthHeader(request)
+	answer, err := p.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(answer.Body, maxAnswer))
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.StatusCode != http.StatusOK:
+		return nil, errors.New(answer.Status)
+	case !strings.HasPrefix(answer.Header.Get("Content-Type"), "application/jwt"):
+		err = json.Unmarshal(body, &info)
+		return info, err
+	}
+	signed, err := p.found.Verifier(&oidc.Config{SkipClientIDCheck: true, SkipExpiryCheck: true, SkipIssuerCheck: true}).Verify(ctx, string(body))
+	if err != nil {
+		return nil, err
+	}
+	err = signed.Claims(&info)
+	return info, err
 }
 
 // checkSecure takes plain HTTP only on loopback.

@@ -9,7 +9,7 @@ import (
 )
 
 const sample = `{"sub": "7", "email": "ada@example.edu", "email_verified": false, "enrolled": true, "year": 20270901, "uid": ["al42"],
-	"preferred_username": "ada\u001b[2J", "realm_access": {"roles": ["student", "tutor"]}, "https://example.edu/role": "staff"}`
+	"preferred_username": "ada\u001b[2J", "resource_access": {"dw.example.edu": {"roles": ["a"]}}, "realm_access": {"roles": ["student", "tutor"]}, "https://example.edu/role": "staff"}`
 
 func TestClaimsComeInManyShapes(t *testing.T) {
 	var c claims
@@ -18,7 +18,7 @@ func TestClaimsComeInManyShapes(t *testing.T) {
 	}
 	for name, want := range map[string][]string{
 		"enrolled": {"true"}, "year": {"20270901"}, "realm_access.roles": {"student", "tutor"}, "https://example.edu/role": {"staff"},
-		"realm_access": nil, "sub.x": nil, "absent": nil,
+		"resource_access.dw.example.edu.roles": {"a"}, "realm_access": nil, "sub.x": nil, "absent": nil,
 	} {
 		if got := c.values(name); !slices.Equal(got, want) {
 			t.Errorf("%s is %q", name, got)
