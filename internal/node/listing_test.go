@@ -2,7 +2,11 @@ package node
 
 import (
 	"fmt"
+	"io"
+	"log/slog"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,9 +50,11 @@ func TestALabOnASlowDiskServesBeforeItHasListedItsStoreAndSaysSo(t *testing.T) {
 	stopped.Disk.(*vfs.Mem).Hang(seeks)
 	f.stopWhileListing(stopped)
 
+	slow := withSlowList(mem)
+	defer slow.release()
+	config.Disk = slow
 	lab = f.start(config)
-	release := mem.Hang(func(op vfs.Op) bool { return op == "list" })
-	defer release()
+	mem.Hang(func(vfs.Op) bool { return false })
 	if body, err := lab.Local(t.Context(), blob.KeyOf(data(1))); err != nil || checkBody(body, blob.KeyOf(data(1))) != nil {
 		t.Errorf("it does not serve a copy: %v", err)
 	}
@@ -56,7 +62,7 @@ func TestALabOnASlowDiskServesBeforeItHasListedItsStoreAndSaysSo(t *testing.T) {
 		t.Error("it is sure of what it has")
 	}
 
-	release()
+	slow.release()
 	f.eventually(func() error { return demand(!troubled(lab, "listing"), "it is still listing") })
 	lab.loop.enter(func(peer.Time) {
 		if counted := lab.core.Storage.Inventory.Len(); counted != copies-1 {
@@ -65,18 +71,45 @@ func TestALabOnASlowDiskServesBeforeItHasListedItsStoreAndSaysSo(t *testing.T) {
 	})
 }
 
+// slowList is a disk that lists its store only once it is released. It is in place before the node starts, so no listing gets past it.
+type slowList struct {
+	*vfs.Mem
+	began, released chan struct{}
+	release         func()
+}
+
+func withSlowList(mem *vfs.Mem) slowList {
+	released := make(chan struct{})
+	return slowList{mem, make(chan struct{}, 1), released, sync.OnceFunc(func() { close(released) })}
+}
+
+func (d slowList) List(dir string, visit func(string)) error {
+	if dir == "store" {
+		select {
+		case d.began <- struct{}{}:
+		default:
+		}
+		<-d.released
+	}
+	return d.Mem.List(dir, visit)
+}
+
 // stopWhileListing demands that a node's stop waits neither for the listing of its store, nor until that looks like a disk that hangs.
 func (f *fleet) stopWhileListing(config Config) {
-	lab, began := f.start(config), make(chan struct{})
-	begin := sync.OnceFunc(func() { close(began) })
-	defer config.Disk.(*vfs.Mem).Hang(func(op vfs.Op) bool {
-		if op == "list" {
-			begin()
+	var gaveUp atomic.Bool
+	slow := withSlowList(config.Disk.(*vfs.Mem))
+	defer slow.release()
+	config.Disk = slow
+	config.Log = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if strings.HasPrefix(a.Value.String(), "stopping without waiting for the disk") {
+			gaveUp.Store(true)
 		}
-		return op == "list"
-	})()
-	<-began
-	if err := lab.Close(); err != nil || lab.folder.fs.Hangs() {
+		return a
+	}}))
+	lab := f.start(config)
+	<-slow.began
+	if err := lab.Close(); err != nil || gaveUp.Load() {
 		f.Errorf("its stop has waited for the listing: %v", err)
 	}
+	f.answered(func() error { lab.workers.Wait(); return nil }) // so what the stop does wait for needs no listing
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/vfs"
@@ -29,6 +30,12 @@ type runFolder struct {
 	anchor    fileid.ID // that of runFile, or "" if there is none
 	stale     error     // why runFile is still that of an earlier run. The node does not vote meanwhile
 
+	last     []byte     // the latest note
+	lapsed   error      // why an older one may still be in the file. The node does not vote meanwhile
+	isVoid   bool       // runFile has been replaced for that reason, so the file's note no longer holds, and is left alone
+	diskless bool       // the folder is in memory
+	overdue  chan error // of work on the file that was given up, or nil
+
 	sessions  *runnote.Memory // or nil
 	snapshots snapshot.Watch  // nil if the kernel does not tell this process of them
 }
@@ -41,6 +48,7 @@ func openRunFolder(config Config, data vfs.FS, known snapshot.Sign) *runFolder {
 	}
 	if config.RunDir != "" {
 		r.file, r.left, r.refusal = runnote.Open(config.RunDir, config.Credential.ID.String(), r.anchor)
+		r.diskless = runnote.IsInMemory(config.RunDir)
 	}
 	if r.refusal != nil && !errors.Is(r.refusal, vfs.ErrLocked) {
 		r.unclaimed = &runnote.Unclaimed{Dir: config.RunDir, Node: config.Credential.ID.String()}
@@ -86,16 +94,66 @@ func replaceRunFile(data vfs.FS) (fileid.ID, error) {
 
 // bind takes what replaceRunFile returns.
 func (r *runFolder) bind(anchor fileid.ID, stale error) {
-	if r.anchor, r.stale = anchor, stale; r.file != nil {
-		r.file.Bind(anchor)
+	r.anchor, r.stale = anchor, stale
+	if r.isVoid = r.isVoid || r.lapsed != nil; r.file != nil && !r.isVoid {
+		_ = r.Write(r.last) // which the next sync repeats
+	}
+}
+
+// use does work on the file, for one who holds the node's lock. It waits once for a folder that hangs, and then refuses until that work has ended.
+func (r *runFolder) use(work func() error) error {
+	const looks = 30 // so that a pause of the whole process counts as one
+	if r.diskless {
+		return work()
+	}
+	if r.isHung() {
+		return vfs.ErrHung
+	}
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	for range looks {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(vfs.Patience / looks):
+		}
+	}
+	r.overdue = done
+	return vfs.ErrHung
+}
+
+func (r *runFolder) isHung() bool {
+	select {
+	case <-r.overdue:
+		r.overdue = nil
+	default:
+	}
+	return r.overdue != nil
+}
+
+// mend writes the note anew if it has been deleted, or if its folder takes writes again.
+func (r *runFolder) mend() {
+	file, last, isVoid := r.file, r.last, r.isVoid
+	err := r.use(func() error {
+		if file.Mend(); isVoid { // under the anchor that has gone, since this may end at any later time
+			return cmp.Or(file.Write(last), file.Failure)
+		}
+		return nil
+	})
+	if isVoid && err == nil {
+		r.isVoid = false
+		_ = r.Write(last) // or else it has lapsed again
 	}
 }
 
 // Write implements env.RunNote.
 func (r *runFolder) Write(note []byte) error {
-	switch {
-	case r.file != nil:
-		return cmp.Or(r.file.Write(note), r.stale)
+	r.last = note
+	switch file, anchor := r.file, r.anchor; {
+	case r.isVoid:
+	case file != nil:
+		r.lapsed = r.use(func() error { file.Bind(anchor); return file.Write(note) })
+		return cmp.Or(r.lapsed, r.stale)
 	case r.unclaimed != nil:
 		return cmp.Or(r.unclaimed.Write(note), r.stale)
 	}
@@ -110,6 +168,8 @@ func (r *runFolder) failure() error {
 		return fmt.Errorf("it has no vote while its old note is still there: %w", r.refusal)
 	case r.file == nil:
 		return r.refusal
+	case r.isHung():
+		return vfs.ErrHung
 	}
 	return r.file.Failure
 }
@@ -124,20 +184,23 @@ func (r *runFolder) close() error {
 	if r.file == nil {
 		return nil
 	}
-	return r.file.Close()
+	return r.use(r.file.Close)
 }
 
 // mendRun makes the note and its file again if they have been deleted, or else the next restart would lose the votes.
+// If the note can be neither written nor erased, it replaces the file instead. That costs the next restart its votes, and not this run.
 func (h *housekeeper) mendRun() {
 	var anchor fileid.ID
+	var hasLapsed bool
 	h.loop.enter(func(peer.Time) {
 		if anchor = h.run.anchor; h.run.file != nil {
-			h.run.file.Mend()
+			h.run.mend()
 		}
+		hasLapsed = h.run.lapsed != nil && !h.run.isVoid
 	})
 	if data := h.folder.fs; anchor != "" && !data.Hangs() {
 		_ = data.Save(runFile, func() error { // or else next time
-			if id, err := vfs.Identify(data, runFile); id != anchor && !spool.Passes(err) {
+			if id, err := vfs.Identify(data, runFile); hasLapsed || id != anchor && !spool.Passes(err) {
 				anchor, stale := replaceRunFile(data)
 				h.loop.enter(func(peer.Time) { h.run.bind(anchor, stale) })
 			}

@@ -3,13 +3,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -220,20 +221,28 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ctx = context.WithValue(ctx, seatKey{}, conn.(*impatientConn).seat)
 		return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})
 	}
-	server.ConnState = func(conn net.Conn, state http.ConnState) { conn.(*impatientConn).enter(state) }
+	var open sync.WaitGroup // the connections
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		switch conn.(*impatientConn).enter(state); state {
+		case http.StateNew:
+			open.Add(1)
+		case http.StateClosed, http.StateHijacked:
+			open.Done()
+		}
+	}
+	port := stoppingPort{listener, ctx, sync.OnceValue(listener.Close)}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(impatientListener{listener, &s.crowd, !s.isPublic()}) }()
+	go func() { failed <- server.Serve(impatientListener{port, &s.crowd, !s.isPublic()}) }()
 	select {
 	case err := <-failed:
-		return fmt.Errorf("the API stopped: %w", err)
+		if ctx.Err() == nil {
+			return fmt.Errorf("the API stopped: %w", err)
+		}
 	case <-ctx.Done():
+		_ = port.Close() // whose error is kept
+		<-failed
 	}
-	grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
-	defer cancel()
-	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
-		return err
-	}
-	return server.Close()
+	return cmp.Or(port.Close(), finish(server, &open))
 }
 
 func (s *Server) status(w http.ResponseWriter, _ *http.Request) error {

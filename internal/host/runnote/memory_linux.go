@@ -14,13 +14,15 @@ import (
 	"driftwood/internal/host/fileid"
 )
 
+// IsInMemory reports whether a folder is known to have no disk.
+func IsInMemory(dir string) bool {
+	var folder unix.Statfs_t
+	return unix.Statfs(dir, &folder) == nil && folder.Type == unix.TMPFS_MAGIC
+}
+
 // OpenMemory claims a node's Memory. It has what the last process left only if that is to be kept.
 func OpenMemory(dir, node string, size int, keep bool) (_ *Memory, err error) {
-	var folder unix.Statfs_t
-	if err := unix.Statfs(dir, &folder); err != nil {
-		return nil, err
-	}
-	if folder.Type != unix.TMPFS_MAGIC {
+	if !IsInMemory(dir) {
 		return nil, fmt.Errorf("%s is not in memory: %w", dir, errors.ErrUnsupported)
 	}
 	file, err := claim(dir, node+".sessions")

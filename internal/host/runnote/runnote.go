@@ -120,11 +120,8 @@ func (f *File) Predates(sign snapshot.Sign) bool {
 	return true
 }
 
-// Bind ties the note to another anchor.
-func (f *File) Bind(anchor fileid.ID) {
-	f.anchor = anchor
-	_ = f.Write(f.last) // which the next sync repeats
-}
+// Bind ties later notes to another anchor.
+func (f *File) Bind(anchor fileid.ID) { f.anchor = anchor }
 
 // Mend writes the note anew if its path no longer names it.
 func (f *File) Mend() {
