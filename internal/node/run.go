@@ -30,11 +30,11 @@ type runFolder struct {
 	anchor    fileid.ID // that of runFile, or "" if there is none
 	stale     error     // why runFile is still that of an earlier run. The node does not vote meanwhile
 
-	last     []byte     // the latest note
-	lapsed   error      // why an older one may still be in the file. The node does not vote meanwhile
-	isVoid   bool       // runFile has been replaced for that reason, so the file's note no longer holds, and is left alone
-	diskless bool       // the folder is in memory
-	overdue  chan error // of work on the file that was given up, or nil
+	last     []byte        // the latest note
+	lapsed   error         // why an older one may still be in the file. The node does not vote meanwhile
+	isVoid   bool          // runFile has been replaced for that reason, so the file's note no longer holds, and is left alone
+	diskless bool          // the folder is in memory
+	overdue  chan struct{} // is closed when work on the file that was given up has ended. It may be nil
 
 	sessions  *runnote.Memory // or nil
 	snapshots snapshot.Watch  // nil if the kernel does not tell this process of them
@@ -109,11 +109,15 @@ func (r *runFolder) use(work func() error) error {
 	if r.isHung() {
 		return vfs.ErrHung
 	}
-	done := make(chan error, 1)
-	go func() { done <- work() }()
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		err = work()
+	}()
 	for range looks {
 		select {
-		case err := <-done:
+		case <-done:
 			return err
 		case <-time.After(vfs.Patience / looks):
 		}

@@ -231,16 +231,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		}
 	}
 	port := stoppingPort{listener, ctx, sync.OnceValue(listener.Close)}
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(impatientListener{port, &s.crowd, !s.isPublic()}) }()
-	select {
-	case err := <-failed:
-		if ctx.Err() == nil {
-			return fmt.Errorf("the API stopped: %w", err)
-		}
-	case <-ctx.Done():
-		_ = port.Close() // whose error is kept
-		<-failed
+	defer context.AfterFunc(ctx, func() { _ = port.Close() })() // whose error is kept
+	if err := server.Serve(impatientListener{port, &s.crowd, !s.isPublic()}); ctx.Err() == nil {
+		return fmt.Errorf("the API stopped: %w", err)
 	}
 	return cmp.Or(port.Close(), finish(server, &open))
 }
