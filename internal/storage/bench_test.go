@@ -158,6 +158,7 @@ func (h *host) Search(now peer.Time, _ ring.ID, done func(peer.Time, peer.Found)
 
 func (h *host) Ready() bool                         { return true }
 func (h *host) Guest() bool                         { return false }
+func (h *host) SetAside() bool                      { return false }
 func (*host) SetCard(peer.Time, peer.Card, bool)    {}
 func (h *host) SetRole(_ peer.Time, role peer.Role) { h.role = role }
 func (h *host) KeepersVersion() uint64              { return uint64(len(h.Keepers().List)) }

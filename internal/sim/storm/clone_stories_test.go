@@ -95,3 +95,33 @@ func TestClonesThatStoodInHandTheirVotesBack(t *testing.T) {
 		}
 	})
 }
+
+// The clone's word that it drains, and that it has no copies, would pass for the original's.
+func TestALabIsMissedThoughItsCloneHasDrained(t *testing.T) {
+	t.Parallel()
+	for name, copyDisk := range map[string]bool{"with an empty disk": false, "with a copy of the disk": true} {
+		t.Run(name, func(t *testing.T) {
+			campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+				others, original := slices.Clone(s.Machines[:5]), s.Machines[5]
+				clone := original.Twin(copyDisk)
+				s.mustPut(others, 20)
+				clone.Start()
+				s.Run(20 * time.Second)
+				clone.Process.Drain()
+				s.Run(time.Minute)
+				if !copyDisk && !clone.Process.Drained() {
+					t.Error("the clone's drain does not end")
+				}
+				clone.Destroy()
+				s.Run(20 * time.Second)
+				original.Destroy()
+				s.Run(30 * time.Second)
+				for _, m := range others {
+					if m.Process.Storage.Labs.IsLeaving(original.ID) || !slices.Contains(m.Process.Storage.Missing(), original.ID) {
+						t.Errorf("%v does not miss %v", m, original)
+					}
+				}
+			})
+		})
+	}
+}

@@ -60,6 +60,7 @@ type Overlay interface {
 	Self() peer.Info
 	Ready() bool
 	Guest() bool
+	SetAside() bool
 	SetRole(now peer.Time, role peer.Role)
 	SetCard(now peer.Time, card peer.Card, urgent bool)
 	Keepers() peer.Keepers

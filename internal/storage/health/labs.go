@@ -106,6 +106,9 @@ func (s *Service) GiveWord(now peer.Time, isEmpty bool) {
 	if s.toldClosure = s.Role.Closure; s.told != due || isOld {
 		s.told = nothing
 	}
+	if due == hasNone && s.Overlay.SetAside() { // its id stands for the machine that has its place, and for that one's copies
+		s.told = due
+	}
 	if s.told == due || now < s.retryAt {
 		return
 	}
