@@ -21,10 +21,13 @@ func (l *leader) decide(now peer.Time) {
 	l.count(pieces)
 	l.callUpFor(now, pieces)
 	next := l.nextConfig(pieces)
+	kept := l.keptSeats(now, pieces, next.Members)
 	var replaceable, lost []piece
 	for _, p := range pieces {
 		newest := p.history().Newest()
-		switch p.plan(next, !newest.Open && p.lostNewcomer(l.withoutDistant(newest), l.followers)) {
+		// A member that is known to be out of reach is no newcomer that has been lost.
+		abandoned := !newest.Open && p.lostNewcomer(without(newest, slices.Concat(l.distant(newest), kept)), l.followers)
+		switch p.plan(next, abandoned) {
 		case stepRefound:
 			lost = append(lost, p)
 		case stepPropose:
@@ -41,7 +44,7 @@ func (l *leader) decide(now peer.Time) {
 		l.refound(now, lost, next)
 		return
 	}
-	switch p := l.spareDistant(replaceable, next); {
+	switch p := l.spareDistant(replaceable, next).keeping(kept); {
 	case l.isDue(now, p):
 		if l.isConfirmed(now, p, pieces) {
 			l.propose(now, p)

@@ -82,12 +82,6 @@ func (l *leader) isSeen(id ring.ID, c quorum.Config) bool {
 	return with && !without
 }
 
-func (l *leader) withoutDistant(c quorum.Config) quorum.Config {
-	distant := l.distant(c)
-	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return slices.Contains(distant, m) })
-	return c
-}
-
 // spareDistant returns the proposal for those pieces that may need a new configuration though distant members count as alive.
 func (l *leader) spareDistant(pieces []piece, next quorum.Config) proposal {
 	var rest []piece
@@ -107,9 +101,9 @@ func (l *leader) spareDistant(pieces []piece, next quorum.Config) proposal {
 	both := next
 	both.Members = all[:min(len(all), peer.WindowSize)]
 	if len(all) > len(here) && both.WorksWith(here) {
-		return proposal{rest, both}
+		return proposal{pieces: rest, next: both}
 	}
-	return proposal{rest, next}
+	return proposal{pieces: rest, next: next}
 }
 
 // allAccountedFor reports whether each member is distant, or is a keeper that answers in the same run.

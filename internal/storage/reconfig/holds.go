@@ -54,7 +54,7 @@ func (l *leader) isRestless(now peer.Time, p proposal) bool {
 
 // keepsCampus reports whether a proposal would give up some margin for a campus that has only just fallen silent, while nothing waits for it.
 func (l *leader) keepsCampus(now peer.Time, p proposal) bool {
-	return !l.counts.any() && !l.pressed && now-l.change.wantedAt < l.Waits.Campus && l.dropsCampus(p.pieces[0].history().Newest(), p.next)
+	return !l.counts.any() && !l.pressed && now-l.change.wantedAt < l.Waits.Campus && l.dropsCampus(p.pieces[0].history().Newest(), without(p.next, p.kept))
 }
 
 // dropsCampus reports whether a proposal has less margin, and leaves out only whole campuses, which are silent.
@@ -134,18 +134,4 @@ func (l *leader) awaitsCampus(now peer.Time, p proposal) (awaits bool) {
 		awaits = awaits || f.isSilent() || f.stale
 	}
 	return awaits
-}
-
-// shrinksTooFar reports whether a proposal would bear fewer crashes, only for want of keepers that are alive and
-// do not answer, as when their disks are full. One death could then leave a doubt that their return would not end.
-// It is no use to wait for one that is left out because it is not believed, since only the proposal can bring that one back.
-func (l *leader) shrinksTooFar(p proposal) bool {
-	pieces, next := p.pieces, p.next
-	worthWaitingFor := slices.DeleteFunc(slices.Clone(l.list), func(k peer.Info) bool {
-		f := find(l.followers, k.ID)
-		return f != nil && f.disbelieved && !neighbours.HasID(next.Members, k.ID)
-	})
-	return slices.ContainsFunc(pieces, func(p piece) bool {
-		return len(next.Members) < min(len(p.history().Current().Members), len(worthWaitingFor), quorum.BearsTwoCrashes)
-	})
 }

@@ -102,7 +102,7 @@ func TestEachHoldOnAChangeAndWhatEndsIt(t *testing.T) {
 		for _, m := range next.Members[1:] {
 			p.votes = append(p.votes, quorum.Vote{Member: m, History: h})
 		}
-		got := l.holdOn(now, proposal{[]piece{p}, next})
+		got := l.holdOn(now, proposal{pieces: []piece{p}, next: next})
 		if seen[c.want] = true; got != c.want {
 			t.Errorf("%s: the hold is %q", name, got)
 		}

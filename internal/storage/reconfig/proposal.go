@@ -15,6 +15,7 @@ import (
 type proposal struct {
 	pieces []piece
 	next   quorum.Config
+	kept   []quorum.Member // those of next that are silent, and have left the view: see seats.go
 }
 
 // nextConfig is what a proposal would be now: the keepers of the list that have caught up.
