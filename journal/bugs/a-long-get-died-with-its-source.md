@@ -12,6 +12,8 @@
 
 **A wrong guess.** A story in the simulator passed without the fix, probably because its transfers turn to other sources before they stall. It was dropped.
 
+The first form credited that time even with nobody left to turn to, and `TestAGetEndsWhenItsLastTransferFails` rightly failed. Time is now kept only while there is an unused offer, or a holder that was not asked.
+
 **Cost.** If all holders die late in a long get, the 503 can come up to seven seconds later than it did.
 
 **Test.** `TestALongGetWhoseSourceDiesTurnsToAnotherHolder`.

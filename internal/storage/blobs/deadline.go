@@ -67,7 +67,9 @@ func (g *get) due() peer.Time { return g.deadline.at + g.deadline.waited + g.dea
 // noteFlow is called at each beat of the watch.
 func (g *get) noteFlow() {
 	d, received := &g.deadline, g.fetch.Received()
-	d.flowed += min(budget.Beat, timeFor(received-d.had, slowestRate))
+	if g.fetch.HasOthers() { // or else there is nobody to keep the time for
+		d.flowed += min(budget.Beat, timeFor(received-d.had, slowestRate))
+	}
 	d.had = received
 }
 

@@ -92,6 +92,12 @@ func (f *Fetch) Missing() bool { return !f.placed }
 // Expecting reports whether somebody has been asked, and is not yet overdue.
 func (f *Fetch) Expecting() bool { return len(f.asks.Expected()) > 0 || f.searching }
 
+// HasOthers reports whether there is an offer that no transfer has used, or a holder that has yet to be asked.
+func (f *Fetch) HasOthers() bool {
+	isUnasked := func(r Referral) bool { return !f.asks.Asked(r.Contact) }
+	return len(f.offers) > 0 || slices.ContainsFunc(f.leads, isUnasked) || slices.ContainsFunc(f.guesses, isUnasked)
+}
+
 // HasAsked reports whether anybody has been asked.
 func (f *Fetch) HasAsked() bool { return f.asks.Count() > 0 }
 
