@@ -84,12 +84,19 @@ func (g *Registry) History(ctx context.Context, asked Name, newest Edition) ([]E
 // Edition returns the edition that has this ID, of the course that has led to newest.
 func (g *Registry) Edition(ctx context.Context, newest Resolved, id string) (Edition, error) {
 	edition, err := g.editionBy(ctx, series{name: newest.Name}, id)
-	if errors.Is(err, ErrNoSuchEdition) && newest.Grant.Since > 0 && IsID(id) {
-		all, unread := g.History(ctx, newest.Name, newest.Edition)
+	if err != nil && newest.Grant.Since > 0 && IsID(id) { // it may be a second publisher's
+		var all []Edition
+		if errors.Is(err, ErrNoSuchEdition) {
+			var unread error
+			all, unread = g.History(ctx, newest.Name, newest.Edition)
+			err = cmp.Or(unread, err)
+		}
+		if errors.Is(err, client.ErrRetryLater) { // only its absence takes every record
+			all, _ = g.inReach(ctx, newest.Name)
+		}
 		if at := slices.IndexFunc(all, func(e Edition) bool { return e.ID() == id }); at >= 0 {
 			edition, err = all[at], nil
 		}
-		err = cmp.Or(unread, err)
 	}
 	if errors.Is(err, ErrNoSuchEdition) && !newest.Confirmed && newest.precedes(id) { // it may be by an assistant that newest knows nothing of
 		return Edition{}, fmt.Errorf("%w: edition %d of %s is the newest in reach, but there may be a newer one", client.ErrRetryLater, newest.Number, newest.Name)

@@ -50,3 +50,16 @@ func TestALookupOfAMomentAgoDoesNotSpeakForALaterEdition(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAssistantsEarlierEditionOpensInAGap(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, bob := w.sharedCourse()
+		reader, name := w.member(false), algebra.by(alice.Self.ID)
+		earlier := w.publish(bob, name, 7)
+		w.publish(bob, name, 8)
+		w.LeaveGap()
+		if got, err := reader.Edition(w.Context(), w.ok(reader.Resolve(w.Context(), name)), earlier.ID()); err != nil || got.Key != earlier.Key {
+			w.Errorf("it is %+v, %v", got, err)
+		}
+	})
+}
