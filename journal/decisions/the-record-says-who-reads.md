@@ -2,7 +2,7 @@
 
 **Problem.** The seal, the readers and the publishers were worked out from the envelope that had been made last. That took the whole history and that envelope, and either can be withdrawn, taken down, lost or out of reach. An independent test showed eight bugs with this one root, some of which opened an exam early, and some never.
 
-**Choice.** Every record of a restricted course has 194 more bytes: the seal, the key of the roster's blob, the key of the tree's top, and two keys for each publisher. Records are already made one from another by agreement, so nothing else is needed to carry them on. [The design page](../../docs/design/restricted.md#the-record) has the table.
+**Choice.** Every record of a restricted course has 195 more bytes: the seal, the key of the roster's blob, the key of the tree's top, and two keys for each publisher. Records are already made one from another by agreement, so nothing else is needed to carry them on. [The design page](../../docs/design/restricted.md#the-record) has the table.
 
 | Question | Options, and why |
 |---|---|

@@ -46,6 +46,8 @@ func PublisherOf(self member.Credential) Publisher {
 // from the record before. So it changes only with a new envelope, and outlasts the loss or withdrawal of any edition.
 type Access struct {
 	Seal Seal
+	// IsUnsure says that the seal and the readers were taken over in a gap which may have hidden later ones. See Target.MayBeBehind.
+	IsUnsure bool
 	// Roster is the blob that lists the readers, encrypted to the publishers. It is zero if they are not known.
 	Roster blob.Key
 	// Files is the same in all envelopes around one tree, and zero if the edition is not encrypted.
@@ -53,12 +55,19 @@ type Access struct {
 	Owner, Second Publisher
 }
 
+// isShut is of the edition. One that is not encrypted is open, though its course be sealed for the next.
+func (a Access) isShut() bool { return a.Seal.IsShut() && a.Files != blob.Key{} }
+
+// IsSealed reports whether the edition is known to be kept from its readers.
+func (r Resolved) IsSealed() bool { return r.Access.isShut() && r.Access.Roster != blob.Key{} }
+
 func (a Access) write(w *wire.Writer) {
 	if a == (Access{}) {
 		return
 	}
 	w.U8(accessFollows)
 	w.U8(uint8(a.Seal))
+	w.Flags(a.IsUnsure)
 	for _, field := range a.keys() {
 		w.Raw(field)
 	}
@@ -68,6 +77,7 @@ func readAccess(r *wire.Reader) (a Access) {
 	if a.Seal = Seal(r.U8()); a.Seal > Resealed {
 		r.Fail()
 	}
+	r.Flags(&a.IsUnsure)
 	for _, field := range a.keys() {
 		r.Fill(field)
 	}
@@ -82,8 +92,10 @@ func (a *Access) keys() [][]byte {
 // If a later record is gone, what the draft has taken over is in doubt: the course is sealed, and has no known readers.
 func (s survey) accessOf(next draft, self member.Credential) Access {
 	access := next.access
-	if next.Restricted && s.isBehind && access.Roster == s.newest.access.Roster {
-		access.Seal, access.Roster = Resealed, blob.Key{}
+	if next.Restricted && access.Roster == s.newest.access.Roster {
+		if access.IsUnsure = s.mayBeBehind; s.isBehind {
+			access.Seal, access.Roster = Resealed, blob.Key{}
+		}
 	}
 	if next.Grant.To != s.newest.Grant.To {
 		access.Second = Publisher{}
@@ -105,6 +117,8 @@ type Envelopes interface {
 	Follow(ctx context.Context, target Target, edition blob.Key) (blob.Key, Access, error)
 	// Inspect returns the Seal and the Files of an edition whose record does not say.
 	Inspect(ctx context.Context, edition blob.Key) (Access, error)
+	// HaveSameFiles looks into two editions of a course. Each publisher and each salt gives the same files other ciphertexts.
+	HaveSameFiles(ctx context.Context, course Name, a, b blob.Key) (bool, error)
 }
 
 // IsForGood reports whether no wait would end the failure of a read.
@@ -125,12 +139,32 @@ func (g *Registry) twinsOf(ctx context.Context, unwanted record, h history) ([]b
 		return nil, err
 	}
 	own := others[slices.IndexFunc(others, func(r record) bool { return r.Key == unwanted.Key })].access
-	for _, r := range others {
-		if own.Files != (blob.Key{}) && r.access.Files == own.Files && (own.Seal.IsShut() || !r.access.Seal.IsShut()) {
+	others = slices.DeleteFunc(others, func(r record) bool { return r.access.isShut() && !own.isShut() })
+	isTwin := make([]bool, len(others))
+	var reads errgroup.Group
+	reads.SetLimit(recordsAtOnce)
+	for i, r := range others {
+		if isTwin[i] = own.Files != (blob.Key{}) && r.access.Files == own.Files; !isTwin[i] && g.Envelopes != nil {
+			reads.Go(func() (err error) {
+				isTwin[i], err = g.Envelopes.HaveSameFiles(ctx, r.Name, unwanted.Key, r.Key)
+				return unlessForGood(err)
+			})
+		}
+	}
+	err := reads.Wait()
+	for i, r := range others {
+		if isTwin[i] {
 			twins = append(twins, r.Key)
 		}
 	}
-	return twins, nil
+	return twins, err
+}
+
+func unlessForGood(err error) error {
+	if IsForGood(err) {
+		return nil
+	}
+	return err
 }
 
 // inspect fills in what records leave Unrecorded, unless their envelopes are gone.
@@ -140,10 +174,8 @@ func (g *Registry) inspect(ctx context.Context, records []record) error {
 	for i, r := range records {
 		if r.access.Seal == Unrecorded && g.Envelopes != nil {
 			reads.Go(func() (err error) {
-				if records[i].access, err = g.Envelopes.Inspect(ctx, r.Key); IsForGood(err) {
-					return nil
-				}
-				return err
+				records[i].access, err = g.Envelopes.Inspect(ctx, r.Key)
+				return unlessForGood(err)
 			})
 		}
 	}

@@ -185,6 +185,9 @@ func (g *Registry) publish(ctx, finishing context.Context, asked Name, c change)
 	if r.Number != s.newest.Number || s.leads() {
 		g.leads.Put(r.Name, lead{number: r.Number}, 1)
 	}
+	if r.Number != s.newest.Number {
+		g.rememberSigning(finishing, r)
+	}
 	_, err = g.serve(finishing, asked, r)
 	edition := r.resolved(s.isComplete())
 	edition.FullNameOnly = fullNameOnly

@@ -114,7 +114,7 @@ func TestTheLargestRecordFitsANote(t *testing.T) {
 	for n := 0; terms.withdraw(blob.Key{byte(n), byte(n >> 8)}) == nil; n++ {
 	}
 	terms.Restricted, terms.retirement = true, 1
-	access := Access{Resealed, blob.Key{1}, blob.Key{2}, PublisherOf(self), Publisher{Signs: member.PublicKey{3}}}
+	access := Access{Resealed, true, blob.Key{1}, blob.Key{2}, PublisherOf(self), Publisher{Signs: member.PublicKey{3}}}
 	note := newRecord(self, Edition{Name: Name{Title: strings.Repeat("a", 63)}, Number: 1}, terms, access, blob.Key{}).note
 	if r := parseRecord(self.Network, note); len(note) > blob.MaxNoteText || r.Terms != terms || r.access != access {
 		t.Errorf("it has %d bytes", len(note))

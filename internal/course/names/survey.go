@@ -23,8 +23,8 @@ type survey struct {
 	tallies []tally // the owner's, and any second publisher's
 	newest  record
 	lead    lead
-	// isBehind is as in Target.
-	isBehind bool
+	// These are as in Target.
+	isBehind, mayBeBehind bool
 	// forgotten says why this node cannot tell what it has served of the course, or is nil.
 	forgotten error
 	// reopened is as in course.Need.
@@ -142,6 +142,7 @@ func (g *Registry) survey(ctx context.Context, name Name) (survey, error) {
 	}
 	s.isBehind = g.hidesARecord(online, s)
 	err = g.heedMark(online, &s)
+	s.mayBeBehind = g.gapMayHideAccess(ctx, s)
 	return s, err
 }
 

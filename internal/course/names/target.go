@@ -23,6 +23,8 @@ type Target struct {
 	IsNew bool
 	// IsBehind says that a later record is lost, or was taken down. It may have had other readers, or a seal.
 	IsBehind bool
+	// MayBeBehind says that a gap may hide such a record of a restricted course, which another machine has signed.
+	MayBeBehind bool
 	// Claim is the tag that the next edition's blobs will need, unless another record comes first.
 	Claim tag.Claim
 }
@@ -55,7 +57,7 @@ func (g *Registry) Target(ctx context.Context, asked Name) (Target, error) {
 
 func (s survey) target() Target {
 	t := Target{
-		Resolved: s.newest.resolved(s.isComplete()), IsBehind: s.isBehind, Claim: s.claim(),
+		Resolved: s.newest.resolved(s.isComplete()), IsBehind: s.isBehind, MayBeBehind: s.mayBeBehind, Claim: s.claim(),
 		IsNew: !s.newest.exists() && !s.isBehind && s.isComplete(),
 	}
 	t.Name = s.own.name
@@ -152,6 +154,34 @@ func (g *Registry) hidesARecord(ctx context.Context, s survey) bool {
 		return slices.ContainsFunc(t.editions.By(t.of.signer()), func(key blob.Key) bool { return key.Serial() > s.newest.Number && g.isTakenDown(ctx, key) })
 	})
 }
+
+// gapMayHideAccess is Target.MayBeBehind. A node goes by a record that it has signed itself, if the course has no second publisher.
+func (g *Registry) gapMayHideAccess(ctx context.Context, s survey) bool {
+	var seen sighting
+	for _, t := range s.tallies {
+		seen.weigh(t.editions, nil)
+	}
+	switch {
+	case !s.newest.Restricted || seen.hidden == 0:
+		return false
+	case s.newest.access.IsUnsure:
+		return true
+	case int64(s.newest.Number) > seen.hidden:
+		return false
+	}
+	signed, _ := g.memory.get(ctx, signedSlot(s.own.name)) // or else it is in doubt
+	return s.newest.Grant.To != 0 || string(signed) != s.newest.noteKey().String()
+}
+
+// rememberSigning notes a restricted course's record for gapMayHideAccess.
+func (g *Registry) rememberSigning(ctx context.Context, r record) {
+	if r.Restricted {
+		_, _ = g.memory.update(ctx, signedSlot(r.Name), func([]byte) []byte { return []byte(r.noteKey().String()) }) // or else it will be in doubt
+	}
+}
+
+// signedSlot holds no record, but the key of the last that this node has signed.
+func signedSlot(name Name) string { return "signed " + name.String() }
 
 // OwnUnlessFull takes a bare title for that of this member's own course.
 func (g *Registry) OwnUnlessFull(asked Name) Name {

@@ -48,6 +48,8 @@ type Roster struct {
 	Edition uint32 `json:"edition,omitempty"`
 	// WasOpened says that it is sealed, but that readers may know what was encrypted with its salt.
 	WasOpened bool `json:"was_opened,omitempty"`
+	// IsUnsure is for the record that names it. See names.Access.
+	IsUnsure bool `json:"unsure,omitempty"`
 	// Signers are the keys with which the Publishers sign.
 	Signers map[ring.ID]member.PublicKey `json:"signers,omitempty"`
 }

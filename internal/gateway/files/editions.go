@@ -47,7 +47,7 @@ func DescribeCard(c catalogue.Card) client.Edition {
 func describeEdition(r names.Resolved) *client.Edition {
 	e := DescribeCard(catalogue.CardOf(r))
 	e.Confirmed, e.InDoubt, e.FullNameOnly, e.Restricted = r.Confirmed, r.InDoubt, r.FullNameOnly, r.Restricted
-	e.LastRetirement, e.Sealed = r.LastRetirement(), r.Access.Seal.IsShut()
+	e.LastRetirement, e.Sealed = r.LastRetirement(), r.IsSealed()
 	return &e
 }
 

@@ -3,12 +3,15 @@ package restricted_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/publish"
+	"driftwood/internal/known"
 )
 
 var asItIs client.Restriction
@@ -190,4 +193,83 @@ func TestAQuotaRefusesNoOpeningListOrUndo(t *testing.T) {
 	w.expect("", "one")
 	w.lecturer.withdraw(reverted)
 	w.expect("", "two")
+}
+
+func TestNewFilesGoByNoRecordThatAGapMayHaveSuperseded(t *testing.T) {
+	for name, next := range map[string]func(*world) *machine{
+		"the assistant": func(w *world) *machine { return w.assistant },
+		"a new laptop":  func(w *world) *machine { return w.start(w.lecturer.self) },
+		"a new laptop that has changed the title and the readers": func(w *world) *machine {
+			laptop := w.start(w.lecturer.self)
+			w.done(laptop.ReviseCourse(w.Context(), exam, client.Revision{Title: new("Exam")}))
+			laptop.publish("", listing(w.ada))
+			return laptop
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.lecturer.publish("notes", listing(w.ada, w.emmy))
+			if name == "the assistant" {
+				w.share()
+				w.assistant.publish("more notes", listing(w.ada, w.emmy))
+			}
+			before := w.Keys()
+			w.lecturer.publish("draft", sealedFor(w.ada))
+			w.Outage(slices.DeleteFunc(w.Keys(), func(key blob.Key) bool { return slices.Contains(before, key) })...)
+			w.LeaveGap()
+			m := next(w)
+			if _, err := m.issue("paper", asItIs); !errors.Is(err, client.ErrConflict) {
+				t.Fatalf("with no readers it gives %v", err)
+			}
+			m.publish("paper", listing(w.ada))
+			w.expect("", "")
+			m.open()
+			m.publish("corrected", asItIs)
+			w.expect("corrected", "")
+		})
+	}
+}
+
+func TestTheOnlyPublisherGoesOnInAGap(t *testing.T) {
+	w := newWorld(t)
+	w.lecturer.publish("one", listing(w.ada))
+	w.LeaveGap()
+	w.lecturer.publish("two", asItIs)
+	w.expect("two", "")
+}
+
+func TestAGapHidesNoSealingByASecondMachineWithTheSameCredential(t *testing.T) {
+	known.Issue(t, "the paper is open")
+	w := newWorld(t)
+	w.lecturer.publish("notes", listing(w.ada))
+	before := w.Keys()
+	w.start(w.lecturer.self).publish("draft", sealedFor(w.ada))
+	w.Outage(slices.DeleteFunc(w.Keys(), func(key blob.Key) bool { return slices.Contains(before, key) })...)
+	w.LeaveGap()
+	if _, err := w.lecturer.issue("paper", asItIs); err == nil && w.reads(w.ada) == "paper" {
+		t.Error("the paper is open")
+	}
+}
+
+func TestAWithdrawalTakesTheSameFilesAsTheOtherPublisherSentThem(t *testing.T) {
+	w := newWorld(t)
+	w.lecturer.publish("the notes", listing(w.ada)) // of the same size
+	w.share()
+	w.lecturer.publish("solutions", asItIs)
+	w.lecturer.withdraw(w.assistant.publish("solutions", listing(w.ada)))
+	w.expect("the notes", "")
+}
+
+func TestAnEditionThatIsNotEncryptedIsNotCalledSealed(t *testing.T) {
+	w := newWorld(t)
+	tree, err := publish.Stream(t.Context(), w.Store, "paper", strings.NewReader("public"), publish.Options{})
+	w.must(err)
+	w.done(settled(w, func() (client.Edition, error) { return w.lecturer.SetCourse(t.Context(), exam, tree.Root.Key.String()) }))
+	sealed := w.lecturer.publish("draft", sealedFor(w.ada))
+	w.lecturer.withdraw(sealed)
+	if now := w.done(w.lecturer.Course(t.Context(), exam)); !sealed.Sealed || now.Sealed {
+		t.Errorf("it has gone from %+v to %+v", sealed, now)
+	}
+	w.lecturer.publish("paper", asItIs)
+	w.expect("", "")
 }

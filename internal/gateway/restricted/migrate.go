@@ -43,7 +43,9 @@ func (g *Gateway) migrate(ctx context.Context, s *standing) error {
 	}
 	if s.unread = err; err == nil {
 		s.roster, s.unread = g.formerRoster(ctx, s.Name, last, made)
-		s.Access.Seal = g.formerSeal(ctx, envelope, made)
+		if s.Access.Seal, err = g.formerSeal(ctx, envelope, made); err != nil {
+			return fmt.Errorf("cannot tell whether %s is sealed: %w", s.Name, err)
+		}
 	}
 	if s.Access.Owner == (names.Publisher{}) {
 		s.Access.Owner = g.formerPublisher(ctx, s.Name.Publisher, made)
@@ -80,10 +82,17 @@ func (g *Gateway) formerRoster(ctx context.Context, name names.Name, last blob.K
 	return roster, err
 }
 
-// formerSeal is Sealed only if no envelope that shares its salt can have been open.
-func (g *Gateway) formerSeal(ctx context.Context, last restrict.Envelope, made []names.Made) names.Seal {
+// formerSeal is Opened only if the envelope that was made last is open too: a sealed edition that was withdrawn leaves its course sealed.
+// It is Sealed only if no envelope that shares its salt can have been open.
+func (g *Gateway) formerSeal(ctx context.Context, last restrict.Envelope, made []names.Made) (names.Seal, error) {
 	if !last.IsSealed() {
-		return names.Opened
+		switch latest, err := g.envelope(ctx, made[0].Key); {
+		case !names.IsForGood(err):
+			return names.Unrecorded, err
+		case err != nil || latest.IsSealed():
+			return names.Resealed, nil
+		}
+		return names.Opened, nil
 	}
 	about, _ := last.About(ctx) // without its salt, a new one is drawn
 	for _, m := range made {
@@ -96,10 +105,10 @@ func (g *Gateway) formerSeal(ctx context.Context, last restrict.Envelope, made [
 			other, err = envelope.About(ctx)
 		}
 		if err != nil || bytes.Equal(other.Salt, about.Salt) {
-			return names.Resealed
+			return names.Resealed, nil
 		}
 	}
-	return names.Sealed
+	return names.Sealed, nil
 }
 
 // formerPublisher takes a member's keys from an envelope that it has made itself. They are zero if none is in reach.

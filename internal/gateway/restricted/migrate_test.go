@@ -58,7 +58,7 @@ func TestAnExamOfFormat7KeepsItsSealItsCodeAndItsReaders(t *testing.T) {
 	w.former().publish("paper", true, w.ada)
 	w.LeaveGap()
 	code := w.lecturer.class().Code
-	if w.lecturer.publish("paper", asItIs); w.lecturer.class().Code != code {
+	if w.lecturer.publish("paper", listing(w.ada)); w.lecturer.class().Code != code {
 		t.Error("the same files have a new code")
 	}
 	w.expect("", "")
@@ -97,4 +97,22 @@ func TestACourseOfFormat7IsSealedAndAsksForItsReadersInDoubt(t *testing.T) {
 			w.expect("paper", "")
 		})
 	}
+}
+
+func TestAnExamOfFormat7OpensInAGap(t *testing.T) {
+	w := newWorld(t)
+	w.former().publish("paper", true, w.ada)
+	w.LeaveGap()
+	w.lecturer.open()
+	w.expect("paper", "")
+}
+
+func TestACourseOfFormat7WhoseSealedEditionWasWithdrawnStaysSealed(t *testing.T) {
+	w := newWorld(t)
+	f := w.former()
+	first := w.blobsOf(f.publish("last year's", false, w.ada))[0]
+	f.publish("draft", true, w.ada)
+	f.name(first)
+	w.lecturer.publish("paper", asItIs)
+	w.expect("", "")
 }

@@ -121,6 +121,9 @@ type planned struct {
 
 // plan settles the roster of a course's next edition.
 func (g *Gateway) plan(ctx context.Context, s standing, asked client.Restriction) (next planned, err error) {
+	if asked.FilesOf == "" {
+		s = s.forNewFiles()
+	}
 	if asked.Readers == nil {
 		if err := s.checkReaders(); err != nil {
 			return next, err

@@ -54,6 +54,18 @@ func (g *Gateway) about(ctx context.Context, edition blob.Key) (about restrict.A
 	return about
 }
 
+var errInGap = fmt.Errorf("%w: it lies in a gap, which may hide a change of its readers or its seal by another machine", client.ErrConflict)
+
+// forNewFiles heeds a gap. Files that the course has had go by the record in reach, so that an exam opens. New ones might be meant for fewer.
+func (s standing) forNewFiles() standing {
+	if s.MayBeBehind {
+		if s.unread = cmp.Or(s.unread, errInGap); s.Access.Seal == names.Opened {
+			s.Access.Seal = names.Resealed
+		}
+	}
+	return s
+}
+
 // checkReaders fails unless the present readers are known.
 func (s standing) checkReaders() error {
 	switch {
@@ -72,6 +84,7 @@ func (g *Gateway) nextRoster(s standing, what act) (roster restrict.Roster, left
 	roster = s.roster
 	roster.Course, roster.Edition = s.Name.String(), s.Number+1
 	roster.Sealed, roster.WasOpened = seal.IsShut(), seal == names.Resealed
+	roster.IsUnsure = s.MayBeBehind && what != publishing && what != sealing
 	if seal == names.Sealed && (s.Access.Seal != names.Sealed || roster.Salt == nil) {
 		roster.Salt = []byte(rand.Text())
 	}
@@ -97,7 +110,7 @@ func accessOf(target names.Target, envelope restrict.Envelope, roster restrict.R
 	publisher := func(id ring.ID) names.Publisher {
 		return names.Publisher{Signs: roster.Signers[id], Reads: roster.Publishers[id]}
 	}
-	access := names.Access{Seal: names.Opened, Roster: envelope.RosterKey(), Files: envelope.Top().Key}
+	access := names.Access{Seal: names.Opened, IsUnsure: roster.IsUnsure, Roster: envelope.RosterKey(), Files: envelope.Top().Key}
 	access.Owner, access.Second = publisher(target.Name.Publisher), publisher(target.Grant.To)
 	switch {
 	case envelope.IsSealed() && roster.WasOpened:
