@@ -29,11 +29,11 @@ Examples:
 }
 
 func (c courseOpenCommand) Run(ctx context.Context) error {
-	at, to := time.Time(c.At), client.Restriction{Sealed: new(false)}
+	at, to := time.Time(c.At), client.Restriction{Sealed: new(false), SameFiles: true}
 	if at.IsZero() {
 		return c.reissue(ctx, c.Name, to)
 	}
-	if _, err := c.class(ctx); err != nil { // which reads all that the opening will, so what would fail then fails now
+	if err := c.rehearse(ctx, to); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "It opens on %s, in %v. Keep this machine awake and online until then.\n", at.Local().Format("Monday 2006-01-02 15:04:05 MST"), time.Until(at).Round(time.Second))
@@ -51,6 +51,17 @@ func (c courseOpenCommand) Run(ctx context.Context) error {
 			fmt.Fprintln(os.Stderr, "driftwood: it is not open yet, and this command goes on trying:", err)
 		})
 	}
+}
+
+// rehearse changes nothing. What would fail at the hour must fail now.
+func (c courseOpenCommand) rehearse(ctx context.Context, to client.Restriction) error {
+	if _, err := c.class(ctx); err != nil {
+		return err
+	}
+	if _, err := c.client().PrepareRestriction(ctx, c.Name, to); !mayYetOpen(err) {
+		return unlessOlderNode(err)
+	}
+	return nil
 }
 
 // mayYetOpen reports whether a timed opening goes on past --retry, since nobody may be there to repeat it.

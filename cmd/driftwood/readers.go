@@ -99,10 +99,14 @@ func (f courseFlags) restrict(ctx context.Context, name string, to client.Restri
 	return restricting{prepared, f, name}, unlessOlderNode(err)
 }
 
-var errOlderNode = fmt.Errorf("%w: the node is too old to say who may read this course: upgrade it, or restart it if you have", client.ErrForbidden)
+var errOlderNode = fmt.Errorf("%w: the node is too old to do this safely: upgrade it, or restart it if you have", client.ErrForbidden)
 
 func unlessOlderNode(err error) error {
-	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound && strings.Contains(refusal.Message, "has no call") {
+	says := func(status int, text string) bool {
+		refusal, ok := errors.AsType[*client.Error](err)
+		return ok && refusal.Status == status && strings.Contains(refusal.Message, text)
+	}
+	if says(http.StatusNotFound, "has no call") || says(http.StatusBadRequest, "unknown field") {
 		return errOlderNode
 	}
 	return err

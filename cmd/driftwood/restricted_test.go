@@ -5,6 +5,7 @@ package main
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -430,4 +431,22 @@ func TestATimedOpeningOutlastsASilentNodeAndAnotherChange(t *testing.T) {
 	at := time.Now().Add(5 * time.Second).Format(time.RFC3339)
 	succeed(t, s.Program, "", "course", "open", "exam", "--at", at, "--api", proxy.Listener.Addr().String())
 	s.readsAll(s.ada, "exam")
+}
+
+func TestATimedOpeningRefusesANodeThatWouldFailAtTheHour(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost { // as ff820281 answers
+			w.WriteHeader(http.StatusBadRequest)
+		}
+		_ = json.NewEncoder(w).Encode(client.Error{Message: `cannot read the request: json: unknown field "same_files"`})
+	}))
+	defer node.Close()
+	open := courseOpenCommand{At: moment(time.Now().Add(time.Hour))}
+	open.Name, open.API = "exam", node.URL
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := open.Run(ctx); err != errOlderNode {
+		t.Errorf("it gives %v", err)
+	}
 }

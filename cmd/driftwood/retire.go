@@ -95,7 +95,7 @@ func (c courseRetireCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if done.Edition, err = client.Retry(ctx, c.Retry, func() (client.Edition, error) { return node.RetireAsPlanned(ctx, done.RetirementPlan, c.which()) }); err != nil {
-		return err
+		return unlessOlderNode(err)
 	}
 	for release := (client.RetirementProgress{}); !release.Released; {
 		if release, err = client.Retry(ctx, c.Retry, func() (client.RetirementProgress, error) { return node.Release(ctx, done.Edition) }); err != nil {
