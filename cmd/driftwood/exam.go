@@ -10,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood/client"
-	"driftwood/internal/course/names"
 )
 
 type courseOpenCommand struct {
@@ -67,7 +66,7 @@ func (c courseOpenCommand) rehearse(ctx context.Context, to client.Restriction) 
 // mayYetOpen reports whether a timed opening goes on past --retry, since nobody may be there to repeat it.
 // The node may be restarting or cut off, or the other machines' clocks behind this one's.
 func mayYetOpen(err error) bool {
-	return !names.IsForGood(err) || errors.Is(err, client.ErrUnreachable) || errors.Is(err, errOvertaken)
+	return client.MayPass(err) && !errors.Is(err, client.ErrLost) || errors.Is(err, client.ErrUnreachable) || errors.Is(err, errOvertaken)
 }
 
 // await goes by the wall clock, since a timer does not count the time that a laptop sleeps. The node checks that clock against its peers'.

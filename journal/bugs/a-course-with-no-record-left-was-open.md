@@ -21,6 +21,6 @@ v0.3.1 stops if its lookup has no `key`. I built that: the node withheld the key
 
 **Cost.** One more note for each restricted course, and one more listing in a gap or after a lost record.
 
-**Still open.** v0.3.1's command. A course that ff820281 restricted has no note until its owner next changes it. A gap can hide both labels.
+**Still open.** v0.3.1's command, and that of ff820281 for the title of a course that has only its full name. Through a node of ff820281, this version's command cannot see that either if it is an assistant's. A course that ff820281 restricted has no note until its owner next changes it. A gap can hide both labels.
 
 **Tests.** `TestACourseStaysRestrictedWhenNoRecordThatSaysSoIsLeft`. Marked as open: `TestTheCommandOfV031SendsNoRestrictedCourseInTheClear`, `TestACourseWithNoMarkStaysRestrictedWhenEveryRecordIsLost`.

@@ -13,4 +13,6 @@ A node that signed that record itself goes on, if the course has no assistant.
 
 **Cost.** One more small file is synced for each record of a restricted course. In the gap after reboots the doubt lasts until the vouch.
 
-**Test.** `TestNewFilesGoByNoRecordThatAGapMayHaveSuperseded`, `TestTheOnlyPublisherGoesOnInAGap`. Marked as open: `TestAGapHidesNoSealingByASecondMachineWithTheSameCredential`.
+The property test's model had said that `publish` with no list must work in a gap. As its author proposed, it now lets the first publication after a write-off be refused without a list, or be sealed. `course open` must still work.
+
+**Test.** `TestAGapThatHidesTheNewestRecordOpensNothing`, `TestNewFilesGoByNoRecordThatAGapMayHaveSuperseded`, `TestTheOnlyPublisherGoesOnInAGap`. Marked as open: `TestAGapHidesNoSealingByASecondMachineWithTheSameCredential`.

@@ -8,6 +8,6 @@
 
 **Fix.** A record names the top of its tree. A withdrawal takes every standing edition with that top, but an opening takes no sealed one.
 
-**Cost.** Each twin takes one of a record's 256 places for withdrawn editions. The withdrawal waits for every record that may yet be read.
+**Cost.** Each twin takes one of a record's 256 places for withdrawn editions. The withdrawal waits for every record that may yet be read. At first a bare time-out passed for a record that is gone for good (`TestAWithdrawalWaitsForARecordThatTimesOut`).
 
 **Test.** `TestAWithdrawalTakesTheSameFilesInEveryEnvelope`, `TestAWithdrawnOpeningSealsAgainAndTheAssistantCanOpen`.

@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -121,8 +122,11 @@ type Envelopes interface {
 	HaveSameFiles(ctx context.Context, course Name, a, b blob.Key) (bool, error)
 }
 
-// IsForGood reports whether no wait would end the failure of a read.
-func IsForGood(err error) bool { return !client.MayPass(err) || errors.Is(err, client.ErrLost) }
+// IsForGood reports whether no wait would change the outcome of a read. An error of no known kind, such as a time-out, may pass.
+func IsForGood(err error) bool {
+	isLasting := func(kind error) bool { return errors.Is(err, kind) }
+	return err == nil || client.StatusOf(err) != http.StatusServiceUnavailable || slices.ContainsFunc([]error{client.ErrLost, client.ErrGap, client.ErrFreed}, isLasting)
+}
 
 // twinsOf returns the keys that are withdrawn with an edition: its own, and those of other envelopes around the same files.
 // An opening takes no sealed edition with it, so that the course can go back to one.

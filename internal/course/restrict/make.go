@@ -43,6 +43,8 @@ type Roster struct {
 	// Campus is that of the names which give none, as the door has said. ListedAt is the campus of the publisher who gave them so.
 	Campus   string `json:"campus,omitempty"`
 	ListedAt string `json:"listed_at,omitempty"`
+	// MayBeOf has the campuses of the publishers who may have given them, in the place of ListedAt, until their keys have shown which.
+	MayBeOf []string `json:"may_be_of,omitempty"`
 
 	// Edition is one more than the number of the record that it was made to follow. After any other it is out of date.
 	Edition uint32 `json:"edition,omitempty"`

@@ -1,6 +1,7 @@
 package restricted_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -272,4 +273,22 @@ func TestAnEditionThatIsNotEncryptedIsNotCalledSealed(t *testing.T) {
 	}
 	w.lecturer.publish("paper", asItIs)
 	w.expect("", "")
+}
+
+func TestAWithdrawalWaitsForARecordThatTimesOut(t *testing.T) {
+	w := newWorld(t)
+	w.lecturer.publish("notes", listing(w.ada))
+	solutions := w.lecturer.publish("solutions", asItIs)
+	w.lecturer.publish("", listing(w.emmy))
+	twin := w.newestRecord()
+	w.lecturer.publish("more notes", asItIs)
+	w.Before(func(call coursetest.Call) error {
+		if call.Key == twin {
+			return context.DeadlineExceeded
+		}
+		return nil
+	})
+	if _, err := w.lecturer.WithdrawEdition(t.Context(), exam, solutions.Number); !errors.Is(err, client.ErrRetryLater) {
+		t.Errorf("it gives %v", err)
+	}
 }

@@ -41,7 +41,7 @@ func (g *Gateway) findKeys(ctx context.Context, roster *restrict.Roster, asked c
 	}
 	roster.Door = cmp.Or(asked.Door, roster.Door, g.reader.Load().Authority)
 	if own := g.reader.Load().Campus; asked.Readers != nil && roster.ListedAt != own && slices.ContainsFunc(logins, isBare) {
-		roster.ListedAt, roster.Campus = own, ""
+		roster.ListedAt, roster.Campus, roster.MayBeOf = own, "", nil
 		if before.ListedAt != "" { // the same names may now be other people
 			earlier = nil
 		}
@@ -70,20 +70,38 @@ func (g *Gateway) askOnCampus(ctx context.Context, roster *restrict.Roster, logi
 		return g.askDoor(ctx, roster.Door, onCampus(roster.Campus, logins))
 	}
 	// Data format 7 kept no campus, and nor does a door of that version tell it. Names that had keys then stay with whoever has those.
-	hadKeys, hasSameKey := false, false
-	readers, err := g.askDoor(ctx, roster.Door, logins)
-	for i, name := range logins {
-		key, had := earlier[name]
-		hadKeys = hadKeys || had && isBare(name)
-		hasSameKey = hasSameKey || had && isBare(name) && err == nil && readers[i].Key == key
+	hadKeys := slices.ContainsFunc(logins, func(name string) bool { return isBare(name) && earlier[name] != member.ReaderKey{} })
+	for _, campus := range append([]string{""}, roster.MayBeOf...) {
+		readers, err := g.askDoor(ctx, roster.Door, onCampus(campus, logins))
+		if !hadKeys || err == nil && hasAnyKey(earlier, logins, readers) {
+			if err == nil {
+				roster.Campus, roster.MayBeOf = readers[first].Campus, nil
+				roster.ListedAt = cmp.Or(roster.ListedAt, campus, g.reader.Load().Campus)
+			}
+			return readers, err
+		}
+		if errors.Is(err, client.ErrRetryLater) || errors.Is(err, client.ErrInvalid) {
+			return nil, err
+		}
 	}
-	if hadKeys && !hasSameKey {
-		readers, err = g.askDoor(ctx, roster.Door, onCampus(roster.ListedAt, logins))
+	if roster.ListedAt == "" {
+		return nil, api.Errorf(client.ErrConflict, "nobody can say which campus the names are of: give the readers again")
 	}
+	readers, err := g.askDoor(ctx, roster.Door, onCampus(roster.ListedAt, logins))
 	if err == nil {
 		roster.Campus = readers[first].Campus
 	}
 	return readers, err
+}
+
+// hasAnyKey reports whether the door has given some name with no campus the key that it had.
+func hasAnyKey(earlier map[string]member.ReaderKey, logins []string, readers []authority.Reader) bool {
+	for i, name := range logins {
+		if isBare(name) && readers[i].Key == earlier[name] {
+			return true
+		}
+	}
+	return false
 }
 
 // isBare reports whether a reader is a login name with no campus.

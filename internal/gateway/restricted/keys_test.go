@@ -71,3 +71,14 @@ func TestANameOfFormat7StaysWithWhoeverHasItsKey(t *testing.T) {
 	w.must(w.root.RemoveLogins("north"))
 	w.lecturer.expectAda(ada)
 }
+
+func TestANameOfFormat7StaysHersThoughAnAssistantMadeTheLastEnvelope(t *testing.T) {
+	w := newWorld(t)
+	ada := w.openDoor()
+	w.former().publishFor("draft", true, map[string]member.ReaderKey{"ada": ada})
+	w.share()
+	w.formerOf(w.assistant.self).publishFor("paper", true, map[string]member.ReaderKey{"ada": ada}) // while the door was down
+	w.assistant.expectAda(ada)
+	w.must(w.root.RemoveLogins("north"))
+	w.assistant.expectAda(ada)
+}

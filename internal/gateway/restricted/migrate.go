@@ -69,8 +69,12 @@ func (g *Gateway) formerRoster(ctx context.Context, name names.Name, last blob.K
 	if err != nil {
 		return restrict.Roster{About: g.about(ctx, last)}, err
 	}
-	if at := slices.IndexFunc(made, func(m names.Made) bool { return m.Key == last }); at >= 0 {
-		roster.ListedAt = made[at].By.Campus
+	for _, m := range made { // the keys may be older than the last envelope, if the door was down
+		roster.MayBeOf = append(roster.MayBeOf, m.By.Campus)
+	}
+	slices.Sort(roster.MayBeOf)
+	if roster.MayBeOf = slices.Compact(roster.MayBeOf); len(roster.MayBeOf) == 1 {
+		roster.ListedAt, roster.MayBeOf = roster.MayBeOf[0], nil
 	}
 	if made[0].Key == last {
 		return roster, nil

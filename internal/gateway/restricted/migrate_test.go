@@ -21,8 +21,9 @@ type former struct {
 	w *world
 }
 
-func (w *world) former() former {
-	self := w.lecturer.self
+func (w *world) former() former { return w.formerOf(w.lecturer.self) }
+
+func (w *world) formerOf(self member.Credential) former {
 	return former{names.New(names.Config{Store: w.As(self.ID), Node: w.Store, Self: self, Disk: vfs.SmallFiles{FS: vfs.NewMem(1 << 30), Dir: "editions"}}), w}
 }
 
@@ -36,7 +37,7 @@ func (f former) publish(paper string, isSealed bool, readers ...member.Credentia
 
 func (f former) publishFor(paper string, isSealed bool, readers map[string]member.ReaderKey) client.Edition {
 	ctx := f.w.Context()
-	roster := restrict.Roster{Course: exam + "@" + f.Self.ID.String(), Readers: readers, Sealed: isSealed}
+	roster := restrict.Roster{Course: exam + "@" + f.w.lecturer.self.ID.String(), Readers: readers, Sealed: isSealed}
 	roster.Publishers, roster.Salt = map[ring.ID]member.ReaderKey{f.Self.ID: member.ReaderKeyOf(f.Self.MachineKey())}, []byte("salt")
 	tree, err := publish.Stream(ctx, f.Store, "paper", strings.NewReader(paper), publish.Options{Secret: roster.Secret(f.Self)})
 	f.w.must(err)

@@ -62,6 +62,8 @@ type model struct {
 	erased      map[string]bool // the keys of editions
 	isListGone  bool
 	hasOldDoubt bool // some record can never be read, or ruled out
+	// isNewToGap lasts from a write-off until the next publication, which may need the list, and be sealed unasked.
+	isNewToGap bool
 }
 
 // after is the course once a command has succeeded, but for the newest edition's number and key.
@@ -71,6 +73,7 @@ func (m model) after(c command) model {
 	switch c.verb {
 	case publishVerb, uploadVerb:
 		m.newest, m.isSealed = modelEdition{paper: c.paper, isPublic: m.readers == nil && c.readers == nil}, m.isSealed || c.seals
+		m.isNewToGap = false
 	case openVerb:
 		m.isSealed = false
 	case revertVerb:
@@ -137,6 +140,8 @@ func (m model) verdictOn(c command) verdict {
 	case takesNewest && isEnded, takesOne && next.newest.paper == "":
 		return mustFail
 	case c.by != m.lecturer && (isEnded || c.edition.isGone), m.hasOldDoubt && (takesOne || c.retires()):
+		return mayWork
+	case c.verb == publishVerb && c.readers == nil && m.isNewToGap:
 		return mayWork
 	case takesFiles && (m.erased[next.newest.key] || !next.newest.publishers[c.by] && !(takesOne && next.newest.isPublic)):
 		return mayWork

@@ -196,6 +196,7 @@ func (p *term) disclose(m model) {
 // settle moves the model on if a command has succeeded, and checks the course either way.
 func (p *term) settle(c command, edition client.Edition, err error) {
 	if err == nil {
+		c.seals = c.seals || c.verb == publishVerb && p.isNewToGap && edition.Sealed
 		p.model = p.after(c)
 		if p.newest.key != edition.Key && !p.newest.isPublic {
 			p.newest.publishers = maps.Clone(p.publishers)
@@ -290,7 +291,7 @@ func (p *term) mishap() {
 	case 7:
 		p.tell("a write-off leaves a gap")
 		p.LeaveGap()
-		p.hasOldDoubt = true
+		p.hasOldDoubt, p.isNewToGap = true, true
 	case 8:
 		p.tell("authority replace")
 		p.replace(p.oust(&p.lecturer))
