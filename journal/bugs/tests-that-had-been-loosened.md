@@ -16,7 +16,7 @@
 | `TestANodeChangesStandingWithItsNetwork` | Looks keys up for ten seconds. A wrong owner must be the successor, within five seconds of the join | 100 ms after the join, on 2 seeds of 45. T2 allows that |
 | `TestWhenAllKeepersDieTheListsEmptyAndFillAgain` | Bounded at 30 s | [A bug](a-guest-kept-a-list-of-dead-keepers.md) |
 | `TestAReaderThatDeniesLossIsHeldToItsShare` | Bounded at the manual's four times | 3.6 at worst |
-| `TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries` | Bounds the wait too | 31 s, which its symptom had hidden |
+| `TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries` | Bounds the wait too | Of 200 seeds at ff820281, 19 wait 31 s, and 5 up to 68 s with five crossings. Its symptom had hidden that. Our first bound came from 40 seeds, and failed on the next deal |
 | `TestTwoLabsOnTheSlowestLinksCostNoVouch` | The votes must be back within ten minutes, by a vouch if the fleet asks for one | 32 seeds of 40, five minutes at worst |
 | `TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull` | Excuses only holders on the key's preference list | On 15 seeds of 40 some holders of a put are off it. Not traced, and nothing promises otherwise |
 | `TestUpkeepStaysUnderItsLimitOnAPatchNight` | The mean's bound is 5,584 again | |
@@ -24,7 +24,7 @@
 | `TestAFillIsNotRefusedWhereHostsAreSizedByTheirNodes` | The hosts' old sizes are back, marked | Up to 15% of a fill's puts are refused, on half of the seeds |
 | `TestFullStoresAreAsPutsLeaveThemAmongLabsThatStayOn` | New, marked | Puts leave no copy off the list, and the stocking 0.9 a blob |
 | `TestNodesNoticeALargeBoomAndItsEnd` | New | It passes |
-| `TestALeaderServesLittleOfItsSuccessorsRecords` | New: a newcomer takes the lead | It passes on six seeds |
+| `TestALeaderServesLittleOfItsSuccessorsRecords` | New: a newcomer takes the lead | On 2 seeds of 42 the old leader serves a whole index by itself. That is not traced, and is rated |
 | `TestANarrowUplinkBetweenTwoEqualCampusesIsReported` | New, marked | It fails |
 
 Three tests of `transport/pull` missed on none of 40 seeds, and the forger's story on none of 85, so they are strict again. Seven baselines there had gone stale, and are now those of ff820281, which are lower. Three rated tests that touch a promise or a regression are marked as issues.

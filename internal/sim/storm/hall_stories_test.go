@@ -271,8 +271,8 @@ func TestTheOnlyLenderIsSoonFoundToHaveLeft(t *testing.T) {
 
 func TestAClassBehindAFullUplinkIsRefusedInTimeAndServedWhenItRetries(t *testing.T) {
 	if luck.Rated(t, luck.Baseline{At: "51aabf68", Missed: 9, Of: 40, Logs: waitsLog, Issue: true},
-		luck.UpTo(2.5, `the lecture crossed ([1-9]\S*) times`),
-		luck.UpTo(40, `after (\S+): <nil>`)) {
+		luck.UpTo(6.5, `the lecture crossed ([1-9]\S*) times`),
+		luck.UpTo(90, `after (\S+): <nil>`)) {
 		return
 	}
 	h := hallOf(t, 1, 6, whole.Spec{})

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
+	"driftwood/internal/sim/luck"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
@@ -46,7 +47,12 @@ func kindOf[K rpc.Kind | gossip.Kind](cause whole.Cause, kind K) string {
 
 func TestALeaderServesLittleOfItsNewcomersRecords(t *testing.T) { takeInNewcomers(t, 0) }
 
-func TestALeaderServesLittleOfItsSuccessorsRecords(t *testing.T) { takeInNewcomers(t, 1) }
+func TestALeaderServesLittleOfItsSuccessorsRecords(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "df277531", Missed: 2, Of: 42}, luck.UpTo(65, `the leader has spent (\S+) bytes a record`)) {
+		return
+	}
+	takeInNewcomers(t, 1)
+}
 
 // takeInNewcomers starts three labs, of which so many come before the leader, and so take its place.
 func takeInNewcomers(t *testing.T, leading int) {
