@@ -6,6 +6,8 @@
 
 **Fix.** They wait in the queue, as goroutines. The bound is fitted to `RLIMIT_NPROC` and to what the control groups have left at the start. Under a tight limit the process also uses fewer processors.
 
+**A wrong guess.** Reads from the page cache were left unbounded, as calls that do not wait. On a busy machine each held a thread all the same, and under a limit of 48 the node reached 42 to 46. With those bounded too it reaches 17 or 18, and under 256 it reaches 53 to 67 (measured).
+
 **Cost.** None without a limit. A process cannot reserve threads, so others that share its limit can still use it up.
 
-**Tests.** `threads_linux_test.go` in `internal/host`, and `TestASlowDiskHoldsNoMoreThreadsThanTheProcessMayHave` in `internal/disk/vfs`.
+**Tests.** `threads_linux_test.go` in `internal/host`, and `TestASlowDiskHoldsNoMoreThreadsThanTheProcessMayHave` and `TestOnlySoManyFilesAreReadFromMemoryAtOnce` in `internal/disk/vfs`.

@@ -8,7 +8,7 @@ import (
 	"driftwood/internal/host"
 )
 
-// threadsOfAKind leaves a quarter of the spare threads to the process's other waits.
+// threadsOfAKind shares the spare threads among reads, writes, lookups and reads from memory.
 var threadsOfAKind = sync.OnceValue(func() int { return min(maxThreads, max(2, host.SpareThreads()/4)) })
 
 // An operation is one call to the disk, from when it was asked for.

@@ -134,7 +134,23 @@ func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
 
 // OpenCached opens a file of that size if it is all in memory. A read fails where it would have to wait for the disk. Close it once.
 func (w *Watchdog) OpenCached(name string, size int64) (io.ReadCloser, bool) {
-	return w.openCached(name, size, atLeisure)
+	if int(w.glances.Add(1)) <= threadsOfAKind() { // on a busy machine even these calls take long enough to hold a thread each
+		if file, ok := w.openCached(name, size, atLeisure); ok {
+			return glanced{file, w}, true
+		}
+	}
+	w.glances.Add(-1)
+	return nil, false
+}
+
+type glanced struct {
+	io.ReadCloser
+	w *Watchdog
+}
+
+func (g glanced) Close() error {
+	defer g.w.glances.Add(-1)
+	return g.ReadCloser.Close()
 }
 
 // haste is how a file in memory is read. The kernel may evict a page between the look and the read, which then waits for a disk whose queue is full.

@@ -52,3 +52,27 @@ func TestAFileThatIsNotAllInMemoryIsNotOpenedForAPeek(t *testing.T) {
 		t.Error("it was opened", cached.Close())
 	}
 }
+
+func TestOnlySoManyFilesAreReadFromMemoryAtOnce(t *testing.T) {
+	folder, err := OS(t.TempDir())
+	if err == nil {
+		err = WriteFile(folder, "empty", nil)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := Watch(folder)
+	if !w.IsCached("empty", 0) {
+		t.Skip("this kernel or file system cannot promise not to wait")
+	}
+	open := 0
+	for range 2 * maxThreads {
+		if file, ok := w.OpenCached("empty", 0); ok {
+			defer file.Close()
+			open++
+		}
+	}
+	if open > threadsOfAKind() || int(w.glances.Load()) != open {
+		t.Errorf("%d are open, and it counts %d", open, w.glances.Load())
+	}
+}

@@ -36,6 +36,7 @@ type Watchdog struct {
 	reads, writes operations
 	lookups       operations // of paths. The kernel may answer those from memory, so their end is no sign that reads work
 	abandoned     atomic.Int32
+	glances       atomic.Int32 // the files of OpenCached
 
 	mu     sync.Mutex
 	saving map[string]*save // by file: the one that waits for the save under way, or nil
