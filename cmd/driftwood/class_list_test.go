@@ -21,6 +21,7 @@ func TestAClassListIsNeverPublishedWithItsCourseNorReplacedByASecond(t *testing.
 	publish(exitUsage, "could then read its list", folder, "--readers", filepath.Join(folder, "admin", "grades.csv"))
 	publish(exitUsage, "could then read its list", folder, "--readers", elsewhere)
 	publish(exitUsage, "could then read its list", elsewhere, "--readers", elsewhere)
+	publish(exitUsage, "could then read its list", folder) // an earlier command has read it
 	publish(0, "notes.txt", ignoring, "--readers", filepath.Join(ignoring, "grades.csv"))
 	publish(exitUsage, "only once", ignoring, "--readers", elsewhere, "--readers", elsewhere)
 }

@@ -2,11 +2,9 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -36,24 +34,6 @@ func (c publishCommand) prepare(ctx context.Context) (material, error) {
 		return material{}, err
 	}
 	return material{plan: plan, remarks: remarks{plan.LeftOut, plan.Unportable, plan.Unmatched}}, nil
-}
-
-// checkListStaysOut refuses to publish the class list, or a copy under its name. An export often has grades too, and only the operator could erase it.
-func (c publishCommand) checkListStaysOut(what material) error {
-	list, err := filepath.EvalSymlinks(c.Readers)
-	if err != nil || c.Readers == "" || what.plan == nil {
-		return nil
-	}
-	for file := range what.plan.Paths() {
-		if filepath.Base(file) != filepath.Base(list) {
-			continue
-		}
-		listed, _ := os.ReadFile(list) // it has just been read
-		if content, _ := os.ReadFile(file); bytes.Equal(content, listed) {
-			return usageError{fmt.Errorf("nothing was published, since the class could then read its list, %s: move that out of the course, or name it in .driftwoodignore", file)}
-		}
-	}
-	return nil
 }
 
 // cameToNothing reports whether it was a folder with no file beneath it, or a file with no bytes. A pipe shows that only once it is read.

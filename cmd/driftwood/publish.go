@@ -87,11 +87,11 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	readers, err := c.restriction(c.Readers)
+	readers, list, err := c.restriction(c.Readers)
 	if err != nil {
 		return err
 	}
-	if err := c.checkListStaysOut(what); err != nil {
+	if err := what.checkHasNoList(list); err != nil {
 		return err
 	}
 	what.remarks.print()

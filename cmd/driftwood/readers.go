@@ -29,16 +29,16 @@ type classFlags struct {
 	Door   string `type:"pasted" placeholder:"HOST:PORT" help:"The server at which students sign in, or its public token. It is needed once, and only if this node did not join by it."`
 }
 
-// restriction reads the list at path, if there is one.
-func (f classFlags) restriction(path string) (client.Restriction, error) {
+// restriction reads the list at path, if there is one. It also returns the list's mark: see rememberList.
+func (f classFlags) restriction(path string) (_ client.Restriction, mark string, _ error) {
 	if path == "" {
-		return client.Restriction{Door: f.Door}, nil
+		return client.Restriction{Door: f.Door}, "", nil
 	}
 	file := os.Stdin
 	if path != "-" {
 		var err error
 		if file, err = os.Open(path); err != nil {
-			return client.Restriction{}, fmt.Errorf("cannot read the readers: %w", err)
+			return client.Restriction{}, "", fmt.Errorf("cannot read the readers: %w", err)
 		}
 		defer file.Close()
 	}
@@ -51,7 +51,7 @@ func (f classFlags) restriction(path string) (client.Restriction, error) {
 		err = fmt.Errorf("a list may have %d readers, and %d MiB", restrict.MaxReaders, maxClassList>>20)
 	}
 	if err != nil {
-		return client.Restriction{}, usageError{fmt.Errorf("cannot use %s as the readers: %w", path, err)}
+		return client.Restriction{}, "", usageError{fmt.Errorf("cannot use %s as the readers: %w", path, err)}
 	}
 	if list.Column != "" {
 		fmt.Fprintf(os.Stderr, "The readers are taken from column %s.\n", list.Column)
@@ -59,7 +59,7 @@ func (f classFlags) restriction(path string) (client.Restriction, error) {
 	if len(list.Skipped) > 0 {
 		fmt.Fprintf(os.Stderr, "driftwood: warning: that column is empty in %s %s\n", english.PluralWord(len(list.Skipped), "line", ""), someOf(list.Skipped))
 	}
-	return client.Restriction{Readers: list.Readers, Door: f.Door}, nil
+	return client.Restriction{Readers: list.Readers, Door: f.Door}, rememberList(saved), nil
 }
 
 func someOf[T any](all []T) string {
@@ -213,7 +213,7 @@ Examples:
 
 func (c courseReadersCommand) Run(ctx context.Context) error {
 	if c.File != "" {
-		to, err := c.restriction(c.File)
+		to, _, err := c.restriction(c.File)
 		if err != nil {
 			return err
 		}

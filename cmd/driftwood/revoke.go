@@ -158,7 +158,7 @@ func (c revokeCommand) revoke(ctx context.Context, issuer *authority.Authority, 
 	}
 	var keepers []ring.ID
 	if !c.Now {
-		if keepers, err = keepersAmong(ctx, node, ids, standings); err != nil {
+		if keepers, err = keepersAmong(ctx, issuer, node, ids, standings); err != nil {
 			return fmt.Errorf("nobody was revoked, since keepers must go one at a time, and the network cannot tell who they are: try again, or add --now: %w", err)
 		}
 	}

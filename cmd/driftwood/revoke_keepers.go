@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/rollcall"
 	"driftwood/internal/verdict"
 )
 
@@ -25,7 +26,7 @@ const (
 
 // keepersAmong returns those of some members that may have copies or votes. The list of members answers for those on it.
 // A folder that was restored lacks the later ones, so the network answers for the rest.
-func keepersAmong(ctx context.Context, node *client.Client, ids []ring.ID, standings map[ring.ID]authority.Standing) (keepers []ring.ID, _ error) {
+func keepersAmong(ctx context.Context, issuer *authority.Authority, node *client.Client, ids []ring.ID, standings map[ring.ID]authority.Standing) (keepers []ring.ID, _ error) {
 	var unlisted []string
 	for _, id := range ids {
 		if standing, isListed := standings[id]; standing.MayStore {
@@ -41,16 +42,14 @@ func keepersAmong(ctx context.Context, node *client.Client, ids []ring.ID, stand
 	if err != nil {
 		return nil, err
 	}
-	rest := without(unlisted, everybodyOn(roll))
-	if len(rest) > 0 && len(rest) <= client.MaxStopped { // a machine that drains has left the roll, and may still have last copies
-		ruling, err := client.Retry(ctx, spreadTime, func() (client.Ruling, error) { return node.OkToStop(ctx, client.Outage{Machines: rest}) })
-		if err != nil {
-			return nil, err
-		} else if ruling.Safety == client.Unsafe {
-			rest = nil
-		}
+	offRoll := parseIDs(without(unlisted, everybodyOn(roll)))
+	keepers = append(keepers, parseIDs(without(unlisted, idStrings(offRoll)))...)
+	if issuer.IsOriginal() { // so those are mistyped
+		return keepers, nil
 	}
-	return append(keepers, parseIDs(without(unlisted, rest))...), nil
+	call := rollcall.New(offRoll, nil, nil) // a machine that drains has left the roll, and may still have last copies
+	err = takeStatements(ctx, node, call, offRoll)
+	return append(keepers, parseIDs(without(idStrings(offRoll), idStrings(call.Unheard())))...), err
 }
 
 func (c revokeCommand) revokeInTurn(ctx context.Context, issuer *authority.Authority, keepers []ring.ID) error {

@@ -19,6 +19,8 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/rollcall"
 )
 
 // admit makes a keeper that never runs.
@@ -96,7 +98,7 @@ func (a *answering) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if len(answers) > 1 {
 		a.answers[r.URL.Path] = answers[1:]
 	}
-	if len(answers) > 0 || r.URL.Path == "/v1/orders" && r.Method == http.MethodPost {
+	if len(answers) > 0 && !strings.HasPrefix(r.URL.Path, "/v1/roll/") || r.URL.Path == "/v1/orders" && r.Method == http.MethodPost {
 		a.calls = append(a.calls, strings.TrimPrefix(r.URL.Path, "/v1/"))
 	}
 	a.mu.Unlock()
@@ -112,10 +114,20 @@ func (a *answering) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func (m members) restoredAuthority() string {
+	m.Helper()
+	restored := filepath.Join(m.TempDir(), "restored")
+	if err := os.CopyFS(restored, os.DirFS(m.AuthorityDir())); err != nil {
+		m.Fatal(err)
+	}
+	return restored
+}
+
 func TestAKeeperIsRevokedOnlyOnSomebodysYesThoughTheListLacksIt(t *testing.T) {
 	t.Parallel()
 	a, b := ring.ID(0xa).String(), ring.ID(0xb).String()
-	safe, unsafe := client.Ruling{Safety: client.Safe}, client.Ruling{Safety: client.Unsafe}
+	safe := client.Ruling{Safety: client.Safe}
+	stores := []any{client.Statement{Page: rollcall.Statement{Runs: []partition.Run[rollcall.Entry]{{Span: partition.Everything}}}.Marshal()}}
 	silent := client.Ruling{Safety: client.Unknown, Findings: []client.Finding{{Code: "silent"}}}
 	well, needy := client.Health{Verdict: client.Well}, client.Health{Verdict: client.Failing, Blobs: client.BlobHealth{Lost: 1, Awaited: 1}}
 	for name, c := range map[string]struct {
@@ -124,8 +136,8 @@ func TestAKeeperIsRevokedOnlyOnSomebodysYesThoughTheListLacksIt(t *testing.T) {
 		want            string
 	}{
 		"keepers":       {client.Roll{Present: []string{a}, Down: []string{b}}, []any{safe}, nil, "roll ok-to-stop orders ok-to-stop orders"},
-		"draining":      {client.Roll{}, []any{unsafe, safe}, nil, "roll ok-to-stop ok-to-stop orders ok-to-stop orders"},
-		"readers":       {client.Roll{}, []any{silent}, nil, "roll ok-to-stop orders"},
+		"draining":      {client.Roll{}, []any{safe}, nil, "roll ok-to-stop orders ok-to-stop orders"},
+		"readers":       {client.Roll{}, []any{silent}, nil, "roll orders"},
 		"no ruling":     {client.Roll{Present: []string{a, b}}, []any{nil, client.Ruling{Safety: client.Unknown}, safe}, nil, "roll ok-to-stop ok-to-stop ok-to-stop orders ok-to-stop orders"},
 		"off, and kept": {client.Roll{Silent: []string{a, b}}, []any{silent}, []any{needy, well}, "roll ok-to-stop health ok-to-stop health orders ok-to-stop health orders"},
 	} {
@@ -133,8 +145,11 @@ func TestAKeeperIsRevokedOnlyOnSomebodysYesThoughTheListLacksIt(t *testing.T) {
 			t.Parallel()
 			m := members{localtest.Start(t, 0), t}
 			desk := &answering{answers: map[string][]any{"/v1/roll": {c.roll}, "/v1/ok-to-stop": c.rulings, "/v1/health": c.health}}
+			if name == "draining" {
+				desk.answers["/v1/roll/"+a], desk.answers["/v1/roll/"+b] = stores, stores
+			}
 			node := httptest.NewServer(desk)
-			m.expect(exitFailed, "members.log lacks 2", "authority", "revoke", m.AuthorityDir(), a, b, "--api", node.URL)
+			m.expect(exitFailed, "members.log lacks 2", "authority", "revoke", m.restoredAuthority(), a, b, "--api", node.URL)
 			if node.Close(); strings.Join(desk.calls, " ") != c.want {
 				t.Errorf("the calls were %v, want %s", desk.calls, c.want)
 			}
@@ -146,10 +161,7 @@ func TestARestoredAuthorityTakesItsLaterLabsFromTheNetwork(t *testing.T) {
 	t.Parallel()
 	m := members{localtest.Start(t, 0), t}
 	listed, later, elsewhere, silent := m.admit().String(), ring.ID(0xa).String(), ring.ID(0xb).String(), ring.ID(0xc).String()
-	restored := filepath.Join(t.TempDir(), "restored")
-	if err := os.CopyFS(restored, os.DirFS(m.AuthorityDir())); err != nil {
-		t.Fatal(err)
-	}
+	restored := m.restoredAuthority()
 	node := httptest.NewServer(&answering{answers: map[string][]any{
 		"/v1/roll":           {client.Roll{Present: []string{elsewhere}, Replaced: []string{listed, later}, Silent: []string{silent}}},
 		"/v1/keepers":        {[]client.Peer{{ID: later, Campus: "north"}, {ID: elsewhere, Campus: "south"}}},
@@ -160,6 +172,7 @@ func TestARestoredAuthorityTakesItsLaterLabsFromTheNetwork(t *testing.T) {
 	writeOff := []string{"authority", "write-off", restored, "--campus", "north", "--they-are-gone", "--api", node.URL}
 	m.expect(0, later+"\n"+listed+"\n", writeOff...)
 	m.expect(0, "with their ids too:\n  "+silent+"\n", writeOff...)
+	m.expect(0, elsewhere+"\n", "authority", "write-off", restored, "--campus", "south", "--they-are-gone", "--api", node.URL)
 }
 
 func TestAQuotaIsReadLikeAnySizeAndNumberedOnlyByANodeThatHasCaughtUp(t *testing.T) {

@@ -170,7 +170,8 @@ func (c writeOffCommand) order(ctx context.Context, r *replacement) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.machines(issuer, status, client.Roll{}); err != nil { // bad input is refused before the roll call
+	// Bad input is refused before the roll call. But a restored folder may lack a whole campus.
+	if _, err := c.machines(issuer, status, client.Roll{}); err != nil && (c.Campus == "" || issuer.IsOriginal()) {
 		return err
 	}
 	roll, rollErr := callRoll(ctx, node)
@@ -277,8 +278,8 @@ func (c writeOffCommand) machines(issuer *authority.Authority, status client.Sta
 	if c.Campus != "" {
 		if ids, err = issuer.MayStoreOn(c.Campus); err != nil {
 			return nil, err
-		} else if len(ids) == 0 {
-			return nil, usageError{fmt.Errorf("no member on campus %q may store: check its spelling in the authority's members.log", c.Campus)}
+		} else if len(ids)+len(named) == 0 {
+			return nil, usageError{fmt.Errorf("no member on campus %q may store: check its spelling in the authority's members.log, or if that is an old copy, name the machines by id", c.Campus)}
 		}
 	} else if len(named) == 0 {
 		named = union(status.Missing, roll.Down)

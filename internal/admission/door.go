@@ -56,6 +56,7 @@ type Door struct {
 	// Searches counts the node's searches that have had no answer in the given time, and its others.
 	Searches func(now peer.Time, limit time.Duration) (stuck, others int)
 
+	Readers    Readers
 	Pauses     Pauses
 	Precedence Precedence
 

@@ -126,7 +126,7 @@ func (l *Library) rootOf(ctx context.Context, key blob.Key, body Body) (manifest
 var ErrNoSuchPath = fmt.Errorf("%w in this edition", client.ErrNotFound)
 
 // ErrEncrypted is what a path gets in a restricted edition that was opened, and not entered. What cannot be read is not absent.
-var ErrEncrypted = fmt.Errorf("%w: this edition is restricted, and this command cannot see its paths: name the whole edition, or a file by the key that a reader's `driftwood ls --json` shows", client.ErrForbidden)
+var ErrEncrypted = fmt.Errorf("%w: this edition is restricted, and this command cannot see its paths: name the whole edition", client.ErrForbidden)
 
 // Descend follows a slash-separated path down from entry.
 func (l *Library) Descend(ctx context.Context, entry manifest.Entry, path string) (manifest.Entry, error) {

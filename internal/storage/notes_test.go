@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/blobs"
 )
 
@@ -44,6 +45,16 @@ func (b *bench) lag(waited time.Duration) (stop func()) {
 	return func() { waited = 0 }
 }
 
+// throng has a crowd of other nodes list a label from now on.
+func (b *bench) throng(label blob.Label) {
+	for _, h := range b.hosts {
+		for i := range ring.ID(1000) {
+			h.Blobs.Door.Readers.Add(b.now, label, i<<54)
+		}
+	}
+	b.after(10*time.Second, func(peer.Time) { b.throng(label) })
+}
+
 // listAgainAndAgain is a student who waits for an exam. It returns how many of her listings were complete.
 func (b *bench) listAgainAndAgain(label blob.Label, span time.Duration) (complete int) {
 	var ask func(peer.Time)
@@ -67,6 +78,10 @@ func TestTheReadersOfABusyNameBackOffUntilItsKeepersHaveCaughtUp(t *testing.T) {
 	b, exam := benchOf(12, 4), blob.LabelFor("exam")
 	b.run(time.Minute)
 	stop := b.lag(400 * time.Millisecond)
+	if listings := b.listAgainAndAgain(exam, time.Minute); listings < 90 {
+		t.Errorf("a lone reader, who is not the cause of the lag, got only %d listings in a minute", listings)
+	}
+	b.throng(exam)
 	if listings := b.listAgainAndAgain(exam, time.Minute); listings < 4 || listings > 12 {
 		t.Errorf("keepers that were behind for a minute were asked %d times", listings)
 	}
@@ -85,6 +100,7 @@ func TestAChangeOfACourseGoesBeforeItsReadersButItsFilesDoNot(t *testing.T) {
 	b.run(time.Minute)
 	lecturer := b.hosts[0]
 	b.lag(400 * time.Millisecond)
+	b.throng(exam)
 	b.listAgainAndAgain(exam, 30*time.Second)
 	b.list(t, lecturer, blob.LabelFor("another"), time.Second) // so that it has just heard of the lag
 	if taken, _ := b.putAtOnce(lecturer, 1); taken > 0 {

@@ -9,7 +9,7 @@ And the wait for `ok-to-stop` took anything but "unsafe" for a yes: no answer wi
 
 **Fix** (`cmd/driftwood/revoke_keepers.go`).
 
-- For ids that the list lacks, the command calls the roll of keepers, in reach or not. Up to 128 others are put to `ok-to-stop` together, since a lab that drains has left the roll. If the network cannot tell, nobody is revoked without `--now`.
+- For ids that the list lacks, the command calls the roll of keepers, in reach or not. Unless the folder is proved to be the original, each of the others is then summoned, since a lab that drains has left the roll, and only one that may store answers. If the network cannot tell, nobody is revoked without `--now`.
 - Only "safe" is a yes. For a machine that does not answer, the others must say so: `health` has counted every blob, and each has two running copies.
 - The six seconds follow any revocation of somebody who is not known to be a reader or a lecturer.
 
@@ -22,9 +22,11 @@ And the wait for `ok-to-stop` took anything but "unsafe" for a yes: no answer wi
 | `quota` | Took its number from a node that was still catching up, so the order was outranked | It waits for the node, as `replace` and `door` do. |
 | `vouch`, the write-off's replacement, `replace` | They already ask the network. | |
 
-**What stays.** After 30 s the command still expels a keeper that says it has last copies, as the manual promises, since that word may be a rogue's. A list of over 128 unlisted ids is checked against the roll alone.
+**What stays.** After 30 s the command still expels a keeper that says it has last copies, as the manual promises, since that word may be a rogue's.
 
-**Cost.** A command with unlisted ids calls the roll once. A keeper that cannot be judged waits 30 s, where it went at once.
+**A fault of the first form.** It put the ids that were off the roll to `ok-to-stop` together, and only up to 128. An independent test named four draining labs among 130 graduates, and lost nine blobs. With fewer, each graduate cost six seconds.
+
+**Cost.** A command with unlisted ids calls the roll once, and from a copied folder makes a lookup for each. A keeper that cannot be judged waits 30 s, where it went at once.
 
 **Tests.** `TestAKeeperIsRevokedOnlyOnSomebodysYesThoughTheListLacksIt`, `TestARestoredAuthorityTakesItsLaterLabsFromTheNetwork` and `TestAQuotaIsReadLikeAnySizeAndNumberedOnlyByANodeThatHasCaughtUp` fail at ff820281.
 The tests' stand-in for a node used to answer `{}` to `ok-to-stop`, and now says "safe". The independent script passes on three seeds, and so does its control.

@@ -16,7 +16,9 @@
 **Designs that were not built.** Keepers could shed readers' listings and never writers'. But dropping a request costs most of what answering it does, and with 60,000 readers the drops alone fill a core. Rights do not tell the two apart either, since lecturers read too.
 Listings could pass the door as gets do. But a keeper's word on its lag counts there for one second, and a student asks every two, so all would be let in. A pause that keepers work out and send in their ballots would be fairer, but in a sudden crowd no ballot comes.
 
-**Cost.** While a name's keepers are that far behind, a student may see a change up to 30 s late. The crowd's first listings are not held back at all, so this does not make a popular name fast.
+**A fault of the first form.** An independent test slowed the labs for a minute, and twelve students then stayed in doubt for up to 14 s after the labs had recovered. Twelve were not the cause. Keepers now count a label's readers in a bitmap, and a pause is at most 40 ms for each.
+
+**Cost.** In a crowd of hundreds whose keepers are or were just that far behind, a student may see a change up to 30 s late. The crowd's first listings are not held back at all, so this does not make a popular name fast.
 In the script 25 of 80 gets of other blobs were still refused in the first seconds of the crowd. Both need listings that are shared.
 
 **Tests.** `TestTheReadersOfABusyNameBackOffUntilItsKeepersHaveCaughtUp`, `TestAChangeOfACourseGoesBeforeItsReadersButItsFilesDoNot`, `TestNobodyIsAdvisedToWriteOffKeepersThatAreBusy`, and the end of `TestASealedExamOpensByItsLecturerOrOnACampusThatIsCutOffByItsCode`.

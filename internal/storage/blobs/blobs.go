@@ -197,9 +197,9 @@ type listing struct {
 func (m listing) Write(w *wire.Writer) { w.Raw(m.first[:]); w.Flags(m.proved) }
 func (m *listing) Read(r *wire.Reader) { r.Fill(m.first[:]); r.Flags(&m.proved) }
 
-func (s *Service) serveNotes(now peer.Time, _ peer.Identity, m listing, respond rpc.Respond) {
+func (s *Service) serveNotes(now peer.Time, from peer.Identity, m listing, respond rpc.Respond) {
 	first := m.first
-	b := ballot{leads: s.leads(first), rider: s.writeOffsRider()}
+	b := ballot{leads: s.leads(first), rider: s.listingsRider(now, first.Label(), from.ID)}
 	for record := range s.Index.From(first, first.Position()) {
 		if record.Key.Label() != first.Label() || len(b.records) == blob.NotesPerPage {
 			break

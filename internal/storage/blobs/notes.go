@@ -68,7 +68,6 @@ func (s *Service) listNow(now peer.Time, from blob.Key, patience time.Duration, 
 	}
 	s.Alarms.SetUnless(now+budget.Call/2, func() bool { return over }, askLabs)
 	s.list(now, listing{first: from}, until, rumoured, func(now peer.Time, page Page, err error) {
-		s.Door.Pauses.Note(now, from.Label(), s.Peers.KeepersBehind(now), s.Rand)
 		if over = page.Complete || page.Gap != nil; over {
 			done(now, page, err)
 			return
@@ -117,9 +116,10 @@ func (s *Service) Prove(now peer.Time, note blob.Key, done func(now peer.Time, p
 // list believes a key on two keepers' word. If only one names it, all are asked again, for the proofs.
 func (s *Service) list(now peer.Time, l listing, until peer.Time, rumoured func(blob.Key), done func(peer.Time, Page, error)) {
 	var keys []blob.Key
-	from, tellers, writeOffs := l.first, map[blob.Key][]ring.ID{}, 0
+	from, tellers, writeOffs, readers := l.first, map[blob.Key][]ring.ID{}, 0, 0
 	p := s.newPoll(from, rpc.Notes, l)
 	end := func(now peer.Time) {
+		s.Door.Pauses.Note(now, from.Label(), s.Peers.KeepersBehind(now), readers, s.Rand)
 		switch p.calls.Close(); {
 		case p.tally.Len() == 0:
 			done(now, Page{}, errors.New(p.doubt()))
@@ -130,7 +130,8 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, rumoured func(
 		}
 	}
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
-		writeOffs = max(writeOffs, int(wire.NewReader([]byte(b.rider)).U32()))
+		rider := wire.NewReader([]byte(b.rider))
+		writeOffs, readers = max(writeOffs, int(rider.U32())), max(readers, int(rider.U16()))
 		for _, record := range b.records[:min(len(b.records), blob.NotesPerPage)] {
 			before := tellers[record.Key]
 			if slices.Contains(before, reply.From.ID) || before == nil && l.proved && !s.Index.Genuine(now, reply.From.ID, record) {
@@ -184,9 +185,10 @@ func (s *Service) pageOf(p *poll, keys []blob.Key, tellers map[blob.Key][]ring.I
 	return page
 }
 
-// writeOffsRider is how many write-offs this node has heard of, for a ballot to carry.
-func (s *Service) writeOffsRider() string {
+// listingsRider is how many write-offs this node has heard of, and how many readers the label has, for a ballot to carry.
+func (s *Service) listingsRider(now peer.Time, label blob.Label, reader ring.ID) string {
 	var w wire.Writer
 	w.U32(uint32(s.WriteOffs))
+	w.U16(uint16(s.Door.Readers.Add(now, label, reader)))
 	return string(w)
 }

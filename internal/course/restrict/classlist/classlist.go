@@ -94,7 +94,7 @@ var (
 	// Some exports write a text as a formula, to keep its leading zeros.
 	textFormula = regexp.MustCompile(`^="(.*)"$`)
 	// A spreadsheet's errors, such as #N/A, #NV or #DIV/0!, begin as comments do.
-	cellError = regexp.MustCompile(`^#[\p{Lu}¡¿][\p{Lu}/0!?._]+$`)
+	cellError = regexp.MustCompile(`^#(N/?[ABDV]|[\p{Lu}¡¿/0_.]+[!?])$`)
 )
 
 // narrowest is how many cells a row of a table with no headings should have.
@@ -245,8 +245,10 @@ func findColumn(rows []row, column string) (header, at int, _ error) {
 	case err == nil && (number < 1 || number > width(rows)):
 		return 0, 0, fmt.Errorf("it has no column %d, but %d in all", number, width(rows))
 	case err == nil:
-		header, _, _ = findHeading(rows, slices.Concat(headings...))
-		return header, number - 1, nil
+		if header, _, err = findHeading(rows, slices.Concat(headings...)); !errors.Is(err, errMayBeAName) {
+			err = nil
+		}
+		return header, number - 1, err
 	case column != "":
 		if header, at, err = findHeading(rows, []string{simplified(column)}); header < 0 {
 			err = fmt.Errorf("no column is headed %q", column)
@@ -265,6 +267,8 @@ func findColumn(rows []row, column string) (header, at int, _ error) {
 	return header, 0, nil
 }
 
+var errMayBeAName = errors.New("may be a heading or a student's name: give the table a first line in which Username heads the login names")
+
 // findHeading returns -1 unless a row has one of some headings, and only titles come before it. So a student who is called "user" heads nothing.
 func findHeading(rows []row, wanted []string) (header, at int, _ error) {
 	isWanted, isTable := func(cell string) bool { return slices.Contains(wanted, simplified(cell)) }, width(rows) > 1
@@ -274,7 +278,7 @@ func findHeading(rows []row, wanted []string) (header, at int, _ error) {
 				return i, at, fmt.Errorf("line %d: both %q and %q could have the login names: say which with --column", r.line, r.cells[at], r.cells[at+1+other])
 			}
 			if isTable && slices.Contains(surnames, simplified(r.cells[at])) && hasSurnames(rows[i+1:], at) {
-				return i, at, fmt.Errorf("line %d: %q may be a heading or a student's name: give the table a first line in which Username heads the login names", r.line, r.cells[at])
+				return i, at, fmt.Errorf("line %d: %q %w", r.line, r.cells[at], errMayBeAName)
 			}
 			return i, at, nil
 		}

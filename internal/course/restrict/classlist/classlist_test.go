@@ -61,15 +61,16 @@ func TestWhatCouldBeMisreadIsRefusedWithItsCause(t *testing.T) {
 		"```\nada\n```\n":                    "line 1",
 		"Login\n1.23457E+11\n":               "as text",
 		"Name,Login,Group\nAda,ada,A\nNoether, Emmy,emmy,\n": "line 3",
-		"ada\n#N/A\n":                                  "line 2",
-		"Id,Login\n1,ada\n#002,emmy\n":                 "line 3",
-		"Sam,Reader,sreader\nAda,Lovelace,ada\n":       "line 1",
-		"Name,Login\nAda,ada\nLogin,Name\nemmy,Emmy\n": "line 3",
-		"ada\nzo\xeb\n":                                "UTF-8",
-		"PK\x03\x04\x00\x00":                           "CSV",
-		"1dc940ec46c42d10\n":                           "reader-key",
-		"Name,Login\nAda,#N/A\n":                       "no login name",
-		"ada\n\"emmy\ncarl\n":                          "line 2",
+		"Name,Login\nADA,ada\n#DUPONT,jean\n":                "line 3",
+		"ada\n#N/A\n":                                        "line 2",
+		"Id,Login\n1,ada\n#002,emmy\n":                       "line 3",
+		"Sam,Reader,sreader\nAda,Lovelace,ada\n":             "line 1",
+		"Name,Login\nAda,ada\nLogin,Name\nemmy,Emmy\n":       "line 3",
+		"ada\nzo\xeb\n":                                      "UTF-8",
+		"PK\x03\x04\x00\x00":                                 "CSV",
+		"1dc940ec46c42d10\n":                                 "reader-key",
+		"Name,Login\nAda,#N/A\n":                             "no login name",
+		"ada\n\"emmy\ncarl\n":                                "line 2",
 	} {
 		if list, err := Parse([]byte(saved), ""); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: %+v, %v", saved, list, err)
@@ -80,6 +81,9 @@ func TestWhatCouldBeMisreadIsRefusedWithItsCause(t *testing.T) {
 func TestARowThatHasShiftedIsRefusedInATableWithNoHeadings(t *testing.T) {
 	if list, err := Parse([]byte("Ada,ada\nNoether, Emmy,emmy\n"), "2"); err == nil || !strings.Contains(err.Error(), "line 2") {
 		t.Errorf("%+v, %v", list, err)
+	}
+	if list, err := Parse([]byte("Sam,Reader,sreader\nAda,Lovelace,ada\n"), "3"); err == nil {
+		t.Errorf("its first row is dropped: %+v", list)
 	}
 }
 
