@@ -17,4 +17,4 @@ The guard against lists under five counted only keepers in the view, and a cut t
 - **Three of five,** who can retire their list, go on as three. They see what they would if the other two had died. If any one of them may then reboot unaided, the other two are a quorum, and their loss is a gap.
   One of the two must be given up, and one reboot is far likelier than two lost disks. `TestThreeOfFiveLoseTwoBehindACut` is marked.
 - **Four** that can retire their list drop the silent fifth after ten minutes, for the same reason. Laptops keep no seat.
-- **A side on two campuses** opens a list that is not spread, so the loss of one of those during the cut leaves a gap. `TestACampusThatWasCutOffWithTwoOtherLabsIsLost` is marked.
+- **A side on two campuses** opens a list that is not spread, so the loss of one of those during the cut leaves a gap. `TestACampusThatWasCutOffWithTwoOtherLabsIsLost` is marked, and the decision has an attempt.
