@@ -31,8 +31,6 @@ type runFolder struct {
 	stale     error     // why runFile is still that of an earlier run. The node does not vote meanwhile
 
 	last     []byte        // the latest note
-	lapsed   error         // why an older one may still be in the file. The node does not vote meanwhile
-	isVoid   bool          // runFile has been replaced for that reason, so the file's note no longer holds, and is left alone
 	diskless bool          // the folder is in memory
 	overdue  chan struct{} // is closed when work on the file that was given up has ended. It may be nil
 
@@ -95,7 +93,7 @@ func replaceRunFile(data vfs.FS) (fileid.ID, error) {
 // bind takes what replaceRunFile returns.
 func (r *runFolder) bind(anchor fileid.ID, stale error) {
 	r.anchor, r.stale = anchor, stale
-	if r.isVoid = r.isVoid || r.lapsed != nil; r.file != nil && !r.isVoid {
+	if r.file != nil {
 		_ = r.Write(r.last) // which the next sync repeats
 	}
 }
@@ -135,29 +133,13 @@ func (r *runFolder) isHung() bool {
 	return r.overdue != nil
 }
 
-// mend writes the note anew if it has been deleted, or if its folder takes writes again.
-func (r *runFolder) mend() {
-	file, last, isVoid := r.file, r.last, r.isVoid
-	err := r.use(func() error {
-		if file.Mend(); isVoid { // under the anchor that has gone, since this may end at any later time
-			return cmp.Or(file.Write(last), file.Failure)
-		}
-		return nil
-	})
-	if isVoid && err == nil {
-		r.isVoid = false
-		_ = r.Write(last) // or else it has lapsed again
-	}
-}
-
-// Write implements env.RunNote.
+// Write implements env.RunNote. While an older note may still be there, the node must not vote. No change to the data folder
+// can outdate that note instead, for a rollback of its volume would undo the change.
 func (r *runFolder) Write(note []byte) error {
 	r.last = note
 	switch file, anchor := r.file, r.anchor; {
-	case r.isVoid:
 	case file != nil:
-		r.lapsed = r.use(func() error { file.Bind(anchor); return file.Write(note) })
-		return cmp.Or(r.lapsed, r.stale)
+		return cmp.Or(r.use(func() error { file.Bind(anchor); return file.Write(note) }), r.stale)
 	case r.unclaimed != nil:
 		return cmp.Or(r.unclaimed.Write(note), r.stale)
 	}
@@ -173,7 +155,7 @@ func (r *runFolder) failure() error {
 	case r.file == nil:
 		return r.refusal
 	case r.isHung():
-		return vfs.ErrHung
+		return fmt.Errorf("it has no vote while its old note is still there: %w", vfs.ErrHung)
 	}
 	return r.file.Failure
 }
@@ -192,19 +174,17 @@ func (r *runFolder) close() error {
 }
 
 // mendRun makes the note and its file again if they have been deleted, or else the next restart would lose the votes.
-// If the note can be neither written nor erased, it replaces the file instead. That costs the next restart its votes, and not this run.
 func (h *housekeeper) mendRun() {
 	var anchor fileid.ID
-	var hasLapsed bool
 	h.loop.enter(func(peer.Time) {
 		if anchor = h.run.anchor; h.run.file != nil {
-			h.run.mend()
+			file := h.run.file
+			_ = h.run.use(func() error { file.Mend(); return nil }) // or else next time
 		}
-		hasLapsed = h.run.lapsed != nil && !h.run.isVoid
 	})
 	if data := h.folder.fs; anchor != "" && !data.Hangs() {
 		_ = data.Save(runFile, func() error { // or else next time
-			if id, err := vfs.Identify(data, runFile); hasLapsed || id != anchor && !spool.Passes(err) {
+			if id, err := vfs.Identify(data, runFile); id != anchor && !spool.Passes(err) {
 				anchor, stale := replaceRunFile(data)
 				h.loop.enter(func(peer.Time) { h.run.bind(anchor, stale) })
 			}

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/host/fileid"
-	"driftwood/internal/host/runnote"
 	"driftwood/internal/peer"
 )
 
@@ -31,41 +29,35 @@ func TestARunFolderThatCannotBeUsedStopsNoNode(t *testing.T) {
 	})
 }
 
-func TestARunFolderThatHangsCostsNeitherTheNodeNorItsVote(t *testing.T) {
-	f := newFleet(t)
+// A note that can be neither written nor erased would pass a rollback of the data folder off as a restart.
+func TestANodeWhoseRunFolderHangsServesButVouchesForNoSyncUntilItIsBack(t *testing.T) {
+	f, data := newFleet(t), randomBlob(10)
 	n := f.thirdOnARealDisk()
+	f.put(n, data)
+	anchor, err := vfs.Identify(n.Disk(), runFile)
+	f.must(err)
 	released := make(chan struct{})
 	release := sync.OnceFunc(func() { close(released) })
 	defer release()
 	n.loop.enter(func(peer.Time) {
 		n.run.diskless = false
-		if n.run.use(func() error { <-released; return nil }) == nil {
+		if n.run.use(func() error { <-released; return nil }) == nil || n.run.Write(n.run.last) == nil {
 			t.Error("it has not given up")
 		}
 	})
-	f.putAndRecord(n, randomBlob(10)) // which needs all three
-	f.eventually(func() error { return demand(troubled(n, "run-folder"), "it does not say so") })
-	var anchor fileid.ID
-	f.eventually(func() (err error) { anchor, err = vfs.Identify(n.Disk(), runFile); return err })
-	frozen, err := os.ReadFile(filepath.Join(n.config.RunDir, n.Status().ID+".note"))
-	f.must(err)
+	(&housekeeper{Node: n}).mendRun()
+	n.loop.enter(func(peer.Time) {
+		if n.run.Write(n.run.last) == nil || n.run.anchor != anchor {
+			t.Error("it goes on beside its old note")
+		}
+	})
+	f.get(n, data)
 
 	release()
-	f.eventually(func() (err error) {
-		n.loop.enter(func(peer.Time) { err = demand(!n.run.isVoid && n.run.lapsed == nil, "it has no note") })
-		return err
-	})
+	f.putAndRecord(n, randomBlob(10))
 	f.must(n.Close())
-	next := f.start(n.config)
-	if start := next.Status().Start; start != "restart" {
+	if start := f.start(n.config).Status().Start; start != "restart" {
 		t.Error("once the folder is back, the start is a", start)
-	}
-	f.must(next.Close(), os.WriteFile(filepath.Join(n.config.RunDir, n.config.Credential.ID.String()+".note"), frozen, 0))
-	file, left, err := runnote.Open(n.config.RunDir, n.config.Credential.ID.String(), anchor)
-	f.must(err)
-	defer file.Close()
-	if left != nil {
-		t.Error("the note that was left behind still holds")
 	}
 }
 

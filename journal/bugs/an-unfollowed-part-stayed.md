@@ -7,6 +7,8 @@ By reading, it freed nothing within two hours of an update, and failed on a disk
 
 **Fix.** The path leaves the whole edition at once, and the next round sweeps before it does anything else. If the state cannot be saved, the sweep comes first.
 
-**Cost.** The earlier edition's two hours end with it. Offline amid an update, parts of the new edition may have to be fetched again.
+The first fix also swept the other parts' earlier edition, which stopped a player that was pinned to it, as an independent test showed. That now keeps its two hours.
+
+**Cost.** Offline amid an update, parts of the new edition may have to be fetched again.
 
 **Tests.** `room_test.go` in `internal/gateway/follows`.

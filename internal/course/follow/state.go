@@ -47,7 +47,8 @@ type saved struct {
 	Replaced      time.Time // when Whole took an older edition's place
 	Scrubbed      time.Time // when every byte was last checked
 	Hold          titleHold
-	Narrowed      bool // a part was given up, and may still be on the shelf
+	Before        edition // the key and the paths of the one that was whole until Replaced
+	Narrowed      bool    // a part was given up, and may still be on the shelf
 }
 
 // without gives a path up. What is whole never has a path that is not wanted.
@@ -55,13 +56,18 @@ func (s saved) without(path string) (_ saved, err error) {
 	if s.Wanted.Paths, err = s.Wanted.Paths.without(path); err != nil {
 		return s, err
 	}
-	if left, err := s.Whole.Paths.without(path); err == nil && len(left) > 0 {
-		s.Whole.Paths = left
-	} else if err == nil {
-		s.Whole = edition{}
-	}
-	s.Narrowed = true
+	s.Whole, s.Before, s.Narrowed = s.Whole.without(path), s.Before.without(path), true
 	return s, nil
+}
+
+// without returns the zero edition if no other path is left.
+func (e edition) without(path string) edition {
+	if left, err := e.Paths.without(path); err == nil && len(left) == 0 {
+		return edition{}
+	} else if err == nil {
+		e.Paths = left
+	}
+	return e
 }
 
 func newSaved(wanted edition) saved {

@@ -85,7 +85,7 @@ func (c *followed) adopt(e edition, p *plan) error {
 	isNews := !state.Whole.is(e)
 	e.Earlier = state.Whole.Earlier
 	if state.Whole.exists() && !state.Whole.hasTreeOf(e) {
-		state.Replaced = time.Now()
+		state.Replaced, state.Before = time.Now(), edition{Key: state.Whole.Key, Paths: state.Whole.Paths}
 		e.Earlier = slices.Concat(e.Earlier[max(0, len(e.Earlier)+1-maxEarlier):], [][]byte{state.Whole.Record})
 	}
 	state.Whole = e
@@ -94,7 +94,7 @@ func (c *followed) adopt(e edition, p *plan) error {
 	}
 	takenDown, before := int(p.takenDown.Load()), c.takenDown
 	c.change(func() {
-		c.saved.Whole, c.saved.Replaced, c.takenDown, c.absent = e, state.Replaced, takenDown, p.absent
+		c.saved.Whole, c.saved.Replaced, c.saved.Before, c.takenDown, c.absent = e, state.Replaced, state.Before, takenDown, p.absent
 	})
 	if takenDown > before || time.Since(state.Replaced).Abs() > grace {
 		c.sweep(p)
@@ -102,20 +102,26 @@ func (c *followed) adopt(e edition, p *plan) error {
 	return nil
 }
 
-// trim frees the room of the parts that were given up, whatever else is stalled. Earlier editions go too, and so does
-// as much of the wanted one as cannot be told from those parts.
+// trim frees the room of the parts that were given up, whatever else is stalled. Of the wanted edition, and of the one
+// that is still in its grace, as much stays as can be told from those parts.
 func (c *followed) trim(ctx context.Context, state saved) error {
-	whole, wanted := c.newPlan(), c.newPlan()
+	whole, wanted, before := c.newPlan(), c.newPlan(), c.newPlan()
 	if state.Whole.exists() {
 		if err := whole.addEdition(ctx, state.Whole); err != nil {
 			return err
 		}
 	}
-	if !state.Wanted.is(state.Whole) && wanted.addEdition(ctx, state.Wanted) != nil && ctx.Err() != nil {
+	if !state.Wanted.is(state.Whole) {
+		_ = wanted.addEdition(ctx, state.Wanted)
+	}
+	if state.Before.exists() && time.Since(state.Replaced).Abs() <= grace {
+		_ = before.addEdition(ctx, state.Before)
+	}
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	for _, key := range slices.DeleteFunc(c.shelf.Keys(), blob.Key.IsNote) {
-		if !whole.needs(key) && !wanted.needs(key) {
+		if !whole.needs(key) && !wanted.needs(key) && !before.needs(key) {
 			_ = c.shelf.Delete(key) // else after the next recount
 		}
 	}

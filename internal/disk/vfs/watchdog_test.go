@@ -112,7 +112,7 @@ func TestASlowDiskHoldsOnlySoManyThreads(t *testing.T) {
 				}
 			}()
 		}
-		if synctest.Wait(); int(begun.Load()) != threadsOfAKind() {
+		if synctest.Wait(); int(begun.Load()) != threadsOfAKind() || begun.Load() > maxThreads {
 			t.Errorf("%d syncs were begun at once", begun.Load())
 		}
 		release()

@@ -28,8 +28,8 @@ func TestAPartThatIsGivenUpMakesRoomForOneThatIsStalled(t *testing.T) {
 func TestAPartThatIsGivenUpLeavesTheDiskAtOnce(t *testing.T) {
 	for when, before := range map[string]func(*laptop, *vfs.Mem){
 		"just after an update": func(l *laptop, _ *vfs.Mem) {
-			l.publish(l.weeks("1", "a", "b", "c")...)
-			l.keeps(2, "1", "a", "b")
+			l.publish(l.weeks("2", "a", "b")...)
+			l.keeps(2, "2", "a", "b")
 		},
 		"offline amid an update": func(l *laptop, _ *vfs.Mem) {
 			l.publish(l.weeks("2", "a", "b")...)
