@@ -12,7 +12,7 @@ It is all simulated: the real gateways and their HTTP calls, over the store in m
 | Faults | Lost editions, lists and records; new laptops; no quorum; calls of one kind, or for the newest record, that fail or take 0.7 to 9 seconds |
 
 After each step three students read by name, and must get just what the model says. They, the assistant and every thief also try each new envelope by its key, and every new blob is searched for plaintext.
-The model says of each command whether it must work, must fail or may do either, so refusing everything does not pass. It may do either only where an edition or a list is gone, a key is not known, or an old record is in doubt. Among the 24 seeds nearly 900 commands work.
+The model says of each command whether it must work, must fail or may do either, so refusing everything does not pass. It may do either only where an edition or a list is gone, a key is not known, an old record is in doubt, or a gap is new. Among the 24 seeds over 900 commands work.
 A command that fails amid a fault is repeated after it, and must then work.
 
 ## What it fails on
@@ -37,10 +37,13 @@ Bugs that were planted, one at a time, and the seeds of 24 that failed:
 | `unshare` keeps the assistant's key | 12 |
 | No opening works | 24 |
 
+Two more tests add one event to a short term: `TestAGapThatHidesTheNewestRecordOpensNothing` and `TestAWithdrawalTakesTheSameFilesFromEitherPublisher`. Both bugs had been found on real processes, and the tests failed on 2 seeds of 12 and 3 of 4 until they were mended.
+[The first mend](../bugs/a-gap-hid-a-sealing.md) changed the model: after a write-off, one publication may need its list, and may be sealed unasked. No node can tell whether a gap hides a record. The tables above are from before that.
+
 ## What it does not play
 
-Login names and the door, `--at`, courses of data format 7, and followed copies. Each paper is published once, but for repeats after a fault.
+Login names and the door, `--at`, courses of data format 7, and followed copies. Gaps after reboots, and a long term in which one paper is published twice, are left out too.
 
 ## Time
 
-The 24 seeds take about 6 seconds on eight busy cores, and 25 under the race detector. Two runs of each seed told the same story. 400 seeds passed.
+The 24 seeds take about 6 seconds on eight busy cores, and 25 under the race detector. Two runs of each seed told the same story. 400 seeds passed before those mends, and 250 after.
