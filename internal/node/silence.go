@@ -50,10 +50,6 @@ func (n *Node) FollowedIsTakenDown(ctx context.Context, key blob.Key) (bool, err
 	if isDown, _ := n.siteRules(ctx, key, true); isDown {
 		return true, nil
 	}
-	catchUp := n.core.CatchUpOnFollowed
-	if _, isDurable := n.shelf.Store.Size(key); isDurable {
-		catchUp = n.core.CatchUpOn
-	}
-	_, err := await(ctx, n, func(now peer.Time, done func(peer.Time, error)) { catchUp(now, key, done) })
+	_, err := await(ctx, n, func(now peer.Time, done func(peer.Time, error)) { n.core.CatchUpOnFollowed(now, key, done) })
 	return n.shelf.IsBanned(key), err
 }
