@@ -26,8 +26,11 @@ type Vigil struct {
 
 // NewVigil is for a file that has just been found not to be taken down.
 func (l *Library) NewVigil(ctx context.Context, file manifest.Entry) *Vigil {
-	return &Vigil{look: func() error { return l.CheckTakedown(due.Without(ctx), file) }, lookedAt: time.Now()}
+	return NewVigil(func() error { return l.CheckTakedown(due.Without(ctx), file) })
 }
+
+// NewVigil is the same for any question that returns client.ErrGone after a takedown.
+func NewVigil(look func() error) *Vigil { return &Vigil{look: look, lookedAt: time.Now()} }
 
 // Err returns client.ErrGone once the takedown has been seen. It never waits: it looks again in the background, when that is due.
 func (v *Vigil) Err() error {

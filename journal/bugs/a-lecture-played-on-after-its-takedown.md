@@ -8,7 +8,8 @@
 
 **Fix.** A reader, and `fetch`, look again every half second (`course.Vigil`). They do so in the background, since the question can wait for seconds on a node that is offline or asks a site, and would stall a followed lecture.
 An answer of a blob looks at the shelf before each page.
+An independent test of that fix found that a followed blob, which comes from another shelf, was still sent to its end. It now has a vigil too.
 
 **Cost.** Two questions a second for each file that is being read, and a lock for each page that is sent.
 
-**Tests.** `TestATakedownEndsTheReadingOfItsFile` in `internal/course`, and `TestATakedownEndsTheAnswerThatIsSendingItsBlob` in `internal/node`.
+**Tests.** `TestATakedownEndsTheReadingOfItsFile` in `internal/course`, `TestATakedownEndsTheAnswerThatIsSendingItsBlob` in `internal/node`, and `TestATakedownEndsTheAnswerThatIsSendingAFollowedBlob` in `internal/gateway/follows`.

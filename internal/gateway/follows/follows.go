@@ -4,6 +4,7 @@ package follows
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
@@ -65,10 +66,36 @@ func (n followingNode) Get(ctx context.Context, key blob.Key) (api.Fetched, erro
 	if sized, ok := body.(interface{ Size() int64 }); ok {
 		n.ReadFollowed(sized.Size())
 	}
-	if lent, ok := body.(shelved); ok && !lent.InMemory() {
+	lent, isLent := body.(shelved)
+	if isLent && !lent.InMemory() {
 		body = &resumer{ReadSeekCloser: body, Proven: lent, anew: func() (api.Fetched, error) { return n.Host.Get(due.Without(context.WithoutCancel(ctx)), key) }}
 	}
+	if isLent {
+		body = watched{body, lent, course.NewVigil(func() error { return n.checkTakedown(due.Without(ctx), key) })}
+	}
 	return api.Fetched{Body: body}, err
+}
+
+func (n followingNode) checkTakedown(ctx context.Context, key blob.Key) error {
+	isDown, err := n.FollowedIsTakenDown(ctx, key)
+	if isDown {
+		return client.ErrGone
+	}
+	return err
+}
+
+// watched ends an answer whose blob is taken down while it is being sent.
+type watched struct {
+	io.ReadSeekCloser
+	course.Proven
+	vigil *course.Vigil
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	if err := w.vigil.Err(); err != nil {
+		return 0, err
+	}
+	return w.ReadSeekCloser.Read(p)
 }
 
 func (n followingNode) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
