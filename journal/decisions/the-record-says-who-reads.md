@@ -17,3 +17,13 @@
 **What I nearly got wrong.** A change of title after the newest record was taken down would have copied the older record's open seal, and made it current. Such a record now says *Resealed*, with no roster.
 
 **Cost.** ff820281 opens a course with such a record as unconfirmed, and signs no successor. A command no longer reads the history, which it did twice.
+
+Timed in turn with ff820281 at the publisher's node, on four labs over loopback, on a busy machine. Each figure is the median of 21 commands with one small file, and there were two series.
+
+| Milliseconds | ff820281 | Now |
+|---|---|---|
+| `publish` of an open course | 110, 103 | 101, 98 |
+| `publish --sealed` | 143, 145 | 124, 122 |
+| `course open` | 132, 132 | 103, 103 |
+
+**Scripts that need freeing.** Three independent scripts begin with `free-after`, which now refuses a wait. They were played as copies without that line. In the one on a thief's retirement, `gone = until(...)` became `gone = None if CONTROL else 0`, so that an edition which is not listed always counts as freed. In the one on an undo at the quota, the sleep until the wait's end was left out too. No deletion was played.

@@ -117,3 +117,10 @@ func TestACourseOfFormat7WhoseSealedEditionWasWithdrawnStaysSealed(t *testing.T)
 	w.lecturer.publish("paper", asItIs)
 	w.expect("", "")
 }
+
+func TestACourseOfFormat7KeepsItsReadersWhenItIsPublishedWithNoList(t *testing.T) {
+	w := newWorld(t)
+	w.former().publish("one", false, w.ada)
+	w.lecturer.publish("two", asItIs)
+	w.expect("two", "")
+}
