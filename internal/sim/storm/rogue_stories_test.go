@@ -147,11 +147,50 @@ func TestAForgeryThatNobodyCouldJudgeEndsWithItsForger(t *testing.T) {
 
 // A newcomer has no history to keep to. The rogue is the first to speak to it, and of an epoch that is too high to be outbid.
 func TestAForgeryThatANewcomerTookEndsWithItsForger(t *testing.T) {
+	t.Parallel()
+	for _, keepers := range []int{6, 20, 30} {
+		t.Run(fmt.Sprint(keepers), func(t *testing.T) {
+			s := story(t, shape{Size: keepers, Campuses: 3, AlwaysOn: 1})
+			s.addMachines(3)
+			s.tellOfGhosts(s.Machines[keepers-1], s.Machines[keepers:], 1_000_000, 300, 10*time.Millisecond)
+			s.tellOfGhosts(s.Machines[keepers-1], s.Machines[keepers:], 1_000_000, 40, time.Second)
+			s.Expel(s.Machines[keepers-1])
+			s.Run(2 * time.Minute)
+			s.expectDenials(t)
+		})
+	}
+}
+
+// Most keepers are off, so nobody's history is sound. They come back once the rogue has been revoked.
+func TestAForgeryAfterAMassFailureEndsWithItsForger(t *testing.T) {
+	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
+	rogue, awake, off := s.Machines[0], s.Machines[1:4], s.Machines[4:]
+	each(off, kill)
+	s.Run(time.Minute)
+	s.tellOfGhosts(rogue, awake, 1_000_000, 30, time.Second)
+	s.Expel(rogue)
+	each(off, start)
+	s.Run(2 * time.Minute)
+	s.expectDenials(t)
+}
+
+// The forged list is of the rogue and two real keepers that never come back. An honest list that they made just before they died looks the same.
+func TestAListOfDeadKeepersThatIsForgedAfterAMassFailureEndsWithItsForger(t *testing.T) {
 	known.Issue(t, `absent keys get no 404`)
-	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
-	s.addMachines(3)
-	s.tellOfGhosts(s.Machines[5], s.Machines[6:], 1_000_000, 300, 10*time.Millisecond)
-	s.Expel(s.Machines[5])
+	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
+	rogue, dead, awake, off := s.Machines[0], s.Machines[1:3], s.Machines[3:6], s.Machines[6:]
+	list := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1_000_000}}
+	each(s.Machines[:3], func(m *whole.Machine) { list.Members = append(list.Members, m.Process.Storage.Index.Member) })
+	forged := quorum.Found(list)
+	each(dead, destroy)
+	each(off, kill)
+	s.Run(time.Minute)
+	for range 30 {
+		s.Run(time.Second)
+		each(awake, func(victim *whole.Machine) { rogue.Process.ForgeReport(victim, partition.Everything, forged) })
+	}
+	s.Expel(rogue)
+	each(off, start)
 	s.Run(2 * time.Minute)
 	s.expectDenials(t)
 }

@@ -12,7 +12,8 @@
 //
 // Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
 // A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
-// or to which two of them answer with no sound one. Silence confirms nothing: a keeper that is in view counts, however slow it is.
+// or to which two of them answer with no sound one. But if it needs members of whom the node knows nothing, those must answer instead,
+// or be written off (see Judge.strangeIn). Silence confirms nothing: a keeper that is in view counts, however slow it is.
 package belief
 
 import (

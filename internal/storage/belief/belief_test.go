@@ -23,6 +23,9 @@ import (
 // Node 1 judges, among twelve keepers whose ids are their numbers. Each has a block of its own. They all come after the partition in question, so node 1 is first in its list.
 const self, keepers = 1, 12
 
+// late is long after the node's start.
+const late = time.Minute
+
 func memberOf(id ring.ID) quorum.Member {
 	return quorum.Member{ID: id << 56, Disk: 1, Incarnation: uint32(id)}
 }
@@ -84,7 +87,6 @@ func TestWhichReportsNeedWitnesses(t *testing.T) {
 	withGap.WrittenOff = true
 	datedAhead := configOf(2, 1, 2, 3, 4, 5, 6, 7, 8)
 	datedAhead.AsOf = 1
-	const late = 2 * MeetingTime
 	for name, c := range map[string]struct {
 		told   quorum.History
 		met    ring.ID
@@ -123,7 +125,7 @@ func TestWhichWitnessesConfirmARumour(t *testing.T) {
 		"it has no history":        {quorum.History{}, false},
 	} {
 		j := judgeWith(sound, keepers)
-		r := j.RumourIn(2*MeetingTime, reportOf(12, partition.Span{}, sound.With(strangers)))
+		r := j.RumourIn(late, reportOf(12, partition.Span{}, sound.With(strangers)))
 		if j.Hear(r, c.its); r.Needed == 0 != c.want {
 			t.Errorf("%s: %d more are needed", name, r.Needed)
 		}
@@ -192,7 +194,7 @@ func TestAMemberThatKeepsNothingLeadsNothing(t *testing.T) {
 		all.Epoch = 1000
 		for teller := range ring.ID(256) {
 			forged := reportOf(teller, partition.Everything, quorum.Found(all))
-			if !j.InView(forged.Member.ID) && j.HasSay(forged) && j.RumourIn(2*MeetingTime, forged) == nil {
+			if !j.InView(forged.Member.ID) && j.HasSay(forged) && j.RumourIn(late, forged) == nil {
 				t.Fatalf("among %d keepers, member %d is believed on the whole ring", count, teller)
 			}
 		}
@@ -206,13 +208,28 @@ func TestAnOutsiderRetiresNothing(t *testing.T) {
 	told.Founding = had.Founding
 	for its, confirms := range map[*quorum.History]bool{&had: false, &told: true} {
 		j := judgeWith(had, keepers)
-		r := j.RumourIn(2*MeetingTime, reportOf(50, partition.Span{}, told))
+		r := j.RumourIn(late, reportOf(50, partition.Span{}, told))
 		if r == nil {
 			t.Fatal("it is believed")
 		}
 		j.Hear(r, *its)
 		if j.Hear(r, *its); r.Needed == 0 != confirms {
 			t.Errorf("%d more witnesses are needed, after two that have %v", r.Needed, *its)
+		}
+	}
+}
+
+// It has no history, and nor have its witnesses.
+func TestANewcomerTakesStrangersOnlyFromAWitnessThatHasThem(t *testing.T) {
+	for its, confirms := range map[*quorum.History]bool{{}: false, new(quorum.Found(strangers)): true} {
+		j := judgeWith(quorum.History{}, keepers)
+		r := j.RumourIn(time.Second, reportOf(2, partition.Span{}, quorum.Found(strangers)))
+		j.Hear(r, *its)
+		if j.Hear(r, *its); r.Needed == 0 != confirms {
+			t.Errorf("%d more witnesses are needed, after two that have %v", r.Needed, *its)
+		}
+		if !confirms && len(j.Unproved(r)) != 1 {
+			t.Error("it would not ask the strangers themselves")
 		}
 	}
 }

@@ -6,16 +6,14 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/neighbours"
-	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/report"
 )
 
-// MeetingTime is how long a new process may take to meet the keepers that are there.
-const MeetingTime = 3 * budget.Settle
+// meetingTime is how long a new process may take to meet the keepers that are there.
+const meetingTime = budget.Settle
 
 // A Rumour is a run of a report that fails the second or the third rule, and so is merged only if witnesses confirm it.
 type Rumour struct {
@@ -23,9 +21,6 @@ type Rumour struct {
 	Teller  ring.ID
 	Configs []quorum.Config // those that need confirming
 	Gap     bool            // it tells of a write-off's gap, which this node's orders do not explain
-	// Early says that this node has just come back, and may have met too few keepers to find any history sound. So it keeps
-	// to its disk against members that it knows nothing of, unless witnesses have those too.
-	Early bool
 
 	Witnesses []Witness
 	Needed    int // how many more of them must confirm it
@@ -35,10 +30,11 @@ type Rumour struct {
 
 	had        quorum.History // by this node
 	present    []quorum.Member
-	needy      bool // this node's own history is not sound
-	contested  bool // a witness has a sound one, without the configurations
-	byOutsider bool // so a witness must have all of it
-	presumes   bool // see Judge.helpers
+	needy      bool            // this node's own history is not sound
+	contested  bool            // a witness has a sound one, without the configurations
+	strange    []quorum.Config // those of Configs that need members of whom this node knows nothing. They may be made up
+	byOutsider bool            // so a witness must have all of it
+	presumes   bool            // see Judge.helpers
 	inFullList bool
 }
 
@@ -89,16 +85,23 @@ func (j *Judge) weigh(now peer.Time, had quorum.History, told report.Run, in *re
 	r.Configs = j.doubtful(r, merged)
 	r.Gap = merged.WrittenOff && !had.WrittenOff && !j.believesGap(r)
 	j.findWitnesses(r, list)
-	if r.Early = j.isTooEarlyFor(now, r); r.Early {
-		return r
-	}
-	if !r.Gap { // a list that is too short has all of its keepers asked
-		r.Needed = min(r.Needed, len(r.Witnesses))
+	r.strange = j.strangeIn(now, r)
+	if !r.Gap { // a list that is too short has all of its keepers asked, and strangers need somebody's word
+		r.Needed = max(min(r.Needed, len(r.Witnesses)), min(1, len(r.strange)))
 	}
 	if r.Needed == 0 || !r.hasDoubts() {
 		return nil
 	}
 	return r
+}
+
+// strangeIn lists a rumour's configurations that need members of whom this node knows nothing. None is strange to a node that has
+// no history, once it has had the time to meet its witnesses. If they have none either, only the teller can show whom a write-off must name.
+func (j *Judge) strangeIn(now peer.Time, r *Rumour) []quorum.Config {
+	if r.had.Empty() && now-j.StartedAt >= meetingTime {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.Configs), func(c quorum.Config) bool { return c.RetirableBy(j.real(c, r.presumes)) })
 }
 
 func (r *Rumour) hasDoubts() bool { return len(r.Configs) > 0 || r.Gap || r.byOutsider }
@@ -164,12 +167,4 @@ func (j *Judge) findWitnesses(r *Rumour, list []peer.Info) {
 	if r.Needed = 2; placement.Includes(list, r.Teller) && !r.needy {
 		r.Needed--
 	}
-}
-
-// isTooEarlyFor reports whether a rumour must be confirmed, however few keepers this node has met.
-func (j *Judge) isTooEarlyFor(now peer.Time, r *Rumour) bool {
-	ofStrangers := func(c quorum.Config) bool { return !c.RetirableBy(j.real(c, r.presumes)) }
-	records := func(h quorum.History) bool { return len(h.Current().Members) >= quorum.MinMembers }
-	justBack := j.Index.Start != keyindex.FirstStart && now-j.StartedAt < MeetingTime
-	return justBack && slices.ContainsFunc(r.Configs, ofStrangers) && j.AnyHistory(partition.Everything, records)
 }

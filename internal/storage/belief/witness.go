@@ -43,7 +43,7 @@ func (r *Rumour) Asked() []Witness { return r.Witnesses[:min(len(r.Witnesses), m
 func (j *Judge) Hear(r *Rumour, h quorum.History) {
 	confirmed := r.confirmedBy(h)
 	r.contested = r.contested || !confirmed && r.isSound(h, j.helpers(r, h.Current()))
-	unopposed := r.needy && !r.contested && !r.Early
+	unopposed := r.needy && !r.contested && len(r.strange) == 0
 	if (confirmed || unopposed) && (!r.Gap || h.WrittenOff || h.Rivals(r.had)) {
 		r.Needed--
 	}
@@ -60,15 +60,24 @@ func (r *Rumour) confirmedBy(h quorum.History) bool {
 	})
 }
 
-// OutbidProposal returns a rumour's one configuration, if that never opened, has been outbid, and is told by a member for which an older one waits.
-// No floor can pass it meanwhile. So although no witness knows it, it is taken if enough of its other members answer to retire it.
-func (j *Judge) OutbidProposal(r *Rumour) (proposal quorum.Config, is bool) {
-	if r.Gap || len(r.Configs) != 1 {
-		return quorum.Config{}, false
+// Unproved returns the configurations that are taken though no witness knows them, if enough of their members answer to retire them.
+// Those are the strange ones that a node may need, and that nobody has opposed. Or it is a rumour's one configuration, if that never opened,
+// has been outbid, and is told by a member for which an older one waits. No floor can pass that meanwhile.
+func (j *Judge) Unproved(r *Rumour) []quorum.Config {
+	switch {
+	case r.Gap:
+		return nil
+	case r.needy && !r.contested && len(r.strange) > 0:
+		return r.strange
+	case len(r.Configs) != 1:
+		return nil
 	}
 	c := r.Configs[0]
 	isLive := c.Open || c.Compare(r.had.Current().ConfigID) > 0 || c.AsOf > j.WriteOffs.AsOf()
-	return c, !isLive && neighbours.HasID(neighbours.Oldest(r.had).Pending(), r.Teller)
+	if isLive || !neighbours.HasID(neighbours.Oldest(r.had).Pending(), r.Teller) {
+		return nil
+	}
+	return r.Configs
 }
 
 // SaysTheSameAs reports whether two rumours are of the same configurations, on some of the same partitions.

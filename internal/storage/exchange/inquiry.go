@@ -11,6 +11,9 @@ import (
 	"driftwood/internal/storage/report"
 )
 
+// maxMembersAsked bounds the lookups that one rumour can cause.
+const maxMembersAsked = 2 * peer.WindowSize
+
 // An inquiry asks a rumour's witnesses, one by one.
 type inquiry struct {
 	*belief.Rumour
@@ -59,16 +62,20 @@ func (x *Exchanger) askWitness(now peer.Time, q *inquiry, unasked []belief.Witne
 	}
 }
 
-// askMembers is the last resort of an inquiry: see belief.Judge.OutbidProposal.
+// askMembers is the last resort of an inquiry: see belief.Judge.Unproved. Those that answer have been met, and are no strangers next time.
 func (x *Exchanger) askMembers(now peer.Time, q *inquiry) {
-	proposal, isOutbid := x.judge.OutbidProposal(q.Rumour)
-	if !isOutbid {
+	var members, answered []quorum.Member
+	for _, c := range x.judge.Unproved(q.Rumour) {
+		members = append(members, slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return slices.Contains(members, m) })...)
+	}
+	if len(members) == 0 || len(members) > maxMembersAsked {
 		x.endInquiry(now, q, false)
 		return
 	}
-	var answered []quorum.Member
-	one := rpc.Countdown(now, len(proposal.Members), func(now peer.Time) { x.endInquiry(now, q, proposal.RetirableBy(answered)) })
-	for _, m := range proposal.Members {
+	one := rpc.Countdown(now, len(members), func(now peer.Time) {
+		x.endInquiry(now, q, !slices.ContainsFunc(q.Configs, func(c quorum.Config) bool { return !c.RetirableBy(answered) }))
+	})
+	for _, m := range members {
 		x.Directory.Search(now, m.ID, func(now peer.Time, at peer.Contact, found bool) {
 			if !found || m.ID == q.Teller {
 				one(now)

@@ -66,8 +66,6 @@ func (m *merger) proceed(now peer.Time, ok bool) {
 		m.done(now, false)
 	case r == nil:
 		m.done(now, m.adopt(now, m.theirs, m.theirs.Runs...))
-	case r.Early && len(r.Witnesses) < r.Needed: // which is not held against the teller
-		m.done(now, false)
 	case !m.joined && m.joinInquiry(r, func(now peer.Time) { m.proceed(now, true) }):
 		m.joined = true
 	case !m.Budget.Grant(now, m.theirs.Member.ID, budget.Rumours, 1):
