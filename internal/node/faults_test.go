@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 )
 
@@ -51,6 +53,19 @@ func TestANodeWhoseDiskFailsAnswersEveryCallAndRecovers(t *testing.T) {
 			f.put(sick, later)
 			f.awaitCopies(later, 4)
 		})
+	}
+}
+
+func TestANodeStartsOnAFrozenDisk(t *testing.T) {
+	known.Issue(t, "it waits for the disk")
+	f := newFleet(t).grow(1)
+	config := f.cutPower(f.nodes[0])
+	thaw := config.Disk.(*vfs.Mem).Hang(func(op vfs.Op) bool { return op == "create" })
+	var isThawed atomic.Bool
+	defer time.AfterFunc(3*vfs.Patience, func() { isThawed.Store(true); thaw() }).Stop()
+	defer thaw()
+	if f.start(config); isThawed.Load() {
+		t.Error("it waits for the disk")
 	}
 }
 
