@@ -82,7 +82,7 @@ func TestAFullFleetTakesPutsAgainOnceACourseIsFreed(t *testing.T) {
 		return nil
 	})
 	t.Logf("%d of %d bytes are left", d.storedBytes()-before, retired)
-	d.run(d.lab, 0, "", "publish", lectures(60, 60), "--name", "geometry") // as much as it took at first
+	d.run(d.lab, 0, "", "publish", next, "--name", "geometry")
 	d.expectKept("stays")
 	d.awaitNoLosses(60)
 }

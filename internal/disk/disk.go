@@ -28,7 +28,7 @@ import (
 
 const (
 	// Format is the version of the layout that this program reads and writes.
-	Format = 7
+	Format = 8
 	// oldestFormat is the oldest that it takes over. Package migrate reads what is that old.
 	oldestFormat = 2
 

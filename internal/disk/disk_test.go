@@ -117,11 +117,16 @@ func TestAFolderOfFormat5IsMarkedSoThatItsProgramRefusesIt(t *testing.T) {
 	}
 }
 
-// A program of format 6 would drop the records that it does not know, and move copies without their tags.
-func TestAnUpgradeFromFormat6SurvivesAPowerCutAtEveryStep(t *testing.T) {
+// A program of an earlier format would drop the records that it does not know: tags in format 6, and wants in format 7.
+func TestAnUpgradeFromFormat6Or7SurvivesAPowerCutAtEveryStep(t *testing.T) {
+	upgradeAmidPowerCuts(t, 6)
+	upgradeAmidPowerCuts(t, 7)
+}
+
+func upgradeAmidPowerCuts(t *testing.T, from int) {
 	for steps, done := 0, false; !done; steps++ {
 		mem := vfs.NewMem(1 << 20)
-		vfs.WriteFile(mem, formatFile, []byte(strings.Repeat("driftwood data format 6\n", 2)))
+		vfs.WriteFile(mem, formatFile, []byte(strings.Repeat(fmt.Sprintln("driftwood data format", from), 2)))
 		left := steps
 		mem.Inject(func(vfs.Op, string) error {
 			if left--; left < 0 {
@@ -134,7 +139,7 @@ func TestAnUpgradeFromFormat6SurvivesAPowerCutAtEveryStep(t *testing.T) {
 
 		mem = mem.Crash(nil)
 		text, _ := vfs.ReadFile(mem, formatFile, blockSize)
-		if got := formatOf(string(text)); got != 7 && (done || got != 6) {
+		if got := formatOf(string(text)); got != 8 && (done || got != from) {
 			t.Fatalf("after %d steps Claim = %v, and a power cut leaves %q", steps, err, text)
 		}
 		if _, err := Claim(mem); err != nil {

@@ -6,6 +6,7 @@
 //	3       7103b56          as 4, but one keeper of three was a quorum, and a write-off left no gap
 //	4       cf50dd8          its journal is translated as it is read
 //	5, 6    v0.3.0, v0.3.1   they are read as they are. Their copies have no tags, which means kept for ever and charged to nobody
+//	7       ff820281         it is read as it is. Its key records have no wants, which means kept for ever, as do those of all before it
 //
 // A kind of record gets a new number whenever its encoding changes. So a journal may hold old records and new ones,
 // and the upgrade has nothing to write: it works on a full disk, and no crash can leave it half done.

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -92,6 +94,7 @@ func TestFoldersOfOldProgramsOpenWithNothingLost(t *testing.T) {
 		"format-5-written-off": client.ErrGapAfterWriteOff,
 		"format-6":             client.ErrNotFound,
 		"format-6-written-off": client.ErrGapAfterWriteOff,
+		"format-7-retiring":    client.ErrNotFound,
 	} {
 		t.Run(archive, func(t *testing.T) {
 			t.Parallel()
@@ -130,6 +133,16 @@ func TestFoldersOfOldProgramsOpenWithNothingLost(t *testing.T) {
 			dest := t.TempDir()
 			run(t, program, 0, "fetch", "tides", "-o", dest, "--api", desk.API)
 			tides.Check(t, dest)
+			if strings.HasSuffix(archive, "-retiring") {
+				nodes := network.Nodes()
+				owner := nodes[slices.IndexFunc(nodes, func(n *localnet.Node) bool { return n.Name == "0" })]
+				pending, err := client.Retry(t.Context(), time.Minute, func() (client.Pending, error) { return owner.Client.Pending(t.Context(), client.PendingQuery{}) })
+				if err != nil || len(pending.Retirements) != 1 || pending.WaitSeconds != 0 {
+					t.Errorf("what is retired is %+v: %v", pending, err)
+				}
+				run(t, program, 0, "course", "revert", "tides", "1", "--api", owner.API)
+				await(t, desk, blob.KeyOf([]byte("first")).String(), nil)
+			}
 		})
 	}
 }

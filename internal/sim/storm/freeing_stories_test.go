@@ -386,7 +386,7 @@ func TestHalfOfAFleetsBlobsAreFreedUnderChurnWithinTheUpkeep(t *testing.T) {
 	})
 	before, began := s.repaired(), s.Now()+time.Minute
 	watching = true
-	s.mustFree(retired, 20*time.Minute)
+	s.mustFree(retired, 10*time.Minute)
 	t.Logf("%d copies went in %v, and the busiest minute had %.0f B/s", s.FreedCopies, s.Now()-began, worst.Rate())
 	if s.mustKeep(kept, time.Minute); worst.Rate() > upkeep.Limit || s.repaired() != before {
 		t.Errorf("%v spent %.0f B/s, on %v, and repair made %d copies", worst.Machine, worst.Rate(), worst.Shares(), s.repaired()-before)

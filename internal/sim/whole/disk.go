@@ -250,7 +250,7 @@ type journalWrite struct {
 }
 
 func (j *journal) Append(record []byte) {
-	if record[0] == wal.Records {
+	if record[0] == wal.Records || record[0] == wal.Wanted {
 		j.p.m.noteKeys(len(record))
 	}
 	j.pending = append(j.pending, journalWrite{records: [][]byte{record}})

@@ -54,7 +54,7 @@ func (m *Machine) replaceLog(entries [][]byte) {
 // noteEntry reads the keys and the configurations out of an entry.
 func (m *Machine) noteEntry(entry []byte, had blobSet) {
 	switch r := wire.NewReader(entry[1:]); entry[0] {
-	case wal.Records:
+	case wal.Records, wal.Wanted:
 		var records keyindex.Records
 		records.Read(r)
 		m.noteRecords(records, had)

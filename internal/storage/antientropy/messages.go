@@ -132,9 +132,10 @@ func (m page) Write(w *wire.Writer) {
 	records.Write(w)
 	m.matched.Write(w)
 	m.withheld.Write(w)
-	if len(m.unknown)+len(versions) > 0 {
+	if wanted := keyindex.Wanted(records); len(m.unknown)+len(versions) > 0 || wanted.HasWants() {
 		m.unknown.Write(w)
 		w.Raw(versions)
+		wanted.WriteWants(w)
 	}
 }
 
@@ -154,6 +155,7 @@ func (m *page) Read(r *wire.Reader) {
 			m.records[i].Version += uint32(r.Uvarint())
 		}
 	}
+	keyindex.Wanted(m.records).ReadWants(r)
 }
 
 // withheldOnly reports whether all that was left out is among the records that the asker listed.

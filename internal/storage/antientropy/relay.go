@@ -25,7 +25,7 @@ type Relay struct {
 	index     *keyindex.Index
 	role      *role.Role
 	directory *directory.Directory
-	waiting   keyset.Table[keyindex.Location]
+	waiting   keyset.Table[keyindex.Record]
 	told      map[blob.Key][]peer.Info // the keepers that have a waiting record already
 	at        peer.Time                // the earliest time of the next batch
 	calling   int
@@ -60,7 +60,10 @@ func (r *Relay) Send(record keyindex.Record) {
 		}
 	}
 	if r.waiting.Len() < maxWaiting {
-		r.waiting.Put(record.Key, record.Location)
+		if earlier, waits := r.waiting.Get(record.Key); waits {
+			record.Wants = record.Wants.Merge(earlier.Wants)
+		}
+		r.waiting.Put(record.Key, record)
 		delete(r.told, record.Key)
 	}
 }
@@ -90,7 +93,7 @@ func (r *Relay) Flush(now peer.Time) {
 	var keepers []peer.Contact
 	batches, wasted := map[ring.ID]keyindex.Records{}, 0
 	tell := func(to peer.Contact) {
-		wasted += max(0, r.Calls.Tell(now, to, rpc.Relay, batches[to.ID])-worth(batches[to.ID]))
+		wasted += max(0, r.Calls.Tell(now, to, rpc.Relay, keyindex.Wanted(batches[to.ID]))-worth(batches[to.ID]))
 		batches[to.ID] = nil
 	}
 	for _, own := range r.role.Ranges() {
@@ -132,15 +135,15 @@ func (r *Relay) learnWaiting(now peer.Time, arc ring.Arc) (records []keyindex.Re
 
 // take leaves the proofs out of known records. Their keepers have those, and one is twenty times the size of the news.
 func (r *Relay) take(arc ring.Arc, onlyKnown bool) (batch keyindex.Records) {
-	for key, l := range r.waiting.On(arc) {
+	for key, record := range r.waiting.On(arc) {
 		known, has := r.index.Get(key)
 		if onlyKnown && !has {
 			continue
 		}
-		if onlyKnown {
-			known.Proof = ""
+		if record.Proof = known.Proof; onlyKnown {
+			record.Proof = ""
 		}
-		if batch = append(batch, keyindex.Record{Key: key, Location: l, Proof: known.Proof}); batch.Full() {
+		if batch = append(batch, record); batch.Full() {
 			break
 		}
 	}
@@ -170,7 +173,7 @@ func (r *Relay) publish(now peer.Time) {
 		if to.ID == r.Self.ID && slices.ContainsFunc(batch, r.hasLearnt) { // it would be no news here, and so go no further
 			to = core[(slices.Index(core, to)+1)%len(core)]
 		}
-		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, func(now peer.Time, theirs keyindex.Records, reply rpc.Reply) {
+		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, keyindex.Wanted(batch), func(now peer.Time, theirs keyindex.Wanted, reply rpc.Reply) {
 			r.calling--
 			r.index.Learn(now, to.ID, budget.Hearsay, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
 				return !slices.ContainsFunc(batch, func(sent keyindex.Record) bool { return sent.Key == t.Key })
@@ -191,7 +194,7 @@ func (r *Relay) hasLearnt(record keyindex.Record) bool {
 }
 
 // servePublish relays what is news, and returns its own records, which may be newer.
-func (r *Relay) servePublish(now peer.Time, from peer.Identity, records keyindex.Records, respond rpc.Respond) {
+func (r *Relay) servePublish(now peer.Time, from peer.Identity, records keyindex.Wanted, respond rpc.Respond) {
 	records = slices.DeleteFunc(records, func(record keyindex.Record) bool { return r.role.Ranges().At(partition.Of(record.Key)) == nil })
 	// A holder that has not seen the record learns of it first, and sends a later one if it must.
 	later := slices.DeleteFunc(slices.Clone(records), func(record keyindex.Record) bool {
@@ -212,14 +215,14 @@ func (r *Relay) servePublish(now peer.Time, from peer.Identity, records keyindex
 }
 
 // serveRelay hears a fellow keeper, on the partitions that both keep.
-func (r *Relay) serveRelay(now peer.Time, from peer.Identity, records keyindex.Records, _ rpc.Respond) {
+func (r *Relay) serveRelay(now peer.Time, from peer.Identity, records keyindex.Wanted, _ rpc.Respond) {
 	news, _ := r.index.Learn(now, from.ID, budget.Hearsay, slices.DeleteFunc(records, func(record keyindex.Record) bool {
 		own := r.role.Ranges().At(partition.Of(record.Key))
 		return own == nil || !placement.Includes(own.Keepers, from.ID)
 	})...)
 	r.Calls.Wasted(now, max(0, from.Cost-worth(news)))
 	for _, record := range news { // two holders often mend the same record
-		if own, waits := r.waiting.Get(record.Key); waits && own.Version <= record.Version {
+		if own, waits := r.waiting.Get(record.Key); waits && own.Version <= record.Version && record.Wants.Covers(own.Wants) {
 			r.waiting.Remove(record.Key)
 		}
 	}

@@ -23,11 +23,11 @@ const (
 	leastPages = 8
 )
 
-// worth is the bytes that count as repair when records are delivered. A note's proof is part of its key.
+// worth is the bytes that count as repair when records are delivered. A note's proof is part of its key, and so are the wants.
 func worth(records keyindex.Records) (bytes int) {
 	for _, record := range records {
 		if !record.IsFreed() { // freeing delivers nothing, so it is upkeep
-			bytes += recordBytes + len(record.Proof)*5/4
+			bytes += recordBytes + (len(record.Proof)+record.Wants.Size())*5/4
 		}
 	}
 	return bytes

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/budget"
@@ -22,6 +23,7 @@ import (
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/tag"
 	"driftwood/internal/wire"
 )
 
@@ -61,7 +63,7 @@ type Service struct {
 	putTurns, proofTurns turns
 	silentLab            silentLab
 
-	verifications int // under way
+	verifications, spreads int // under way
 
 	// IsFinal is health.Service.IsFinal, without whose yes no blob is called lost.
 	IsFinal func(peer.Time, blob.Key, func(peer.Time, bool))
@@ -215,10 +217,16 @@ func (s *Service) serveNotes(now peer.Time, from peer.Identity, m listing, respo
 // write asks a keeper to record a key.
 type write struct {
 	record keyindex.Record
-	relay  bool // the callee is to tell the rest of its list
+	relay  bool       // the callee is to tell the rest of its list
+	claim  *tag.Claim // nil from an earlier program, whose record is permanent
 }
 
-func (m write) Write(w *wire.Writer) { keyindex.Records{m.record}.Write(w); w.Flags(m.relay) }
+func (m write) Write(w *wire.Writer) {
+	keyindex.Records{m.record}.Write(w)
+	if w.Flags(m.relay); m.claim != nil {
+		m.claim.WriteInFull(w)
+	}
+}
 
 func (m *write) Read(r *wire.Reader) {
 	var records keyindex.Records
@@ -228,6 +236,24 @@ func (m *write) Read(r *wire.Reader) {
 	}
 	m.record = records[0]
 	r.Flags(&m.relay)
+	m.claim = readClaim(r)
+}
+
+// readClaim takes an optional last field, which even a raw put has.
+func readClaim(r *wire.Reader) (claim *tag.Claim) {
+	if r.More() {
+		claim = new(tag.Claim)
+		claim.Read(r)
+	}
+	return claim
+}
+
+// wantOf is what a publisher's claim adds to a key's record. A program that sends none may want the blob for anything.
+func wantOf(key blob.Key, publisher ring.ID, claim *tag.Claim) tag.Wants {
+	if claim == nil {
+		return tag.Permanent
+	}
+	return tag.WantOf(key, tag.Tag{Payer: publisher, Claim: *claim})
 }
 
 // firstVersion is that of a put's record. Only the holders raise it, so a put cannot hide a blob that is there.
@@ -236,18 +262,19 @@ const firstVersion = 1
 func (s *Service) serveWrite(now peer.Time, from peer.Identity, m write, respond rpc.Respond) {
 	key := m.record.Key
 	old, known := s.Index.Get(key)
-	if old.IsFreed() { // which hides no copy
+	if m.record.Wants = wantOf(key, from.ID, m.claim); old.IsFreed() { // which hides no copy
 		m.record.Version = old.Version + 1
 	}
-	if !known || old.IsFreed() {
-		if !s.Index.MayFile(key, from.ID) {
-			respond(now, ballot{})
-			return
-		}
-		if news, _ := s.Index.Learn(now, from.ID, budget.Writes, m.record); len(news) == 0 {
-			respond(now, ballot{})
-			return
-		}
+	var isTaken bool
+	if known && !old.IsFreed() {
+		_, isTaken = s.addWant(now, from.ID, old, m.record.Wants)
+	} else if s.Index.MayFile(key, from.ID) {
+		news, _ := s.Index.Learn(now, from.ID, budget.Writes, m.record)
+		isTaken = len(news) > 0
+	}
+	if !isTaken {
+		respond(now, ballot{})
+		return
 	}
 	if record, _ := s.Index.Get(key); m.relay {
 		s.Relay.Announce(record, firstVoters)
@@ -258,4 +285,14 @@ func (s *Service) serveWrite(now peer.Time, from peer.Identity, m write, respond
 		b.leads = s.leads(key)
 	}
 	s.cast(now, key, b, respond)
+}
+
+// addWant reports whether a record that this node has was lacking a want, and whether it has it now. Only then may the node vote.
+func (s *Service) addWant(now peer.Time, publisher ring.ID, record keyindex.Record, want tag.Wants) (isNews, has bool) {
+	if record.Wants.Covers(want) {
+		return false, true
+	}
+	record.Wants = want
+	news, _ := s.Index.Learn(now, publisher, budget.Writes, record)
+	return true, len(news) > 0
 }

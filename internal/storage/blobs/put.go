@@ -46,7 +46,7 @@ const (
 //
 //  1. It finds the key's keepers, and has the three that rank first sync the body.
 //  2. For a note, two keepers sign its key (attest.go).
-//  3. A quorum syncs the key's record: in its own partition, or else in its fallback.
+//  3. A quorum syncs the key's record, with the put's want: in its own partition, or else in its fallback.
 //
 // In that order, a put that is refused leaves no record that no get can satisfy.
 // After steps 1 and 3 it makes sure that its holders are still there (confirm.go).
@@ -480,7 +480,7 @@ func (p *put) recordInFallback(now peer.Time) {
 // write prepares a poll that ends the put if a quorum records a key.
 func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs()), Proof: p.proof}
-	poll := p.newPoll(key, rpc.Write, write{record: record})
+	poll := p.newPoll(key, rpc.Write, write{record: record, claim: &p.aim.Claim})
 	// A holder that missed the record would take its copy for the only one, and make more.
 	poll.calls.MustReach = func(id ring.ID) bool { return placement.Includes(p.holders, id) }
 	poll.progress = func(now peer.Time) {

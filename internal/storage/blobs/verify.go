@@ -27,9 +27,9 @@ const (
 
 var errManyVerifications = errors.New("this node is too busy to have copies checked: retry in a moment")
 
-// A verification shows of many blobs what a put of each would, but moves no body and writes only tags:
+// A verification shows of many blobs what a put of each would, but moves no body and writes only wants and tags:
 //
-//  1. A quorum has synced the key's record (rpc.Survey).
+//  1. A quorum has synced the key's record, with its want (rpc.Survey). If that was news, the rest of the list is given it too.
 //  2. Three holders have hashed their copies since it began, and have synced its tag (rpc.Rehash). The other holders are given the tag too.
 //
 // It goes in rounds, and in each a keeper gets one call about all the keys that concern it.
@@ -61,6 +61,7 @@ type examined struct {
 	surveyed int          // how many of them
 	tally    quorum.Tally // of those that have the record
 	recorded bool
+	hasGrown bool // a keeper lacked the want
 	location keyindex.Location
 	rehashed []ring.ID // the holders that have been asked
 	sound    int
@@ -198,10 +199,34 @@ func (v *verification) survey(now peer.Time) {
 		}
 	}
 	if len(asks) == 0 {
+		v.spread(now)
 		v.rehash(now)
 		return
 	}
-	v.inTurns(now, callsOf(v, asks, rpc.Survey, func(e *errand) rpc.Message { return e.keys }, v.countVotes), v.survey)
+	request := func(e *errand) rpc.Message {
+		return survey{keys: e.keys, untagged: v.aim.Untagged, claim: &v.aim.Claim}
+	}
+	v.inTurns(now, callsOf(v, asks, rpc.Survey, request, v.countVotes), v.survey)
+}
+
+// spread gives new wants to the keepers that were not asked. Nothing waits for that, and it may be left out:
+// it only keeps those keepers from falling behind.
+func (v *verification) spread(now peer.Time) {
+	asks := round{}
+	for _, b := range v.blobs {
+		for _, k := range b.keepers[b.surveyed:] {
+			if b.hasGrown && !v.Peers.Silent(now, k.ID) {
+				asks.add(k.Contact, b)
+			}
+		}
+	}
+	if v.spreads == maxVerifications {
+		return
+	}
+	v.spreads++
+	rest := &verification{Service: v.Service} // which outlasts this one
+	request := func(e *errand) rpc.Message { return survey{keys: e.keys, unheeded: true, claim: &v.aim.Claim} }
+	rest.inTurns(now, callsOf(rest, asks, rpc.Survey, request, func(peer.Time, *errand, ballots, peer.Identity) {}), func(peer.Time) { v.spreads-- })
 }
 
 func (v *verification) countVotes(now peer.Time, e *errand, m ballots, from peer.Identity) {
@@ -211,6 +236,7 @@ func (v *verification) countVotes(now peer.Time, e *errand, m ballots, from peer
 			continue
 		}
 		b := e.blobs[at]
+		b.hasGrown = b.hasGrown || m.grown.Has(i)
 		b.tally.Add(ballot{disk: m.disk, incarnation: m.incarnation, state: m.states[i]}.vote(from))
 		if record.Newer(b.location) {
 			b.location = record.Location

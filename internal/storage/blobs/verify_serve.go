@@ -27,6 +27,8 @@ type ballots struct {
 	disk, incarnation uint32
 	records           keyindex.Records
 	states            []keyindex.State
+	// grown has a bit for each record that lacked the want. It is an optional last field.
+	grown keyset.Bits
 }
 
 func (m ballots) Write(w *wire.Writer) {
@@ -39,6 +41,9 @@ func (m ballots) Write(w *wire.Writer) {
 		if !same {
 			state.Write(w, new(quorum.Known))
 		}
+	}
+	if len(m.grown) > 0 {
+		m.grown.Write(w)
 	}
 }
 
@@ -57,26 +62,52 @@ func (m *ballots) Read(r *wire.Reader) {
 		}
 		m.states = append(m.states, state)
 	}
+	if r.More() {
+		m.grown.Read(r)
+	}
+}
+
+// A survey asks for votes on some keys, and adds a want to their records.
+type survey struct {
+	keys     keyset.Keys
+	untagged bool       // it adds none
+	unheeded bool       // the caller has its votes already
+	claim    *tag.Claim // as in a write
+}
+
+func (m survey) Write(w *wire.Writer) {
+	m.keys.Write(w)
+	w.Flags(m.untagged, m.unheeded)
+	m.claim.WriteInFull(w)
+}
+
+func (m *survey) Read(r *wire.Reader) {
+	if m.keys.Read(r); r.More() {
+		r.Flags(&m.untagged, &m.unheeded)
+		m.claim = readClaim(r)
+	}
 }
 
 // serveSurvey is serveWrite for records that this node has already.
-func (s *Service) serveSurvey(now peer.Time, _ peer.Identity, keys keyset.Keys, respond rpc.Respond) {
-	var m ballots
-	configs := 0
-	for _, key := range keys {
-		record, known := s.Index.Get(key)
-		if !known || key.IsNote() {
-			continue
+func (s *Service) serveSurvey(now peer.Time, from peer.Identity, request survey, respond rpc.Respond) {
+	var voted keyindex.Records
+	grown := map[blob.Key]bool{}
+	for _, key := range request.keys {
+		record, has := s.Index.Get(key)
+		if has = has && !key.IsNote(); has && !request.untagged {
+			grown[key], has = s.addWant(now, from.ID, record, wantOf(key, from.ID, request.claim))
 		}
-		v := s.Index.Vote(partition.Of(key))
-		state := keyindex.State{History: v.History, MinEpoch: v.MinEpoch}
-		if len(m.states) == 0 || !state.Equal(m.states[len(m.states)-1]) {
-			configs += len(v.History.Active) + len(v.History.Retired)
+		if has && !request.unheeded {
+			voted = append(voted, record)
 		}
-		if configs > maxConfigs {
-			break
-		}
-		m = ballots{v.Disk, v.Incarnation, append(m.records, record), append(m.states, state)}
+	}
+	m := s.ballotsOn(voted)
+	if hasGrown := func(r keyindex.Record) bool { return grown[r.Key] }; slices.ContainsFunc(m.records, hasGrown) {
+		m.grown = keyset.BitsOf(m.records, hasGrown)
+	}
+	if request.unheeded {
+		respond(now, m)
+		return
 	}
 	s.Log.Durably(now, func(now peer.Time, synced bool) {
 		if !synced {
@@ -84,6 +115,22 @@ func (s *Service) serveSurvey(now peer.Time, _ peer.Identity, keys keyset.Keys, 
 		}
 		respond(now, m)
 	})
+}
+
+func (s *Service) ballotsOn(records keyindex.Records) (m ballots) {
+	configs := 0
+	for _, record := range records {
+		v := s.Index.Vote(partition.Of(record.Key))
+		state := keyindex.State{History: v.History, MinEpoch: v.MinEpoch}
+		if len(m.states) == 0 || !state.Equal(m.states[len(m.states)-1]) {
+			configs += len(v.History.Active) + len(v.History.Retired)
+		}
+		if configs > maxConfigs {
+			break
+		}
+		m = ballots{disk: v.Disk, incarnation: v.Incarnation, records: append(m.records, record), states: append(m.states, state)}
+	}
+	return m
 }
 
 // A rehashRequest has all but its keys as optional last fields.

@@ -12,13 +12,15 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/tag"
 )
 
 // excuseFreed is for records whose blobs have no copy. This keeper may have missed that they were freed, so it asks others for theirs.
 // It calls done with those that were not.
 func (a *audit) excuseFreed(now peer.Time, bare []keyindex.Record, done func(peer.Time, []keyindex.Record)) {
-	asks := map[ring.ID]keyindex.Records{}
+	asks := map[ring.ID]keyindex.Wanted{}
 	for _, record := range bare {
+		record.Wants = tag.NoWants
 		for _, id := range a.whoKnows(record) {
 			asks[id] = append(asks[id], record)
 		}
@@ -34,7 +36,7 @@ func (a *audit) excuseFreed(now peer.Time, bare []keyindex.Record, done func(pee
 	})
 	for _, to := range a.asked {
 		for page := range slices.Chunk(asks[to.ID], keyset.MaxKeys) {
-			rpc.Call(a.Calls, now, to, rpc.Publish, page, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
+			rpc.Call(a.Calls, now, to, rpc.Publish, page, func(now peer.Time, theirs keyindex.Wanted, _ rpc.Reply) {
 				a.Index.Learn(now, to.ID, budget.Hearsay, slices.DeleteFunc(theirs, func(r keyindex.Record) bool { return !r.IsFreed() })...)
 				one(now)
 			})

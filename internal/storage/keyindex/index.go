@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/tag"
 	"driftwood/internal/wire"
 )
 
@@ -53,7 +54,8 @@ type Index struct {
 
 	env     *env.Env
 	log     *wal.Log
-	records keyset.Table[Location]
+	records keyset.Table[entry]
+	holders holders
 	proofs  map[blob.Key]string // of the records that are notes
 	states  partition.Map[State]
 	rulings partition.Map[Ruling]
@@ -66,7 +68,7 @@ type Index struct {
 
 // New returns an empty index, which the log then restores.
 func New(e *env.Env, log *wal.Log) *Index {
-	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}, survivors: survivors{}, receipts: receipts{}}
+	x := &Index{env: e, log: log, holders: newHolders(), proofs: map[blob.Key]string{}, brought: brought{}, survivors: survivors{}, receipts: receipts{}}
 	x.Orders = quorum.Orders{Gone: quorum.WriteOffs{}, Revoked: map[ring.ID]bool{}, Vouched: map[uint32]bool{}}
 	x.Latest.records = &x.records
 	log.Attach(x)
@@ -84,23 +86,24 @@ func (x *Index) Empty() bool {
 
 // Get returns a key's record, if there is one.
 func (x *Index) Get(key blob.Key) (Record, bool) {
-	l, found := x.records.Get(key)
-	return Record{key, l, x.proofs[key]}, found
+	e, found := x.records.Get(key)
+	return x.record(key, e), found
 }
 
 // Locate finds a key's record under its own name, or else under its alias in the fallback partition.
 func (x *Index) Locate(key blob.Key) (Location, bool) {
-	if l, found := x.records.Get(key); found {
-		return l, true
+	e, found := x.records.Get(key)
+	if !found {
+		e, found = x.records.Get(partition.Fallback(key))
 	}
-	return x.records.Get(partition.Fallback(key))
+	return x.holders.location(e), found
 }
 
 // From yields the records from the key first on, up to the position last.
 func (x *Index) From(first blob.Key, last ring.ID) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
-		for key, l := range x.records.From(first, last) {
-			if !yield(Record{key, l, x.proofs[key]}) {
+		for key, e := range x.records.From(first, last) {
+			if !yield(x.record(key, e)) {
 				return
 			}
 		}
@@ -119,13 +122,13 @@ func (x *Index) Sum(arc ring.Arc) keyset.Sum { return x.records.Sum(arc, keyset.
 func (x *Index) Count(arc ring.Arc) uint32 { return x.records.Count(arc) }
 
 // Learn takes at most keyset.MaxKeys records on a member's word, and returns those that were news. It takes none if that
-// member's keys have used up its quota, budget.Writes or budget.Hearsay, and no new key if there is no room. A new location needs none.
+// member's keys have used up its quota, budget.Writes or budget.Hearsay, and no new key if there is no room. A new location or want needs none.
 func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records ...Record) (news Records, ok bool) {
 	if !x.env.Budget.Grant(now, from, quota, 0) {
 		return nil, false
 	}
 	hasRoom := x.hasRoom(now, from, quota)
-	ok, before := true, x.size()
+	ok, before, named := true, x.size(), len(x.holders.places)
 	for _, r := range records {
 		had, found := x.Get(r.Key)
 		if found {
@@ -141,17 +144,22 @@ func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records .
 		if !x.env.Believable(now, r.Version) {
 			r.Location = Location{}
 		}
-		if !found {
+		if found {
+			r = had.merge(r)
+		} else {
 			x.Latest.add(r.Key)
 		}
-		if !found || r.Newer(had.Location) {
+		if r.Key.IsNote() {
+			r.Wants = tag.Permanent
+		}
+		if !found || r != had {
 			x.put(r)
 			news = append(news, r)
 		}
 	}
 	if len(news) > 0 {
 		x.log.Append(RecordsEntry(news))
-		x.env.Budget.Charge(now, from, quota, x.size()-before)
+		x.env.Budget.Charge(now, from, quota, x.size()-before+max(0, len(x.holders.places)-named)) // holders may be made up too
 		if had := x.brought[from]; quota == budget.Writes {
 			if x.brought.add(x.log, from, x.size()-before); x.brought[from]/remarkStep > had/remarkStep && from != x.env.Self.ID {
 				x.env.Budget.Remark(now, from, fmt.Sprintf("its own puts have brought %d key records", x.brought[from]))
@@ -171,24 +179,25 @@ func (x *Index) Genuine(now peer.Time, from ring.ID, r Record) bool {
 }
 
 func (x *Index) put(r Record) {
-	if x.Freed > 0 { // or a start would look each key up twice
-		if old, _ := x.records.Get(r.Key); old.IsFreed() {
-			x.Freed--
-		}
-	}
+	x.drop(x.records.Swap(r.Key, x.holders.enter(r)))
 	if r.IsFreed() {
 		x.Freed++
 	}
-	if x.records.Put(r.Key, r.Location); r.Proof != "" {
+	if r.Proof != "" {
 		x.proofs[r.Key] = r.Proof
 	}
 }
 
+// drop is for each entry that is replaced or removed.
+func (x *Index) drop(e entry) {
+	if x.holders.leave(e); e.isFreed() {
+		x.Freed--
+	}
+}
+
 func (x *Index) remove(span partition.Span) {
-	for _, l := range x.records.On(span.Arc()) {
-		if l.IsFreed() {
-			x.Freed--
-		}
+	for _, e := range x.records.On(span.Arc()) {
+		x.drop(e)
 	}
 	x.records.RemoveArc(span.Arc())
 	x.Latest.keys = nil
@@ -206,10 +215,10 @@ func (x *Index) MayFile(key blob.Key, publisher ring.ID) bool {
 	}, func(claim blob.Key) bool { return x.Banned != nil && x.Banned(claim) })
 }
 
-// Mistrust drops what this node believes of where a blob is, but not that it exists.
+// Mistrust drops what this node believes of where a blob is, but not that it exists, nor who wants it.
 func (x *Index) Mistrust(key blob.Key) {
-	if _, found := x.records.Get(key); found {
-		x.put(Record{Key: key})
+	if e, found := x.records.Get(key); found {
+		x.put(Record{Key: key, Wants: e.wants})
 	}
 }
 
@@ -302,7 +311,10 @@ func (x *Index) Forget(span partition.Span, others ...quorum.History) {
 // RecordsEntry is the log's entry for some records.
 func RecordsEntry(records Records) wire.Writer {
 	w := wire.Writer{wal.Records}
-	records.Write(&w)
+	if Wanted(records).HasWants() {
+		w[0] = wal.Wanted
+	}
+	Wanted(records).Write(&w)
 	return w
 }
 
@@ -334,8 +346,8 @@ func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
 		x.brought.restore(r)
 	case wal.Receipt:
 		x.receipts.restore(r)
-	case wal.Records:
-		var records Records
+	case wal.Records, wal.Wanted:
+		var records Wanted
 		records.Read(r)
 		for _, record := range records {
 			x.put(record)

@@ -21,7 +21,7 @@ const (
 // Latest is the keys that an index has taken last.
 type Latest struct {
 	keys    []blob.Key
-	records *keyset.Table[Location]
+	records *keyset.Table[entry]
 }
 
 func (l *Latest) add(key blob.Key) {
@@ -37,20 +37,24 @@ func (l *Latest) IsAheadOf(arc ring.Arc, depth keyset.Depth, theirs keyset.Diges
 	if ahead <= 0 || ahead > len(l.keys) {
 		return false
 	}
-	var latest []Record // the last first
+	type candidate struct {
+		key  blob.Key
+		hash uint64
+	}
+	var latest []candidate // the last first
 	for _, key := range slices.Backward(l.keys) {
 		if arc.Contains(key.Position()) && len(latest) < ahead+maxOvertaken/2 {
-			location, _ := l.records.Get(key)
-			latest = append(latest, Record{Key: key, Location: location})
+			e, _ := l.records.Get(key)
+			latest = append(latest, candidate{key, keyset.HashAt(depth, e)})
 		}
 	}
-	var without func(sum keyset.Sum, candidates []Record, count int) bool
-	without = func(sum keyset.Sum, candidates []Record, count int) bool {
+	var without func(sum keyset.Sum, candidates []candidate, count int) bool
+	without = func(sum keyset.Sum, candidates []candidate, count int) bool {
 		if count == 0 || count > len(candidates) {
 			return count == 0 && sum.Digest() == theirs
 		}
 		less := sum
-		less.Remove(candidates[0].Key, keyset.HashAt(depth, candidates[0].Location))
+		less.Remove(candidates[0].key, candidates[0].hash)
 		return without(less, candidates[1:], count-1) || count <= maxOvertaken && without(sum, candidates[1:], count)
 	}
 	return without(l.records.Sum(arc, depth), latest, ahead)

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/tag"
 	"driftwood/internal/wire"
 )
 
@@ -15,7 +16,16 @@ import (
 type Record struct {
 	Key blob.Key
 	Location
+	Wants tag.Wants
 	Proof string // only a note has one: see env.Notary
+}
+
+// merge has the later location of two records of one key, and the wants of both.
+func (r Record) merge(other Record) Record {
+	if r.Wants = r.Wants.Merge(other.Wants); other.Newer(r.Location) {
+		r.Location = other.Location
+	}
+	return r
 }
 
 // Location names some of a blob's holders. It is a hint, which they keep up to date: the highest version wins.
@@ -70,7 +80,7 @@ func (l Location) Hash() uint64 {
 //
 // First come the holders' ids, each once. A record is then: a byte with how much of its key is that of the record
 // before, and with its version if that is small; the rest of the key; and its holders' places among the ids,
-// as the digits of one number. A note's ends with its proof.
+// as the digits of one number. A note's ends with its proof. The wants are left out: see Wanted.
 type Records []Record
 
 const versionBits, largeVersion = 3, 1<<3 - 1
@@ -163,6 +173,6 @@ func (m *Records) Read(r *wire.Reader) {
 			*m = nil
 			return
 		}
-		*m = append(*m, Record{key, NewLocation(version, holders), string(proof)})
+		*m = append(*m, Record{Key: key, Location: NewLocation(version, holders), Proof: string(proof)})
 	}
 }

@@ -25,7 +25,7 @@ func fullPage() (page Records) {
 		for _, keeper := range random.Perm(peer.WindowSize)[:placement.Copies] {
 			holders = append(holders, ring.ID(1+keeper)<<52)
 		}
-		page = append(page, Record{key, NewLocation(uint32(1+i%3), holders), ""})
+		page = append(page, Record{Key: key, Location: NewLocation(uint32(1+i%3), holders)})
 	}
 	return page
 }
@@ -43,7 +43,7 @@ func decode(text []byte) (records Records, ok bool) {
 
 func TestRecordsReadBackAsTheyWereWritten(t *testing.T) {
 	page := fullPage()
-	odd := Records{{}, {}, page[1], page[0], page[0], {page[2].Key, NewLocation(1<<32-1, []ring.ID{7}), ""}}
+	odd := Records{{}, {}, page[1], page[0], page[0], {Key: page[2].Key, Location: NewLocation(1<<32-1, []ring.ID{7})}}
 	for _, records := range []Records{nil, page, odd} {
 		if got, ok := decode(encode(records)); !ok || !slices.Equal(got, records) {
 			t.Errorf("%d records came back as %d others", len(records), len(got))
@@ -67,4 +67,27 @@ func FuzzRecords(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAHolderKeepsItsPlaceOnlyWhileARecordNamesIt(t *testing.T) {
+	h, page := newHolders(), fullPage()
+	var entries []entry
+	for i, record := range slices.Concat(page, page) {
+		record.Location = NewLocation(1, append(record.Holders()[:2:2], ring.ID(1+i)))
+		if i >= len(page) {
+			h.leave(entries[i-len(page)])
+		}
+		if entries = append(entries, h.enter(record)); h.location(entries[i]) != record.Location {
+			t.Fatalf("%v came back as %v", record.Location, h.location(entries[i]))
+		}
+	}
+	for i, e := range entries[len(page):] {
+		if h.location(e).Hash() != e.Hash() {
+			t.Fatalf("record %d has come to name other holders", i)
+		}
+		h.leave(e)
+	}
+	if len(h.places) > 0 || len(h.byPlace) > 1+len(page)+peer.WindowSize {
+		t.Errorf("%d holders are left, in %d places", len(h.places), len(h.byPlace))
+	}
 }

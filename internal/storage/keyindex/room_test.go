@@ -16,16 +16,16 @@ func bytesOfARecord() int {
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
-	var records keyset.Table[Location]
+	var records keyset.Table[entry]
 	for i := range uint64(count) {
-		records.Put(blob.KeyOf(binary.AppendUvarint(nil, i)), Location{})
+		records.Put(blob.KeyOf(binary.AppendUvarint(nil, i)), entry{})
 	}
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	return int(after.HeapAlloc-before.HeapAlloc) / records.Len()
 }
 
-// A key and its location are 72 bytes.
+// A key and its entry are 72 bytes.
 func TestARecordTakesLittleMoreThanItsBytes(t *testing.T) {
 	if size := bytesOfARecord(); size > 85 {
 		t.Errorf("a record takes %d bytes", size)

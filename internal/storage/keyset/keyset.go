@@ -117,7 +117,10 @@ func (t *Table[V]) Get(key blob.Key) (value V, found bool) {
 }
 
 // Put adds a key, or replaces its value.
-func (t *Table[V]) Put(key blob.Key, value V) {
+func (t *Table[V]) Put(key blob.Key, value V) { t.Swap(key, value) }
+
+// Swap is Put, and returns the value that it has replaced, or the zero one.
+func (t *Table[V]) Swap(key blob.Key, value V) (old V) {
 	at, i, found := t.find(key)
 	if len(t.pages) == 0 {
 		t.pages = []*page[V]{{}}
@@ -125,8 +128,8 @@ func (t *Table[V]) Put(key blob.Key, value V) {
 	p := t.pages[at]
 	if p.count(key, value, 1); found {
 		p.count(key, p.values[i], -1)
-		p.values[i] = value
-		return
+		old, p.values[i] = p.values[i], value
+		return old
 	}
 	p.keys, p.values = insert(p.keys, i, key), insert(p.values, i, value)
 	t.size++
@@ -137,6 +140,7 @@ func (t *Table[V]) Put(key blob.Key, value V) {
 			t.pages[at+1].sum(depth)
 		}
 	}
+	return old
 }
 
 // insert grows a page by little. Go would double it, and the pages of a table all fill at about the same time.

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/tag"
 )
 
 // guidance is how well a key's record leads a get to the blob's copies.
@@ -109,5 +110,9 @@ func (r *Repairer) relocate(key blob.Key) {
 	for _, c := range copies {
 		ids = append(ids, c.ID)
 	}
-	r.Relay.Send(keyindex.Record{Key: key, Location: keyindex.NewLocation(version, ids)})
+	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(version, ids), Wants: tag.NoWants}
+	if !recorded { // else the keepers have the wants, which would only make each new location dearer
+		record.Wants = r.Inventory.Tags(key).Wants(key)
+	}
+	r.Relay.Send(record)
 }

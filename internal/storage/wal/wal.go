@@ -33,9 +33,10 @@ const (
 	Grain     Kind = 24 // of package role
 	Tags      Kind = 28 // of package inventory
 	Freeing   Kind = 29 // of package freeing
+	Wanted    Kind = 30 // of package keyindex: Records of which some are not permanent
 )
 
-var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor, Receipt, Tags, Freeing}
+var kinds = []Kind{position, Grain, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner, Survivor, Receipt, Tags, Freeing, Wanted}
 
 const (
 	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.
