@@ -12,9 +12,11 @@ import (
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/health"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
 	"driftwood/internal/verdict"
 )
 
@@ -116,6 +118,22 @@ func TestAFreedBlobIsNotCalledLostWhileItsKeepersAreNoQuorum(t *testing.T) {
 			t.Fatalf("at %v where says %v", b.now, err)
 		}
 		b.run(100 * time.Millisecond)
+	}
+}
+
+// The put went to the fallback partition, and its holders are off.
+func TestAFreedBlobThatWasPutAgainIsNotCalledFreed(t *testing.T) {
+	for _, isPutAgain := range []bool{false, true} {
+		b, key := benchOf(8, 4), blob.KeyOf(nil)
+		b.run(20 * time.Second)
+		records := keyindex.Records{{Key: key, Location: keyindex.Location{}.Freed()}}
+		if isPutAgain {
+			records = append(records, keyindex.Record{Key: partition.Fallback(key), Location: keyindex.NewLocation(1, []ring.ID{7, 8, 9})})
+		}
+		each(b.hosts, func(h *host) { h.Index.Learn(b.now, h.self.ID, budget.Writes, records...) })
+		if _, err := b.where(key); err == nil || (err == env.ErrFreed) == isPutAgain || err == env.ErrNotFound {
+			t.Errorf("put again: %v, and where says %v", isPutAgain, err)
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ type search struct {
 	holders  []ring.ID         // those that it names
 	latest   keyindex.Location // of those records
 	exists   bool              // somebody has a copy, if only out of reach
+	aliased  bool              // the fallback partition has recorded a put of it
 	isLost   bool              // nobody has, and no machine is awaited
 	gap      quorum.Gap        // the worst of the partitions that it has read
 	verdict  error             // nil until it is done: env.ErrNotFound, or why that cannot be said
@@ -62,11 +63,12 @@ func (s *search) start(now peer.Time) {
 	})
 }
 
-// read calls absent if the partition of one of the key's names proves not to have it, and else finishes the search.
+// read calls absent if the partition of one of the key's names proves not to have it, and else finishes the search. It never does once a record is known.
 func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent func(peer.Time)) {
 	p := s.newPoll(name, rpc.Read, read{s.question, name != s.question.Key, s.counts})
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		s.recorded = s.recorded || len(b.records) > 0
+		s.aliased = s.aliased || b.rider == hasAlias
 		s.exists = s.exists || b.answer.Has || b.answer.Withheld
 		for _, record := range b.records {
 			if s.holders = append(s.holders, record.Holders()...); record.Newer(s.latest) {
@@ -109,8 +111,12 @@ func (s *search) soFar() error {
 // giveUp ends a search that has nobody left to ask. If all who should have the blob are without it, others may still have a copy that the record does not name.
 func (s *search) giveUp(now peer.Time) {
 	isSilent := func(id ring.ID) bool { return !s.poll.tally.Has(id) && !s.Index.IsGivenUp(id) }
-	if s.latest.IsFreed() && !s.exists && s.poll.conclusive() { // or else the record of a later put might be among the silent
-		s.finish(now, env.ErrFreed)
+	if s.latest.IsFreed() && !s.exists && !s.aliased && s.poll.conclusive() { // or else the record of a later put might be among the silent
+		if s.close(); s.poll.key == s.question.Key { // or in the fallback partition, where it has not met the mark
+			s.read(now, partition.Fallback(s.question.Key), nil, nil)
+		} else {
+			s.finish(now, env.ErrFreed)
+		}
 		return
 	}
 	if !s.recorded || s.exists || s.latest.IsFreed() || slices.ContainsFunc(s.holders, isSilent) || slices.ContainsFunc(s.poll.named, func(k peer.Contact) bool { return isSilent(k.ID) }) {

@@ -97,7 +97,7 @@ type ballot struct {
 	answer            fetch.Answer
 	leads             rpc.Contacts // the preference list as it knows it, in case the asker was misled
 	lost              rpc.Contacts // lab machines that would be on it, had they not fallen silent
-	rider             string       // a witness's signature of a note's key, or the keeper's clock beside a listing
+	rider             string       // a witness's signature of a note's key, the keeper's clock beside a listing, or hasAlias
 }
 
 func (m ballot) Write(w *wire.Writer) {
@@ -151,6 +151,9 @@ func (s *Service) leads(key blob.Key) rpc.Contacts {
 	return rpc.ContactsOf(list)
 }
 
+// hasAlias says, beside a vote on a fallback partition, that a put was recorded there. The key's own record would hide that.
+const hasAlias = "a"
+
 // read asks about a key, and for a vote on its own partition or on its fallback.
 type read struct {
 	fetch.Question
@@ -185,6 +188,9 @@ func (s *Service) answerRead(now peer.Time, from peer.Identity, m read, mayOffer
 		b := ballot{answer: answer, leads: s.leads(name)}
 		if location, known := s.Index.Locate(m.Key); known {
 			b.records = keyindex.Records{{Key: m.Key, Location: location}}
+		}
+		if _, known := s.Index.Get(name); known && m.fallback {
+			b.rider = hasAlias
 		}
 		s.cast(now, name, b, respond)
 	})
