@@ -1,5 +1,7 @@
 # Freeing: the keepers' side
 
+This rule [lost files](../bugs/freeing-deleted-live-files.md), and is deleted. [Freeing by proof](freeing-by-proof.md) replaces it.
+
 ## The problem
 
 [Tags](tags-on-copies.md) said who wants each copy, and nothing was deleted. [The model](the-model-of-freeing.md) had shown four more rules to be needed.
