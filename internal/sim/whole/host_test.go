@@ -53,6 +53,9 @@ func read(w *World, blobs ...*Blob) (all, inTime, turnedAway int) {
 }
 
 func TestAHostDoesNoMoreThanItCanAndItsNodesShedTheRest(t *testing.T) {
+	if luck.Rated(t, luck.Baseline{At: "7b5c1258", Missed: 6, Of: 80}, luck.DownTo(0, `at four times its load (\d+) datagrams were dropped`)) {
+		return
+	}
 	w, host, _ := hosted(t)
 	for range 500 { // readers of one blob would share their searches
 		w.Machines[0].Put(w.NewBlob(1000), func(Answer) {})
@@ -74,7 +77,7 @@ func TestAHostDoesNoMoreThanItCanAndItsNodesShedTheRest(t *testing.T) {
 	// The doors keep the queue short enough for nothing to go stale, until refusing alone is more than the host can do.
 	host.Cores /= 2
 	if read(w, w.Blobs...); host.Dropped == 0 {
-		t.Error("at four times its load no datagram was dropped")
+		t.Errorf("at four times its load %d datagrams were dropped", host.Dropped)
 	}
 }
 
