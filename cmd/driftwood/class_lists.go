@@ -31,7 +31,8 @@ func rememberList(list []byte) (mark string) {
 // checkHasNoList reads only the files that have the size of some list.
 func (m material) checkHasNoList(given string) error {
 	marks, sizes := map[string]bool{given: true}, map[string]bool{}
-	if folder, err := classListsFolder(); err == nil {
+	folder, err := classListsFolder()
+	if err == nil {
 		earlier, _ := os.ReadDir(folder) // there may be none
 		for _, entry := range earlier {
 			marks[entry.Name()] = true
@@ -50,7 +51,8 @@ func (m material) checkHasNoList(given string) error {
 			continue
 		}
 		if content, _ := os.ReadFile(file); marks[markOfList(content)] {
-			return usageError{fmt.Errorf("nothing was published, since the class could then read its list, %s: move that out of the course, or name it in .driftwoodignore", file)}
+			return usageError{fmt.Errorf("nothing was published, since the class could then read its list, %s: move that out of the course, or name it in .driftwoodignore; if it is meant for these readers, delete %s",
+				file, filepath.Join(folder, markOfList(content)))}
 		}
 	}
 	return nil

@@ -172,6 +172,7 @@ func TestARestoredAuthorityTakesItsLaterLabsFromTheNetwork(t *testing.T) {
 	writeOff := []string{"authority", "write-off", restored, "--campus", "north", "--they-are-gone", "--api", node.URL}
 	m.expect(0, later+"\n"+listed+"\n", writeOff...)
 	m.expect(0, "with their ids too:\n  "+silent+"\n", writeOff...)
+	m.expect(exitUsage, "spelling", "authority", "write-off", restored, "--campus", "nroth", silent, "--they-are-gone", "--api", node.URL)
 	m.expect(0, elsewhere+"\n", "authority", "write-off", restored, "--campus", "south", "--they-are-gone", "--api", node.URL)
 }
 

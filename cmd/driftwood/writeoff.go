@@ -26,6 +26,8 @@ type writeOffCommand struct {
 	// who would deny what is then put (journal/decisions/the-gap-comes-first.md). Give it when the command asks for it, and it is true.
 	NotRestored bool `help:"Confirm that the authority's folder lacks no member that may store, as an old backup might. It is needed to bring puts back, once the folder was copied or its machine has rebooted."`
 	apiFlags
+
+	campusRuns bool // the network has shown a keeper there that the list of members lacks
 }
 
 func (writeOffCommand) Help() string {
@@ -262,7 +264,7 @@ func (c writeOffCommand) machinesOn(ctx context.Context, issuer *authority.Autho
 	running, _ := client.Retry(ctx, spreadTime, func() ([]client.Peer, error) { return c.client().Keepers(ctx) }) // or else all are reported
 	for _, keeper := range running {
 		if keeper.Campus == c.Campus && slices.Contains(unlisted, keeper.ID) {
-			c.IDs = append(slices.Clip(c.IDs), keeper.ID)
+			c.IDs, c.campusRuns = append(slices.Clip(c.IDs), keeper.ID), true
 		}
 		unlisted = without(unlisted, []string{keeper.ID})
 	}
@@ -278,7 +280,7 @@ func (c writeOffCommand) machines(issuer *authority.Authority, status client.Sta
 	if c.Campus != "" {
 		if ids, err = issuer.MayStoreOn(c.Campus); err != nil {
 			return nil, err
-		} else if len(ids)+len(named) == 0 {
+		} else if len(ids) == 0 && !c.campusRuns {
 			return nil, usageError{fmt.Errorf("no member on campus %q may store: check its spelling in the authority's members.log, or if that is an old copy, name the machines by id", c.Campus)}
 		}
 	} else if len(named) == 0 {

@@ -26,7 +26,7 @@ And the wait for `ok-to-stop` took anything but "unsafe" for a yes: no answer wi
 
 **A fault of the first form.** It put the ids that were off the roll to `ok-to-stop` together, and only up to 128. An independent test named four draining labs among 130 graduates, and lost nine blobs. With fewer, each graduate cost six seconds.
 
-**Cost.** A command with unlisted ids calls the roll once, and from a copied folder makes a lookup for each. A keeper that cannot be judged waits 30 s, where it went at once.
+**Cost.** A command with unlisted ids calls the roll once, and from a copied folder makes a lookup for each. A reader that runs is asked in vain for 8 s, 32 at a time, so a thousand of those may take four minutes. A keeper that cannot be judged waits 30 s, where it went at once.
 
 **Tests.** `TestAKeeperIsRevokedOnlyOnSomebodysYesThoughTheListLacksIt`, `TestARestoredAuthorityTakesItsLaterLabsFromTheNetwork` and `TestAQuotaIsReadLikeAnySizeAndNumberedOnlyByANodeThatHasCaughtUp` fail at ff820281.
 The tests' stand-in for a node used to answer `{}` to `ok-to-stop`, and now says "safe". The independent script passes on three seeds, and so does its control.

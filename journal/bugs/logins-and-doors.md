@@ -18,7 +18,7 @@
 | Dots in a client's id, and slashes in a login name, could not be written. | Each was cut at one fixed place. | Every place is tried. | `TestClaimsComeInManyShapes`, and the second test above |
 | A 428 advised an address without the exam's code. | The code had been cut off. | The advice has it. | `TestASealedExamOpensByItsLecturerOrOnACampusThatIsCutOffByItsCode` |
 
-**Cost.** One more call to the provider where an address matters. A door with wrong options is restarted every five seconds. Editions published after a student's rename need her new name on the list.
+**Cost.** One more call to the provider where an address matters. At first a userinfo that refuses the client stopped such logins, as an independent test showed: it now counts as none. A door with wrong options is restarted every five seconds. Editions published after a student's rename need her new name on the list.
 
 ## Still open
 

@@ -332,19 +332,23 @@ func TestThePartOfAFileGoesThoughItsFetchEndedAsItWasOpened(t *testing.T) {
 	}
 }
 
-func TestAFetchOfOneFolderInPlaceAndThoseOfTheWholeRemoveEachOthersFiles(t *testing.T) {
-	r := newReader(t)
-	r.fetch("readme=0 week/data=1 week/first=1", "")
-	second, err := publish.Path(t.Context(), r.store, treeOf("readme=0 week/data=2 week/wrong=2").Write(t), publish.Options{})
-	if err == nil {
-		_, err = fetch.Key(t.Context(), course.NewLibrary(r.store), second.Root.Key, "week", filepath.Join(r.dest, "week"), new(notices), r.options)
+func TestAFetchOfTheWholeRemovesWhatOneOfAFolderWroteButNotTheReverse(t *testing.T) {
+	for _, keepsRemoved := range []bool{false, true} {
+		r := newReader(t)
+		r.fetch("readme=0 week/data=1 week/first=1", "")
+		options := r.options
+		options.KeepRemoved = keepsRemoved
+		second, err := publish.Path(t.Context(), r.store, treeOf("readme=0 week/data=2 week/wrong=2").Write(t), publish.Options{})
+		if err == nil {
+			_, err = fetch.Key(t.Context(), course.NewLibrary(r.store), second.Root.Key, "week", filepath.Join(r.dest, "week"), new(notices), options)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.has("readme=0 week/data=2 week/first=1 week/wrong=2")
+		if _, err := r.try("readme=0 week/final=3"); err != nil {
+			t.Fatal(err)
+		}
+		r.has("readme=0 week/final=3")
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	r.has("readme=0 week/data=2 week/wrong=2")
-	if _, err := r.try("readme=0 week/final=3"); err != nil {
-		t.Fatal(err)
-	}
-	r.has("readme=0 week/final=3")
 }

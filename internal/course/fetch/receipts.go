@@ -177,7 +177,8 @@ func (r Receipts) open(root *os.Root, own source) (*ledger, error) {
 	return l, nil
 }
 
-// An outerCopy is a copy of a whole course, of which a fetch updates one folder in place. Each must know what the other wrote.
+// An outerCopy is a copy of a whole course, of which a fetch updates one folder in place. The next fetch of the whole must know what that wrote.
+// The folder's fetch removes none of the whole's files, since other courses may lie in that copy too.
 type outerCopy struct {
 	receipt string // its file, or "" if there is no such copy
 	inner   string // the folder's path in it
@@ -199,30 +200,22 @@ func (r Receipts) around(dest, course, path string) outerCopy {
 	return outerCopy{receipt, inner}
 }
 
-// join takes on what the outer copy's fetches wrote in this folder.
-func (l *ledger) join(outer outerCopy) {
-	l.outer = outer
-	for w := range readReceipt(outer.receipt) {
-		path, isInside := strings.CutPrefix(w.path, outer.inner+string(filepath.Separator))
-		if w.path = path; isInside && !l.earlier[l.own][w] {
-			if l.earlier[l.own] == nil {
-				l.earlier[l.own] = receipt{}
-			}
-			l.earlier[l.own][w] = true
-		}
-	}
-}
-
-// tellOuter adds what this fetch wrote to the outer copy's receipt.
-func (l *ledger) tellOuter() error {
+// tellOuter brings the outer copy's receipt up to date with what this fetch wrote, and if it has pruned, with what it wrote before.
+func (l *ledger) tellOuter(hasPruned bool) {
 	if l.outer.receipt == "" {
-		return nil
+		return
 	}
 	all := readReceipt(l.outer.receipt)
-	for w := range l.current {
-		all[written{filepath.Join(l.outer.inner, w.path), w.sum}] = true
+	outside := func(w written) written { return written{filepath.Join(l.outer.inner, w.path), w.sum} }
+	for w := range l.earlier[l.own] {
+		if hasPruned {
+			delete(all, outside(w))
+		}
 	}
-	return all.save(l.outer.receipt)
+	for w := range l.current {
+		all[outside(w)] = true
+	}
+	_ = all.save(l.outer.receipt) // which only leaves old files in place
 }
 
 // inherited makes a receipt for a copy that may have been moved here: the files of other copies that are here too, with their marks.
@@ -298,7 +291,7 @@ func (l *ledger) settle(replaced []source) error {
 			return err
 		}
 	}
-	errs := []error{l.tellOuter()}
+	var errs []error
 	for _, s := range replaced {
 		if s != l.own {
 			errs = append(errs, os.RemoveAll(l.pathOf(s)))

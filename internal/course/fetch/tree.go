@@ -21,7 +21,7 @@ func (j *job) tree(top manifest.Entry, from source, outer outerCopy, options Opt
 			j.notify(Unrecorded, ".")
 		} else {
 			j.ledger = opened
-			opened.join(outer)
+			opened.outer = outer
 			defer opened.close()
 		}
 	}
@@ -38,6 +38,7 @@ func (j *job) tree(top manifest.Entry, from source, outer outerCopy, options Opt
 	if err == nil && j.prunes {
 		err = j.prune()
 	}
+	j.ledger.tellOuter(err == nil && j.prunes)
 	if err != nil {
 		j.ledger.abandon()
 		return err

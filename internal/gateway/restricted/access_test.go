@@ -292,3 +292,16 @@ func TestAWithdrawalWaitsForARecordThatTimesOut(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+func TestWithdrawingAnEditionThatWasPublicByMistakeLeavesItsRestrictedSuccessor(t *testing.T) {
+	w := newWorld(t)
+	var mistake client.Edition
+	for _, text := range []string{"notes", "the book"} {
+		tree, err := publish.Stream(t.Context(), w.Store, "paper", strings.NewReader(text), publish.Options{})
+		w.must(err)
+		mistake = w.done(settled(w, func() (client.Edition, error) { return w.lecturer.SetCourse(t.Context(), exam, tree.Root.Key.String()) }))
+	}
+	w.lecturer.publish("the book", listing(w.ada))
+	w.lecturer.withdraw(mistake)
+	w.expect("the book", "")
+}

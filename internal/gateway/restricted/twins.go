@@ -19,6 +19,9 @@ func (g *Gateway) HaveSameFiles(ctx context.Context, course names.Name, a, b blo
 	if err != nil {
 		return false, err
 	}
+	if one.Secret == "" && other.Secret != "" { // to restrict files that were public by mistake is not to publish them again
+		return false, nil
+	}
 	return g.isSameTree(ctx, one, other)
 }
 
@@ -37,7 +40,7 @@ func (g *Gateway) treeOf(ctx context.Context, course names.Name, edition blob.Ke
 // isSameTree compares names and the sums of the plaintexts. Most trees differ in size, and then nothing is read.
 func (g *Gateway) isSameTree(ctx context.Context, a, b manifest.Entry) (bool, error) {
 	switch {
-	case a.Name != b.Name || a.IsFolder() != b.IsFolder() || a.Size != b.Size || a.Count != b.Count:
+	case a.Name != b.Name || a.Kind != b.Kind || a.Size != b.Size || a.Count != b.Count:
 		return false, nil
 	case !a.IsFolder():
 		return a.Sum == b.Sum, nil

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"driftwood/client"
+	"driftwood/internal/course/coursetest"
 	"driftwood/internal/gateway/files/filestest"
 )
 
@@ -99,6 +101,12 @@ func TestAFolderWhoseAccentsAreSpelledOtherwiseIsNotListedAsEmpty(t *testing.T) 
 	g := filestest.Start(t, Register)
 	const saved, typed = "U\u0308bung", "\u00dcbung"
 	bucket := "/s3/" + g.Publish("c", g.Store.AddFolder(saved, g.Store.AddFolder("1", g.Store.AddSmallFile("a", "first")))).Key
+	g.Do("GET", bucket+"?delimiter=/", "") // so the node has the top folder
+	g.Store.Before(func(coursetest.Call) error { return client.ErrLost })
+	if got := g.Do("GET", bucket+"?prefix="+url.QueryEscape(typed+"/1/"), ""); got.StatusCode == 200 {
+		t.Errorf("a folder that cannot be read gives %s", got.Text)
+	}
+	g.Store.Before(func(coursetest.Call) error { return nil })
 	for prefix, want := range map[string]string{saved + "/": "<Key>", typed + "/": "accents", typed + "/1/": "accents", typed: "accents", "other/": "<KeyCount>0"} {
 		if got := g.Do("GET", bucket+"?prefix="+url.QueryEscape(prefix), ""); !strings.Contains(got.Text, want) {
 			t.Errorf("%+q: %s %s", prefix, got.Status, got.Text)

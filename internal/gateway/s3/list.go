@@ -5,14 +5,17 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -100,14 +103,18 @@ func (g gateway) checkEmpty(ctx context.Context, p *page, bucket files.Found, to
 	key, isFolder := strings.CutSuffix(strings.TrimPrefix(p.Prefix, top), "/")
 	object, absent := g.courses.Library.Descend(ctx, bucket.Entry, key)
 	switch {
+	case errors.Is(absent, course.ErrNoSuchPath):
 	case absent != nil:
-	case object.IsFolder() && key != "" && p.last == "" && p.MaxKeys > 0: // a read has found it, and a prefix goes by bytes
+		return absent
+	case object.IsFolder() && !isASCII(key) && p.last == "" && p.MaxKeys > 0: // a read has found it, and a prefix goes by bytes
 		return api.Errorf(client.ErrInvalid, "the accents of %q are encoded otherwise in this course, as a Mac does: copy its name from a listing of the folder above", key)
 	case isFolder: // rclone asks this of an object whose HEAD was refused
 		return g.courses.Library.CheckTakedown(ctx, object)
 	}
 	return nil
 }
+
+func isASCII(text string) bool { return utf8.RuneCountInString(text) == len(text) }
 
 // pointToNext says where a listing that was cut short goes on, as the request's version of the call expects.
 func (p *page) pointToNext(listType string) {

@@ -43,6 +43,7 @@ type visit struct {
 	forged    bool // it is signed with a key that the provider does not list
 	reusable  bool // the provider takes its code any number of times
 	challenge string
+	noInfo    bool // the userinfo refuses its token
 }
 
 // A university is a door with logins, and its provider.
@@ -74,6 +75,10 @@ func openUniversity(t testing.TB) *university {
 	mux.HandleFunc("/token", u.token)
 	mux.HandleFunc("/me", func(w http.ResponseWriter, r *http.Request) {
 		found, _ := u.visits.Load("used " + r.Header.Get("Authorization")[len("Bearer "):])
+		if found.(visit).noInfo {
+			reply(w, 401, claims{})
+			return
+		}
 		info := claims{"sub": found.(visit).claims["sub"]}
 		maps.Copy(info, found.(visit).userinfo)
 		reply(w, 200, info)

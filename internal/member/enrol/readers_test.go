@@ -130,6 +130,8 @@ func TestAnUnverifiedAddressMeetsNoRequirementAndNamesNobody(t *testing.T) {
 	expectRefusal(t, "not verified")(u.signIn("carl", visit{claims: claims{"email": "ada@example.edu"}, userinfo: claims{"email_verified": false}}))
 	_, err := u.signIn("ada", visit{claims: claims{"email": "ada@example.edu"}, userinfo: claims{"email_verified": true}})
 	must(t, err)
+	_, err = u.signIn("emmy", visit{claims: claims{"email": "emmy@example.edu"}, noInfo: true})
+	must(t, err)
 }
 
 func TestOneWhoHasTakenAnotherNameLosesTheKeyOfTheFormer(t *testing.T) {

@@ -79,11 +79,13 @@ func (c claims) suffice(s Settings) bool {
 			return false
 		}
 	}
-	if restsOnEmail := s.NameClaim == "email" || s.Require["email"] != nil; restsOnEmail && c["email_verified"] == nil {
-		return false
-	}
 	name := c.name(s)
 	return name != "" && name != c["sub"]
+}
+
+// leaveEmailOpen reports whether the settings rest on an address of which these claims do not say whether it is verified.
+func (c claims) leaveEmailOpen(s Settings) bool {
+	return (s.NameClaim == "email" || s.Require["email"] != nil) && c["email_verified"] == nil
 }
 
 func (c claims) name(s Settings) string {

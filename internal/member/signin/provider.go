@@ -188,11 +188,13 @@ func (p *Provider) claimsOf(ctx context.Context, token *oidc.IDToken, tokens *oa
 	if err := token.Claims(&known); err != nil {
 		return nil, unavailable(err)
 	}
-	if known.suffice(p.settings) || p.found.UserInfoEndpoint() == "" {
+	if known.suffice(p.settings) && !known.leaveEmailOpen(p.settings) || p.found.UserInfoEndpoint() == "" {
 		return known, nil
 	}
 	more, err := p.userInfo(ctx, tokens)
 	switch {
+	case errors.Is(err, errNoUserInfo) && known.suffice(p.settings): // like a provider that has none
+		return known, nil
 	case err != nil:
 		return nil, unavailable(err)
 	case more["sub"] != token.Subject:
@@ -200,6 +202,8 @@ func (p *Provider) claimsOf(ctx context.Context, token *oidc.IDToken, tokens *oa
 	}
 	return more.under(known), nil
 }
+
+var errNoUserInfo = errors.New("it gives this client no userinfo")
 
 // userInfo takes the claims as they come. The library's call refuses an answer whose email is a list.
 func (p *Provider) userInfo(ctx context.Context, tokens *oauth2.Token) (info claims, _ error) {
@@ -218,6 +222,8 @@ func (p *Provider) userInfo(ctx context.Context, tokens *oauth2.Token) (info cla
 	switch {
 	case err != nil:
 		return nil, err
+	case answer.StatusCode == http.StatusUnauthorized, answer.StatusCode == http.StatusForbidden:
+		return nil, fmt.Errorf("%w: %s", errNoUserInfo, answer.Status)
 	case answer.StatusCode != http.StatusOK:
 		return nil, errors.New(answer.Status)
 	case !strings.HasPrefix(answer.Header.Get("Content-Type"), "application/jwt"):

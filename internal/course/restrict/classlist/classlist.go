@@ -199,7 +199,10 @@ func splitBy(text string, separator rune) (rows []row, doubt error) {
 		case len(r.cells) == 0:
 		case !isComment(r.cells):
 			rows = append(rows, r)
-		case len(r.cells) > 1 && !strings.HasPrefix(r.cells[0], "# "):
+		case strings.HasPrefix(r.cells[0], "# "):
+		case strings.ContainsFunc(r.cells[0], unicode.IsUpper) && !strings.ContainsFunc(r.cells[0], unicode.IsLower): // as errors are in every language
+			doubt = cmp.Or(doubt, fmt.Errorf("line %d may be a comment or a spreadsheet's error: mend the cell, or put a space after a comment's #", line))
+		case len(r.cells) > 1:
 			hashed = cmp.Or(hashed, line)
 		}
 	}

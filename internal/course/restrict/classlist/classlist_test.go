@@ -62,6 +62,7 @@ func TestWhatCouldBeMisreadIsRefusedWithItsCause(t *testing.T) {
 		"Login\n1.23457E+11\n":               "as text",
 		"Name,Login,Group\nAda,ada,A\nNoether, Emmy,emmy,\n": "line 3",
 		"Name,Login\nADA,ada\n#DUPONT,jean\n":                "line 3",
+		"ada\n#HIÁNYZIK\n":                                   "line 2",
 		"ada\n#N/A\n":                                        "line 2",
 		"Id,Login\n1,ada\n#002,emmy\n":                       "line 3",
 		"Sam,Reader,sreader\nAda,Lovelace,ada\n":             "line 1",
