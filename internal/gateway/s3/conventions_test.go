@@ -100,8 +100,8 @@ func TestTheEditionsOfANameAreABucketToo(t *testing.T) {
 func TestAFolderWhoseAccentsAreSpelledOtherwiseIsNotListedAsEmpty(t *testing.T) {
 	g := filestest.Start(t, Register)
 	const saved, typed = "U\u0308bung", "\u00dcbung"
-	bucket := "/s3/" + g.Publish("c", g.Store.AddFolder(saved, g.Store.AddFolder("1", g.Store.AddSmallFile("a", "first")))).Key
-	g.Do("GET", bucket+"?delimiter=/", "") // so the node has the top folder
+	bucket := "/s3/" + g.Publish("c", g.Store.AddFolder(saved, g.Store.AddFolder("1", g.Store.AddSmallFile("a", "first"))), g.Store.AddSmallFile("z", "last")).Key
+	g.Do("GET", bucket+"/z", "") // so the node has the top folder
 	g.Store.Before(func(coursetest.Call) error { return client.ErrLost })
 	if got := g.Do("GET", bucket+"?prefix="+url.QueryEscape(typed+"/1/"), ""); got.StatusCode == 200 {
 		t.Errorf("a folder that cannot be read gives %s", got.Text)

@@ -200,12 +200,16 @@ func splitBy(text string, separator rune) (rows []row, doubt error) {
 		case !isComment(r.cells):
 			rows = append(rows, r)
 		case strings.HasPrefix(r.cells[0], "# "):
-		case strings.ContainsFunc(r.cells[0], unicode.IsUpper) && !strings.ContainsFunc(r.cells[0], unicode.IsLower): // as errors are in every language
+		case isInCapitals(r.cells[0]): // as errors are in every language
 			doubt = cmp.Or(doubt, fmt.Errorf("line %d may be a comment or a spreadsheet's error: mend the cell, or put a space after a comment's #", line))
 		case len(r.cells) > 1:
 			hashed = cmp.Or(hashed, line)
 		}
 	}
+}
+
+func isInCapitals(cell string) bool {
+	return strings.ContainsFunc(cell, unicode.IsUpper) && !strings.ContainsFunc(cell, unicode.IsLower)
 }
 
 func trimmed(cells []string) []string {
