@@ -154,7 +154,7 @@ var scriptedPlants = map[string]scriptedPlant{
 	"skip the sync of a folder": {
 		bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
 	"404 without asking the fallback": {
-		bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "[]blob.Key{s.question.Key, partition.Fallback(s.question.Key)}[0]"},
+		bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key), nil, func", "s.question.Key, nil, func"},
 		"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
 	"an emptied disk is an heir": {
 		bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "},
