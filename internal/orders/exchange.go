@@ -290,7 +290,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		g.fetch.backlogUntil = now + slowLife
 	}
 	g.noteLeads(now, from.Contact, p)
-	g.noteAnswer(now, asked, p)
+	g.noteAnswer(now, from, asked, p)
 	g.noteBacklog(now, from.Contact, asked, p)
 	// A download ends here unless this page shows that there is more. A partner that is itself behind is no judge of that.
 	if asked.download && (p.informed && !p.lacking || p.rung < len(asked.ladder) || !g.isPatient(now)) {
@@ -341,7 +341,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 }
 
 // noteAnswer takes what an answer shows of how far the node has caught up.
-func (g *Gossip) noteAnswer(now peer.Time, asked pendingAsk, p page) {
+func (g *Gossip) noteAnswer(now peer.Time, from peer.Identity, asked pendingAsk, p page) {
 	if asked.whole && p.rung >= len(asked.ladder) {
 		g.reach.comparedAt = max(g.reach.comparedAt, asked.sentAt)
 	}
@@ -350,10 +350,10 @@ func (g *Gossip) noteAnswer(now peer.Time, asked pendingAsk, p page) {
 	}
 	g.noteReach(now, asked)
 	if asked.whole && p.informed && asked.agreesOnOthers(p) {
-		g.catchUp.others.witness(now, asked.to.ID)
+		g.catchUp.others.witness(now, from)
 	}
 	if asked.whole && p.informed && p.agreed >= len(asked.ladder) {
-		g.catchUp.all.witness(now, asked.to.ID)
+		g.catchUp.all.witness(now, from)
 	}
 }
 

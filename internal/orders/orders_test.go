@@ -47,6 +47,7 @@ type node struct {
 	*Gossip
 	fleet          *fleet
 	id             ring.ID
+	campus         peer.Campus
 	asleep, cutOff bool
 	calling        bool
 	delay          time.Duration // of its link, each way
@@ -65,7 +66,7 @@ func newFleet(size int) *fleet {
 }
 
 func (f *fleet) add() *node {
-	n := &node{fleet: f, id: ring.ID(len(f.nodes))}
+	n := &node{fleet: f, id: ring.ID(len(f.nodes)), campus: peer.Campus(len(f.nodes))}
 	f.nodes = append(f.nodes, n)
 	n.start(false)
 	return n
@@ -112,7 +113,7 @@ func (f *fleet) step() {
 		if l.dueAt > f.now {
 			f.flying = append(f.flying, l)
 		} else if !l.to.asleep && !l.to.cutOff && !l.from.cutOff && f.dice.Float64() >= f.loss {
-			l.to.Receive(f.now, peer.Identity{Contact: peer.Contact{ID: l.from.id, Addr: somewhere}, Cost: 28 + link.Overhead + 1 + len(l.message)}, l.message)
+			l.to.Receive(f.now, peer.Identity{Contact: peer.Contact{ID: l.from.id, Addr: somewhere}, Campus: l.from.campus, Cost: 28 + link.Overhead + 1 + len(l.message)}, l.message)
 		}
 	}
 	for _, n := range f.nodes {

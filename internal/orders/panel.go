@@ -17,7 +17,8 @@ const (
 	witnesses = 3
 	// witnessTime is how long a node looks for the others after the first, as there may be none.
 	witnessTime = 2 * eagerPeriod
-	// sparePatience is how long two witnesses that agree wait for a member that has given no sign of life.
+	// sparePatience is how long two witnesses on different campuses wait for a member that has given no sign of life.
+	// Those of one campus are cut off together, and miss the same orders.
 	sparePatience = 3 * witnessTime
 )
 
@@ -43,8 +44,10 @@ const (
 // A panel is the answers to one question.
 type panel struct {
 	witnesses []ring.ID
-	isOpen    bool      // somebody has answered
-	openedAt  peer.Time // then
+	campus    peer.Campus // of the first
+	isSpread  bool        // another is elsewhere
+	isOpen    bool        // somebody has answered
+	openedAt  peer.Time   // then
 	lookUntil peer.Time
 }
 
@@ -56,9 +59,12 @@ func (p *panel) hear(now peer.Time, look time.Duration) {
 	p.lookUntil = min(p.lookUntil, now+look)
 }
 
-func (p *panel) witness(now peer.Time, id ring.ID) {
-	if p.hear(now, witnessTime); len(p.witnesses) < witnesses && !slices.Contains(p.witnesses, id) {
-		p.witnesses = append(p.witnesses, id)
+func (p *panel) witness(now peer.Time, from peer.Identity) {
+	if len(p.witnesses) == 0 {
+		p.campus, p.isSpread = from.Campus, false
+	}
+	if p.hear(now, witnessTime); len(p.witnesses) < witnesses {
+		p.witnesses, p.isSpread = withID(p.witnesses, from.ID), p.isSpread || from.Campus != p.campus
 	}
 }
 
@@ -74,7 +80,7 @@ func (p *panel) lookOn(now peer.Time) {
 
 // judge is the rule. The silent are awaited for some patience from the first answer, and those that speak for as long as they do.
 func (g *Gossip) judge(now peer.Time, p *panel, owed debt, patience time.Duration) standing {
-	if len(p.witnesses) > 1 {
+	if len(p.witnesses) > 1 && p.isSpread {
 		patience = min(patience, g.stretch(sparePatience))
 	}
 	switch {
@@ -114,9 +120,9 @@ func (q *inquiry) noteHeard(id ring.ID, isWhole bool) {
 }
 
 // take notes the full answer of a partner. Once three have answered and one member has all, there is no better one to look for.
-func (q *inquiry) take(now peer.Time, id ring.ID, isWhole bool, look time.Duration) {
-	if q.noteHeard(id, isWhole); isWhole {
-		q.witness(now, id)
+func (q *inquiry) take(now peer.Time, from peer.Identity, isWhole bool, look time.Duration) {
+	if q.noteHeard(from.ID, isWhole); isWhole {
+		q.witness(now, from)
 	}
 	if q.hasWhole && len(q.heard) >= witnesses {
 		look = 0

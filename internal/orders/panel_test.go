@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -82,6 +83,22 @@ func TestANodeThatStartsBelievesNoStaleNeighbourWhileOthersOweAnswers(t *testing
 func TestTwoStaleNeighboursDoNotOutvoteAnAnswerThatTakesASecond(t *testing.T) {
 	missed := takedowns(0, 1)
 	f, n := beside(2, 500*time.Millisecond, nil, missed)
+	if f.awaitNode(t, n, time.Minute, func() bool { return f.informed(n) }); n.Len() == 0 {
+		t.Error("it would serve the blob")
+	}
+}
+
+func TestTwoStaleNeighboursOfOneCampusCountAsOne(t *testing.T) {
+	f, n := beside(2, 1400*time.Millisecond, nil, takedowns(0, 1))
+	f.nodes[2].campus = f.nodes[1].campus
+	if f.awaitNode(t, n, time.Minute, func() bool { return f.informed(n) }); n.Len() == 0 {
+		t.Error("it would serve the blob")
+	}
+}
+
+func TestThreeStaleNeighboursDoNotOutvoteAnAnswerThatIsOwed(t *testing.T) {
+	known.Issue(t, "it would serve the blob")
+	f, n := beside(witnesses, 1400*time.Millisecond, nil, takedowns(0, 1))
 	if f.awaitNode(t, n, time.Minute, func() bool { return f.informed(n) }); n.Len() == 0 {
 		t.Error("it would serve the blob")
 	}

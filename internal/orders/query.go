@@ -149,7 +149,7 @@ func (g *Gossip) receiveVerdict(now peer.Time, from peer.Identity, p page) bool 
 		g.query(now, q, from.Contact)
 	case p.more:
 	case slices.Contains(q.drawn, from.ID):
-		q.take(now, from.ID, isWhole, g.stretch(inquiryPatience))
+		q.take(now, from, isWhole, g.stretch(inquiryPatience))
 	default:
 		q.noteHeard(from.ID, isWhole)
 	}

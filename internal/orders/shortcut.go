@@ -139,7 +139,7 @@ func (g *Gossip) receiveShort(now peer.Time, from peer.Identity, p page) bool {
 	g.noteReach(now, asked)
 	lacksGeneral := p.rung < len(asked.ladder) && !asked.ladder[p.rung].ofTakedowns()
 	if asked.whole && !lacksGeneral {
-		s.noteAgreement(now, from.ID, asked, p)
+		s.noteAgreement(now, from, asked, p)
 	}
 	switch next := (pendingAsk{to: asked.to, promised: lacksGeneral}); {
 	case p.rung >= len(asked.ladder):
@@ -155,13 +155,13 @@ func (g *Gossip) receiveShort(now peer.Time, from peer.Identity, p page) bool {
 }
 
 // noteAgreement takes the answer to a whole ladder from a partner that has no more general orders.
-func (s *shortcut) noteAgreement(now peer.Time, id ring.ID, asked pendingAsk, p page) {
+func (s *shortcut) noteAgreement(now peer.Time, from peer.Identity, asked pendingAsk, p page) {
 	s.general.hear(now, settleTime)
 	if p.informed && asked.agreesOnOthers(p) {
-		s.general.witness(now, id)
+		s.general.witness(now, from)
 	}
 	if p.informed && !p.lacking && p.agreed >= len(asked.ladder) {
-		s.takedowns.witness(now, id)
+		s.takedowns.witness(now, from)
 	}
 }
 

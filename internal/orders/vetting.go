@@ -203,7 +203,7 @@ func (g *Gossip) receiveAbout(now peer.Time, from peer.Identity, p page) bool {
 		if g.catchUp.members.source.Addr.IsValid() {
 			look = leadPatience
 		}
-		q.take(now, from.ID, isWhole, g.stretch(look))
+		q.take(now, from, isWhole, g.stretch(look))
 	}
 	return true
 }

@@ -23,7 +23,7 @@ A second way, found by reading: a first call that left over two seconds after th
 A node that starts taps at its join addresses, and may send its first hello only after 2.7 s. The taps now count as its first call, and their answers as signs of life.
 That also mends two stories that passed by luck (simulated): `TestALabThatReturnsAloneServesItsOwnUsersFirstCall` failed on 7 of 60 other seeds, and `TestALabThatReturnsOnASlowLinkServesNothingThatWasTakenDown` on 4. Both now pass on all 60.
 
-**Cost.** With one member in reach and others remembered but dead, the first get takes 6.1 to 6.4 s, where it took 0.5 to 0.8 (real processes). With two it takes 1.5 s, and with three nothing has changed.
+**Cost.** With one member in reach and others remembered but dead, the first get takes 6.1 to 6.4 s, where it took 0.5 to 0.8 (real processes). So it does with two of one campus. With two of different ones it takes 1.5 s, and with three nothing has changed.
 A dead join address costs a node with under three witnesses half a second more. No message has changed.
 
 **Tests.** `panel_test.go` in `internal/orders`.

@@ -12,7 +12,7 @@ Each had its own timers, and all took one witness after half a second ([the bug]
 | Who owes it | For how long |
 |---|---|
 | A member that speaks, or has promised orders | As long as it does, within ten seconds of the last new order |
-| A member that was asked, or is only remembered or heard of | Six seconds from the first answer; 1.5 s if two witnesses agree |
+| A member that was asked, or is only remembered or heard of | Six seconds from the first answer; 1.5 s if two witnesses on different campuses agree |
 | The same, for a key or a member | 0.75 s, or two of the longest round trips of late. The node is briefed, so it has heard the slow ones |
 | An address that has had a hello | Six seconds with no witness, one with any |
 
@@ -24,7 +24,9 @@ A dead member and a slow one look alike until the slow one answers. So a start b
 We chose slow. Two machines take no puts anyway, and a node with nobody in reach waits the same six seconds, so one stale neighbour should not be worse than none.
 A followed course waits for the silent only one second, as it does offline.
 
-Three stale neighbours that answer first are still believed, and so are two against an answer that takes over 1.5 s. They serve the file themselves meanwhile.
+Three stale neighbours that answer first are still believed, and so are two on different campuses against an answer that takes over 1.5 s. They serve the file themselves meanwhile.
+At first any two were. An independent test cut two labs of a campus off for some seconds, and the third served the blob from 1.6 s on: at round trips of 800 ms a far member first speaks after more than that.
+To ask the same of three witnesses would slow every start on a network of one campus that remembers a dead laptop.
 
 ## What we did not take
 
