@@ -37,7 +37,8 @@ var (
 // Put is blobs.Service.PutAs, once the node can hear the answers.
 func (n *Node) Put(now peer.Time, key blob.Key, size int64, isNote bool, aim blobs.Aim, done func(peer.Time, []ring.ID, error)) {
 	// Until the node is briefed, storage would not hear the answers. If that takes long, the put's own retries cover it.
-	n.awaitOrders(now, putsPatience, n.Orders.Briefed, func(now peer.Time, _ error) { n.Storage.Blobs.PutAs(now, key, size, isNote, aim, done) })
+	until := now + putsPatience // however soon the wait would end by itself, since the put needs all of its own time
+	n.awaitOrders(now, putsPatience, func(now peer.Time) bool { return n.Orders.Briefed(now) || now >= until }, func(now peer.Time, _ error) { n.Storage.Blobs.PutAs(now, key, size, isNote, aim, done) })
 }
 
 // A Reader is one client that waits for a blob.

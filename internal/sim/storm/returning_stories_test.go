@@ -54,3 +54,17 @@ func TestALabThatReturnsAloneServesItsOwnUsersFirstCall(t *testing.T) {
 		t.Error(outcome)
 	}
 }
+
+// It has one witness, and awaits the others for six seconds. Those must not be added to the time of a put.
+func TestAPutAtALabThatAwaitsTheDeadIsAnsweredInTime(t *testing.T) {
+	s := story(t, shape{Size: 4, Campuses: 3, AlwaysOn: 1})
+	lab := s.Machines[0]
+	each([]*whole.Machine{lab, s.Machines[2], s.Machines[3]}, kill)
+	lab.Start()
+	s.Run(time.Second)
+	var waited time.Duration
+	lab.Put(s.NewBlob(1<<10), func(a whole.Answer) { waited = a.Wait })
+	if s.Run(15 * time.Second); waited == 0 || waited > 10*time.Second {
+		t.Error("it was answered after", waited)
+	}
+}
