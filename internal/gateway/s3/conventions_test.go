@@ -1,12 +1,12 @@
 package s3
 
 import (
+	"errors"
 	"net/url"
 	"slices"
 	"strings"
 	"testing"
 
-	"driftwood/client"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/gateway/files/filestest"
 )
@@ -100,9 +100,9 @@ func TestTheEditionsOfANameAreABucketToo(t *testing.T) {
 func TestAFolderWhoseAccentsAreSpelledOtherwiseIsNotListedAsEmpty(t *testing.T) {
 	g := filestest.Start(t, Register)
 	const saved, typed = "U\u0308bung", "\u00dcbung"
-	bucket := "/s3/" + g.Publish("c", g.Store.AddFolder(saved, g.Store.AddFolder("1", g.Store.AddSmallFile("a", "first"))), g.Store.AddSmallFile("z", "last")).Key
+	bucket := "/s3/" + g.Store.AddFolder("", g.Store.AddFolder(saved, g.Store.AddFolder("1", g.Store.AddSmallFile("a", "first"))), g.Store.AddSmallFile("z", "last")).Key.String()
 	g.Do("GET", bucket+"/z", "") // so the node has the top folder
-	g.Store.Before(func(coursetest.Call) error { return client.ErrLost })
+	g.Store.Before(func(coursetest.Call) error { return errors.New("it cannot be read") })
 	if got := g.Do("GET", bucket+"?prefix="+url.QueryEscape(typed+"/1/"), ""); got.StatusCode == 200 {
 		t.Errorf("a folder that cannot be read gives %s", got.Text)
 	}
