@@ -25,6 +25,8 @@ type PendingQuery struct {
 type Pending struct {
 	// WaitSeconds is how long dead copies are kept. It is zero if nothing is freed at all.
 	WaitSeconds int64 `json:"wait_seconds"`
+	// OldWaitSeconds is a wait that is still signed. Lab machines that are not upgraded delete retired files after it.
+	OldWaitSeconds int64 `json:"old_wait_seconds,omitempty"`
 	// LastOrder is the highest number of the operator's orders that set the wait, or retire.
 	LastOrder uint32 `json:"last_order"`
 	// Waiting counts the retirements of all members whose wait has yet to end.

@@ -138,7 +138,9 @@ func (o *operator) checkRetirable(ctx context.Context, course tag.Course) error 
 	for _, u := range going {
 		fmt.Fprintf(os.Stderr, "Retiring %s, which takes %s.\n", u.Name, bytesOf(u.Bytes))
 	}
-	if o.pending.WaitSeconds == 0 {
+	if o.pending.OldWaitSeconds > 0 {
+		fmt.Fprintf(os.Stderr, "The files %s.\n", fateWhileOff(o.pending))
+	} else if o.pending.WaitSeconds == 0 {
 		fmt.Fprintln(os.Stderr, "Nothing is deleted, since freeing is off in this version. --undo opens it again.")
 	} else {
 		fmt.Fprintf(os.Stderr, "The files will be deleted in %s. Until then --undo brings them back.\n", inWords(o.pending.WaitSeconds))

@@ -84,7 +84,9 @@ func printHealth(h client.Health) error {
 
 // printWaiting makes no finding of retirements, since they are routine.
 func printWaiting(pending *client.Pending) {
-	if pending != nil && pending.Waiting > 0 {
+	if pending != nil && pending.OldWaitSeconds > 0 {
+		fmt.Printf("\nA wait is still signed, so retired files %s.\n", fateWhileOff(*pending))
+	} else if pending != nil && pending.Waiting > 0 {
 		fmt.Printf("\n%s waiting, and nothing is deleted while freeing is off. `driftwood authority courses` lists them.\n", english.Plural(pending.Waiting, "retirement is", "retirements are"))
 	}
 	remarkOnPending(os.Stdout, pending)

@@ -35,6 +35,14 @@ func inWords(seconds int64) string {
 	return english.Plural(int(seconds), "second", "")
 }
 
+// fateWhileOff says what becomes of retired files. No node can tell whether every lab is upgraded.
+func fateWhileOff(pending client.Pending) string {
+	if pending.OldWaitSeconds == 0 {
+		return "stay while freeing is off"
+	}
+	return fmt.Sprintf("are deleted after %s by any lab machine that is not upgraded, unless the operator runs `driftwood authority free-after DIR never`", inWords(pending.OldWaitSeconds))
+}
+
 // printPending leaves out those whose wait is over, and reports whether any are left.
 func printPending(out io.Writer, pending client.Pending) (isAny bool) {
 	for _, r := range pending.Retirements {
@@ -44,7 +52,7 @@ func printPending(out io.Writer, pending client.Pending) (isAny bool) {
 		}
 		fate := fmt.Sprintf("are deleted in %s (%s at the earliest)", inWords(r.LeftSeconds), time.Now().Add(time.Duration(r.LeftSeconds)*time.Second).Format(minuteLayout))
 		if pending.WaitSeconds == 0 {
-			fate = "stay while freeing is off"
+			fate = fateWhileOff(pending)
 		} else if r.LeftSeconds == 0 {
 			continue
 		}

@@ -78,6 +78,7 @@ type retirement struct {
 	client.RetirementPlan
 	Edition     client.Edition `json:"edition"` // the record of it
 	WaitSeconds int64          `json:"wait_seconds"`
+	pending     client.Pending
 }
 
 func (c courseRetireCommand) Run(ctx context.Context) (err error) {
@@ -89,7 +90,7 @@ func (c courseRetireCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	done.WaitSeconds = pending.WaitSeconds
+	done.WaitSeconds, done.pending = pending.WaitSeconds, pending
 	done.printPlan()
 	if err := c.ask(ctx, "Retire them?"); err != nil {
 		return err
@@ -152,7 +153,9 @@ func (r retirement) printPlan() {
 
 func (r retirement) print() error {
 	when := "Their files will be deleted in " + inWords(r.WaitSeconds) + "."
-	if r.WaitSeconds == 0 {
+	if r.pending.OldWaitSeconds > 0 {
+		when = "Their files " + fateWhileOff(r.pending) + "."
+	} else if r.WaitSeconds == 0 {
 		when = "Their files keep their space while freeing is off."
 	}
 	if len(r.Going) > 0 && r.Going[0].Key != "" {

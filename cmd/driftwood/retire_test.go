@@ -27,6 +27,9 @@ import (
 	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
+	"driftwood/internal/tag"
 )
 
 // A department is some labs and a lecturer, in a network that frees space.
@@ -123,6 +126,9 @@ func (d department) isFreeing() bool {
 
 func (d department) needFreeing() {
 	d.Helper()
+	if d.Failed() { // or the mark would hide that
+		d.FailNow()
+	}
 	if !d.isFreeing() {
 		d.Fatal(spaceStays)
 	}
@@ -645,4 +651,23 @@ func TestAWaitIsRefusedAndSignsNothing(t *testing.T) {
 	if pending, err := d.lab.Client.Pending(t.Context(), client.PendingQuery{}); err != nil || pending.LastOrder != 1 {
 		t.Errorf("%+v, %v", pending, err)
 	}
+}
+
+func TestWhileAnOldWaitIsSignedNobodyIsToldThatRetiredFilesStay(t *testing.T) {
+	d := newDepartment(t, 3, "never")
+	issuer, err := authority.Open(d.AuthorityDir())
+	if err == nil {
+		err = signAll(d.Context(), issuer, d.lab.Client, []member.Order{member.WaitOrder(tag.Wait{Number: 9, Length: time.Hour})}, time.Now())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	const warning = "deleted after 60 minutes by any lab machine that is not upgraded"
+	d.await(d.lecturer, warning, "health")
+	for _, text := range []string{"one", "two"} {
+		d.run(d.lecturer, 0, "", "publish", treeOf(t, text), "--name", "algebra")
+	}
+	d.run(d.lecturer, 0, warning, "course", "retire", "algebra", "--before", "2", "--yes")
+	d.setWait("never")
+	d.await(d.lab, "nothing is deleted while freeing is off", "health")
 }

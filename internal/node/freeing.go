@@ -77,6 +77,7 @@ func (n *Node) describePending(found freeing.Pending) client.Pending {
 	seconds := func(d time.Duration) int64 { return int64((max(d, 0) + time.Second - 1) / time.Second) }
 	wait := n.core.Storage.Freeing.Wait().Length
 	all := client.Pending{WaitSeconds: seconds(wait), LastOrder: n.core.Storage.Freeing.LastOrder(), Waiting: found.Waiting, Retirements: []client.Retirement{}}
+	all.OldWaitSeconds = seconds(n.core.Storage.Freeing.UnheededWait())
 	for _, r := range found.Retirements {
 		all.Retirements = append(all.Retirements, client.Retirement{
 			Name: r.Course.String(), Below: uint32(r.Below), ByOperator: r.Below == 0, Signed: time.UnixMilli(r.Signed).UTC(), LeftSeconds: seconds(wait - r.Age),

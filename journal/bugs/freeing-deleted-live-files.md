@@ -19,3 +19,10 @@ No node marks a record as freed any more, which ends the case in which old holde
 **Cost.** Space does not come back, and retired editions stay charged. That is a known issue. The tests that need freeing are marked, and run up to that point.
 
 **Tests.** `TestWhateverWaitIsSignedARetiredCourseIsKeptAndRepaired` (simulated) and `TestAWaitIsRefusedAndSignsNothing`.
+
+## An upgraded node hid a running deletion
+
+An independent test upgraded a lecturer's laptop before the operator had given `free-after never`. `course retire` said that the files keep their space, the old labs deleted them, and the revert failed.
+The stop had made every wait read as none. A node now also tells the wait that is signed, and `retire`, `health`, `usage` and the page say that labs which are not upgraded obey it. Test: `TestWhileAnOldWaitIsSignedNobodyIsToldThatRetiredFilesStay`.
+
+While freeing is off, some checks lie beyond the symptom of their marked tests, and do not run. Among them are the page's "Retire the course", and what commands say of a blob that ff820281 has freed.

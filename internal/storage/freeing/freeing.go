@@ -60,6 +60,7 @@ type Service struct {
 	book
 	beatAt      peer.Time
 	longestWait time.Duration // of all that were signed
+	signed      tag.Wait      // the latest, which machines with an earlier program obey
 	comparison  comparison
 	sweep       sweep
 }
@@ -102,8 +103,14 @@ func (s *Service) MayHaveFreed() bool { return s.longestWait > 0 }
 // Wait is the order that is in force.
 func (s *Service) Wait() tag.Wait { return s.wait }
 
+// UnheededWait is the length of a wait that is signed, and that this program does not obey.
+func (s *Service) UnheededWait() time.Duration { return s.signed.Length - s.wait.Length }
+
 // SetWait takes the operator's order. It is to be told of every such order, however old.
 func (s *Service) SetWait(wait tag.Wait) {
+	if wait.Outranks(s.signed) {
+		s.signed = wait
+	}
 	if s.longestWait = max(s.longestWait, wait.Length); IsOff {
 		wait.Length = 0
 	}

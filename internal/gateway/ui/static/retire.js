@@ -16,12 +16,14 @@ export function inWords(seconds) {
 // askPending is about one course, or with '' about this member's own. It resolves to null if the keepers do not tell.
 export const askPending = (course, signal) => call(`/v1/retirements?course=${encodeURIComponent(course)}`, { signal }).catch(() => null);
 
+const oldWait = pending => pending?.old_wait_seconds > 0 && `Lab machines that are not upgraded delete retired files after ${inWords(pending.old_wait_seconds)}.`;
+
 // aboutToGo shows a lecturer whatever was given up in her name, since a thief of her credential can do that too.
 export function aboutToGo(pending) {
   if (!pending) return html('p', { class: 'caution' }, 'Whether anything is retired cannot be told just now.');
   const line = ({ name, by_operator: byOperator, signed, left_seconds: left }) => html('p', {},
     html('strong', {}, shorten(name)), byOperator ? ': the people who run the network retired all of it' : ': editions were retired', ` on ${moment(signed)}. `,
-    pending.wait_seconds > 0 ? `What nothing else needs will be deleted in ${inWords(left)}, on ${day(Date.now() + 1000 * left)} at the earliest.` : 'Nothing is deleted while freeing is off.');
+    pending.wait_seconds > 0 ? `What nothing else needs will be deleted in ${inWords(left)}, on ${day(Date.now() + 1000 * left)} at the earliest.` : oldWait(pending) || 'Nothing is deleted while freeing is off.');
   const waiting = pending.retirements.filter(retirement => retirement.left_seconds > 0 || pending.wait_seconds === 0);
   return waiting.length > 0 && html('div', { class: 'caution stack' }, waiting.map(line),
     html('p', {}, 'If you did not mean this, tell the people who run the network at once. They can stop it.'));
@@ -33,7 +35,7 @@ function question({ going, staying }, pending) {
     going.length === 0 ? 'No edition will go. Give up what failed uploads have left?' :
       `Retire ${going.length > 1 ? 'editions' : 'edition'} ${numbers}${going.length > namedAtMost ? ` and ${going.length - namedAtMost} older ones` : ''}?`,
     going.length > 0 && (staying.length > 0 ? `Students will have the files of edition ${whichEdition(staying[0])}.` : 'No edition stays, so students can no longer open the course.'),
-    pending?.wait_seconds > 0 ? `Files that nothing else needs are deleted after ${inWords(pending.wait_seconds)}.` : 'Their files keep their space while freeing is off.',
+    pending?.wait_seconds > 0 ? `Files that nothing else needs are deleted after ${inWords(pending.wait_seconds)}.` : oldWait(pending) || 'Their files keep their space while freeing is off.',
     'Meanwhile you can bring an edition back.',
   ].filter(Boolean).join(' ');
 }
