@@ -19,12 +19,14 @@
 - [A copy made way for nothing](a-copy-made-way-for-nothing.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
 - [A correction opened a sealed exam](a-correction-opened-a-sealed-exam.md)
+- [A restricted course was open once no record of it was left](a-course-with-no-record-left-was-open.md)
 - [A crowd of guests fed on itself (open)](a-crowd-of-guests-fed-on-itself.md)
 - [A cut between two campuses made a third copy and delete in a loop](a-cut-made-a-third-campus-copy-in-a-loop.md)
 - [A cut-off campus could not open by name what its lab followed](a-cut-off-campus-cannot-name-what-it-follows.md)
 - [A cut-off campus missed copies that its labs had](a-cut-off-campus-missed-its-own-copies.md)
 - [A cut passed for a restart, and was asked about twice](a-cut-passed-for-a-restart.md)
 - [A damaged inode stopped a node](a-damaged-inode-stopped-a-node.md)
+- [A day's rounds were counted with the looks at the title](a-days-rounds-were-counted-with-the-title.md)
 - [A dead campus without copies counted as closed](a-dead-campus-counted-as-closed.md)
 - [One dead lab slowed every read by name](a-dead-lab-slowed-reads-by-name.md)
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
@@ -40,7 +42,9 @@
 - [A drain waited behind routine upkeep](a-drain-behind-routine-upkeep.md)
 - [A drain missed files that had just been put into the store](a-drain-missed-files-that-were-just-put-back.md)
 - [A drain missed files that went with the journal](a-drain-misses-files-that-went-with-the-journal.md)
+- [A drained clone hid the original's death](a-drained-clone-hid-a-death.md)
 - [A drip outlasted its fault](a-drip-outlasted-its-fault.md)
+- [A journal that could not be compacted cost the votes](a-failed-compaction-cost-the-votes.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A fast clock left an exam shut](a-fast-clock-left-an-exam-shut.md)
 - [A fetch could run 32 MB ahead of its disk](a-fetch-ran-far-ahead-of-its-disk.md)
@@ -53,19 +57,28 @@
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
 - [A followed copy outlasted its takedown](a-followed-copy-outlasted-its-takedown.md)
 - [A followed course could not be listed on a slow link](a-followed-course-could-not-be-listed.md)
+- [A followed course opened late with no network](a-followed-course-opened-late-offline.md)
 - [A follower kept the first keepers of a mass start](a-follower-kept-the-first-keepers.md)
 - [A course was called whole after its name had passed to another owner](a-follower-stayed-with-the-former-owner.md)
 - [A form that was cut short was published](a-form-cut-short-was-published.md)
 - [A former keeper refused a block's leader (fixed)](a-former-keeper-refused-a-blocks-leader.md)
 - [A former keeper that knew the key was not asked](a-former-keeper-was-not-asked.md)
+- [A freed blob's 503 had no Retry-After](a-freed-blobs-503-had-no-retry-after.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
+- [A frozen disk shut every name](a-frozen-disk-shut-every-name.md)
+- [A gap hid a sealing](a-gap-hid-a-sealing.md)
 - [A gap in the Wi-Fi, or a long pause, ended a lecture](a-gap-or-a-pause-ended-a-lecture.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A get whose holders were cut off cost too many datagrams (open on a few seeds)](a-get-behind-a-cut-searched-twice.md)
 - [A get that waited behind its node's other gets was refused](a-get-behind-its-nodes-others-was-refused.md)
+- [A get gave up just as the labs came back](a-get-gave-up-as-the-labs-came-back.md)
+- [A guard judged one course, and the change went to another](a-guard-judged-another-course.md)
+- [A guest kept its list of dead keepers](a-guest-kept-a-list-of-dead-keepers.md)
 - [A guest went on calling the dead](a-guest-went-on-calling-the-dead.md)
 - [One lost datagram delayed a fourth copy by 20 s, or made a fifth](a-holder-missed-its-record.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
+- [A hung disk held a followed file, and `follow`, for ever](a-hung-disk-held-a-followed-file.md)
+- [A run folder that hung would have stopped the node](a-hung-run-folder-held-the-lock.md)
 - [A journal that was cut short passed for sound if its mark was damaged too](a-journal-without-its-mark.md)
 - [A killed `fetch` left empty hidden files](a-killed-fetch-left-empty-parts.md)
 - [A lab in the middle of an update named no course to a cut-off campus](a-lab-in-mid-update-named-no-course.md)
@@ -84,14 +97,19 @@
 - [A late mount made a node delete its whole store](a-late-mount-deleted-the-store.md)
 - [A node went back an edition when its disk was mounted late](a-late-mount-went-back-an-edition.md)
 - [A late probe counted for another campus](a-late-probe-counted-for-another-campus.md)
+- [A storm that was late was not judged further](a-late-storm-was-not-judged-further.md)
+- [A lecture played on after its takedown](a-lecture-played-on-after-its-takedown.md)
 - [A keeper fetched a lecture twice](a-lecture-was-fetched-twice.md)
 - [A life that was lost before the upgrade was missed at a second start](a-life-lost-before-the-upgrade.md)
 - [A link from the browser's address bar was refused](a-link-from-the-address-bar-was-refused.md)
 - [A list was dated after an order that its leader lacked](a-list-dated-after-an-order-that-it-lacked.md)
 - [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
+- [A list shrank to four behind a cut, and two crashes then ended every 404](a-list-shrank-to-four-behind-a-cut.md)
 - [A write-off leaves out emptied keepers whose list only a laptop knows](a-list-that-only-a-laptop-knows.md)
 - [A local read waited for the orders](a-local-read-waited-for-the-orders.md)
+- [A log file on a read-only disk stopped a lab](a-log-file-stopped-a-lab.md)
 - [A log that nobody read killed a node, and hung the enrolment server](a-log-without-a-reader.md)
+- [A long get died with its source](a-long-get-died-with-its-source.md)
 - [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses](a-lookup-passes-over-a-paused-owner.md)
 - [A newcomer's lookup went in a circle](a-lookup-went-in-a-circle.md)
@@ -118,16 +136,25 @@
 - [A page made the browser call other sites without consent (open in Firefox)](a-page-called-other-sites-without-consent.md)
 - [Another course's page could read a restricted course](a-page-could-read-a-restricted-course.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
+- [A broken invariant ended a node for good, or left it hanging](a-panic-among-the-layers.md)
 - [A pause dropped a course from the catalogue](a-pause-dropped-a-course-from-the-catalogue.md)
+- [A look into the page cache stopped the whole process](a-peek-slept-in-a-raw-call.md)
+- [A permanent copy was charged for ever](a-permanent-copy-was-charged-for-ever.md)
 - [A pinned link fetched another edition](a-pinned-link-fetched-another-edition.md)
+- [A pinned player stopped offline after an update](a-pinned-player-stopped-offline.md)
 - [An upload's plan lay outside the bound on memory](a-plan-lay-outside-the-bound.md)
 - [Root's `fetch` resumed a file that another login had planted](a-planted-partial-file.md)
 - [A link that drops its excess was sent many times what it carried](a-policed-link-was-flooded.md)
 - [A keeper that had found its clone said that it could reboot](a-power-cut-just-after-clones.md)
 - [A probe from within a campus's border made a member](a-probe-from-within-the-border.md)
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
+- [A public edition was called sealed](a-public-edition-was-called-sealed.md)
 - [A publisher had honest keepers named for revocation, and took them past 300 MB (open for the memory)](a-publisher-framed-honest-keepers.md)
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
+- [A put waited for the dead twice](a-put-waited-for-the-dead-twice.md)
+- [An acknowledged put was called freed](a-put-was-called-freed.md)
+- [A quota kept an exam shut, and refused an undo](a-quota-kept-an-exam-shut.md)
+- [A quota refused an undo](a-quota-refused-an-undo.md)
 - [A reader could have a holder hash 128 bodies at once](a-reader-had-128-bodies-opened.md)
 - [A rebooted laptop waited twice for its votes](a-rebooted-laptop-waited-twice-for-its-votes.md)
 - [A record outlived its takedown in its reservation](a-record-outlived-its-takedown-in-its-reservation.md)
@@ -137,6 +164,7 @@
 - [A refused withdrawal hid a later edition](a-refused-withdrawal-hid-a-later-edition.md)
 - [`fetch` could lose a save where a rename always replaces](a-rename-that-always-replaces.md)
 - [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
+- [A node that reopened its folder dropped a call](a-reopening-dropped-a-call.md)
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
 - [A repeated get never said "lost"](a-repeated-get-never-said-lost.md)
@@ -144,14 +172,18 @@
 - [A fleet that was replaced lab by lab refused puts](a-replaced-fleet-refused-puts.md)
 - [A snapshot that the kernel reported passed for a pause](a-reported-snapshot-passed-for-a-pause.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
+- [A resit had the first sitting's code](a-resit-had-the-first-sittings-code.md)
 - [A restart forgot that a volume was missing](a-restart-forgets-a-missing-volume.md)
 - [A restart forgot that a lab was away (mended)](a-restart-forgot-that-a-lab-was-away.md)
 - [A restarted node never got past dead referrals](a-restarted-node-never-got-past-dead-referrals.md)
 - [A restore of every disk undid orders](a-restore-of-every-disk-undid-orders.md)
+- [A restore of stores alone loses names](a-restore-of-stores-alone-loses-names.md)
+- [A restored authority expelled four labs at once](a-restored-authority-expelled-four-labs-at-once.md)
 - [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
 - [A restored keeper counted as restarted if it had synced no record since the backup](a-restored-keeper-counted-as-restarted.md)
 - [A restored lab was drained without its store's disk](a-restored-lab-drained-without-its-disk.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
+- [A retirement took more than it had listed](a-retirement-took-more-than-it-listed.md)
 - [A returning node served a taken-down blob](a-returning-node-served-a-taken-down-blob.md)
 - [A revoked keeper and a restored campus took puts that the others denied](a-revoked-keeper-and-a-restored-campus.md)
 - [A revoked lab advised a write-off](a-revoked-lab-advised-a-write-off.md)
@@ -162,14 +194,17 @@
 - [A search dropped or repeated the course that it named](a-search-mishandled-the-course-that-it-named.md)
 - [A second founder denied the real network's blobs (its permanent gap is open)](a-second-founder.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
+- [A seek in a file of no known type panicked](a-seek-in-an-untyped-file-panicked.md)
 - [A short list kept its margin low](a-short-list-kept-its-margin-low.md)
 - [Three silent labs of nine stopped all publishing](a-silent-quorum-stopped-publishing.md)
 - [Any site could embed the public site's files by hiding its name (open at one address)](a-site-embedded-by-hiding-its-name.md)
 - [A node served a followed file that the public site had said was taken down](a-sites-takedown-was-forgotten.md)
 - [A file on a slow bad sector was read again at every audit](a-slow-bad-sector-was-read-for-ever.md)
+- [A slow disk ran a node out of threads](a-slow-disk-took-all-threads.md)
 - [A lab machine on a slow link held up its campus's gets](a-slow-lab-holds-up-its-campus.md)
 - [A laptop whose link had become slow blamed the uplink, and refused its user](a-slow-laptop-blamed-the-uplink.md)
 - [A slow leader holds up the others](a-slow-leader-held-up-the-others.md)
+- [A listing that timed out passed for an open course](a-slow-listing-passed-for-an-open-course.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [A slow reader was taken for a slow relay](a-slow-reader-was-taken-for-a-slow-relay.md)
 - [An upgrade of one machine after another leaves a gap](a-slow-upgrade-leaves-a-gap.md)
@@ -178,6 +213,7 @@
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
 - [Through a stale node, `fetch` and rclone deleted a newer edition's files](a-stale-node-deleted-newer-files.md)
 - [A course that had been published again was called withdrawn](a-stale-withdrawal.md)
+- [A starting node believed one stale neighbour](a-starting-node-believed-one-stale-neighbour.md)
 - [A node that ended just after a late mount left copies beneath it](a-stop-left-copies-beneath-a-mount.md)
 - [A fresh disk at `store/` was called foreign, and a link there got an obscure error](a-store-on-another-disk-was-refused.md)
 - [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
@@ -189,10 +225,13 @@
 - [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
 - [A takedown waited behind other orders](a-takedown-waited-behind-other-orders.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
+- [A timed opening gave up at a restart](a-timed-opening-gave-up.md)
 - [A tiny copy rotted at its home](a-tiny-copy-rotted-at-its-home.md)
 - [An `api-token` of zeros was kept for ever](a-token-of-zeros-was-kept.md)
 - [A transfer on a very fast link never ended](a-transfer-that-never-ended.md)
 - [A true write-off behind a cut gave a false 404](a-true-write-off-behind-a-cut.md)
+- [Truncating the file of sessions killed a lab](a-truncated-file-of-sessions-killed-a-lab.md)
+- [A verification looked up no holder](a-verification-looked-up-no-holder.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [A vouch brought back a lost write-off](a-vouch-brought-back-a-lost-write-off.md)
@@ -204,10 +243,13 @@
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
 - [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)
 - [A wipe was approved while an audit had just found a last copy (mended)](a-wipe-was-approved-amid-an-audit.md)
+- [A withdrawal changed the readers](a-withdrawal-changed-the-readers.md)
 - [A withdrawal hid the editions that a takedown must erase](a-withdrawal-hid-what-must-be-erased.md)
+- [A withdrawal left the other publisher's twin](a-withdrawal-left-the-other-publishers-twin.md)
 - [A withdrawal uncovers earlier reboots (no safe fix exists)](a-withdrawal-uncovered-earlier-reboots.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
 - [A write-off passed over keepers with failing disks](a-write-off-passed-over-failing-disks.md)
+- [A write-off waited for ever for a machine with no say](a-write-off-waited-for-a-machine-with-no-say.md)
 - [A campus that was out of reach got a yes to a wipe](a-yes-for-a-campus-out-of-reach.md)
 - [A yes from `ok-to-stop --for-good` went stale](a-yes-to-a-wipe-went-stale.md)
 - [A zip broke off on a slow link](a-zip-broke-off-on-a-slow-link.md)
@@ -220,11 +262,17 @@
 - [An added lab stopped all puts](an-added-lab-stops-all-puts.md)
 - [An answer just after a write-off was forgotten](an-answer-just-after-a-write-off-was-forgotten.md)
 - [An assistant was refused on the word of an edition in doubt](an-assistant-was-refused-in-doubt.md)
+- [An assistant's earlier edition did not open in doubt](an-assistants-earlier-edition-did-not-open-in-doubt.md)
 - [An assistant's edition changed its title](an-assistants-edition-changed-its-title.md)
+- [An assistant's edition had an older description](an-assistants-edition-had-an-older-description.md)
 - [An assistant's new edition got 404 from a node that was in doubt](an-assistants-new-edition-got-404-in-doubt.md)
 - [An assistant's edition rested on a grant that was refused](an-edition-rested-on-a-refused-grant.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
+- [An empty file of a followed course did not open offline](an-empty-file-did-not-open-offline.md)
 - [An empty lab never found that its link drops large packets](an-empty-lab-never-sounded-its-link.md)
+- [An exam could not be opened](an-exam-could-not-be-opened.md)
+- [An exam opened to namesakes on another campus](an-exam-opened-to-namesakes.md)
+- [An exam opened early when its envelope was gone or out of reach](an-exam-opened-when-its-envelope-was-gone.md)
 - [An ignore file above the published folder was passed over](an-ignore-file-above-was-passed-over.md)
 - [An ignore line matched less than in Git, so solutions were published](an-ignore-line-matched-less-than-in-git.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
@@ -237,9 +285,11 @@
 - [A follower on a slow link refused to resume a download](an-online-follower-refused-a-resume.md)
 - [An open page denied a file of the next edition](an-open-page-denied-a-new-file.md)
 - [A player that stayed open replayed a replaced lecture](an-open-player-replayed-the-old-lecture.md)
+- [An opening waited for every file of the exam](an-opening-waited-for-every-file.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
 - [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
 - [An S3 listing changed a name](an-s3-listing-changed-a-name.md)
+- [A part that was unfollowed stayed on the disk](an-unfollowed-part-stayed.md)
 - [One unreadable file blocked a course's name for good](an-unreadable-file-blocked-a-name.md)
 - [A blob passed for lost while a laptop that was off had it](an-unrecorded-copy-on-a-laptop-passed-for-lost.md)
 - [A store that could not be written had no warning until a put came](an-unwritable-store-had-no-warning.md)
@@ -258,11 +308,15 @@
 - [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
 - [B4: a put leaves five copies or more (open)](b4-five-copies.md)
 - [B5: a node without UDP never worked](b5-no-udp.md)
+- [Bad Wi-Fi shut a followed course](bad-wifi-shut-a-followed-course.md)
 - [Brought records died with the one keeper that took them (mended)](brought-records-died-with-their-taker.md)
 - [Bugs, and what found them](bugs.md)
 - [The hosts of `busy-hosts` shrank with the calm](busy-hosts-shrank-with-the-calm.md)
 - [Call-ups were slow, and piled up (open in part)](call-ups-were-slow-and-piled-up.md)
 - [Captions ended at a less-than sign](captions-ended-at-a-less-than-sign.md)
+- [`check` passed a course whose record was lost](check-passed-a-course-whose-record-was-lost.md)
+- [Ciphertexts passed for absent paths](ciphertexts-passed-for-absent-paths.md)
+- [Class lists were misread, or published](class-lists-were-misread-or-published.md)
 - [Clones that stood in never handed their votes back](clones-that-stood-in-kept-their-votes.md)
 - [Dead labs counted as closed, and closed ones as down](closed-or-down.md)
 - [Labs that were closing took their leaders' room](closing-labs-crowded-their-leaders.md)
@@ -294,12 +348,14 @@
 - [Without birth times every restart was a reboot, and a chmod locked a node out](file-systems-without-births.md)
 - [A file that was being put back into the store was deleted](files-put-back.md)
 - [Files that root had copied in were called lost](files-that-root-copied-in-were-called-lost.md)
+- [Five wrong answers to clients](five-wrong-answers-to-clients.md)
 - [Two data folders that no longer started](folders-that-did-not-start.md)
 - [`follow` hid that its edition was unconfirmed](follow-hid-its-doubt.md)
 - [`follow` said "whole" of what did not open offline](follow-said-whole-of-what-did-not-open.md)
 - [The founder was asked again too late](founder-asked-too-late.md)
 - [The manual promised puts to four spread keepers that lose a campus](four-spread-keepers-and-a-lost-campus.md)
 - [In a full fleet, fourth copies kept third ones out](fourth-copies-keep-third-ones-out.md)
+- [Freeing deleted the files of live editions](freeing-deleted-live-files.md)
 - [A node whose disk is full opens no new edition by name](full-disk-and-names.md)
 - [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
@@ -368,16 +424,21 @@
 - [One listing, or many LFS batches, took a node past 300 MB](listings-and-batches-filled-memory.md)
 - [Requests that waited for room filled the memory](listings-that-waited-for-room.md)
 - [Lists lagged behind reboots, and that cost a vouch](lists-lagged-behind-reboots.md)
+- [Logins and doors](logins-and-doors.md)
+- [Lost notes stayed lost when their course was published again](lost-notes-stayed-lost.md)
 - [`authority lost` called a blob lost whose holder was only off](lost-though-a-holder-was-only-off.md)
 - [Machines that kept freezing repaired nothing](machines-that-kept-freezing-repaired-nothing.md)
+- [Made-up keepers outlasted their forger (partly open)](made-up-keepers-outlasted-their-forger.md)
 - [Many puts at once over a slow uplink were all refused](many-puts-on-a-slow-uplink.md)
 - [700,000 small blobs took a node past 300 MB](many-small-blobs.md)
 - [`fetch` of many small files never ended on a slow link](many-small-files-on-a-slow-link.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
 - [Markdown pages waited outside the bound on memory](markdown-pages-waited-outside-the-bound.md)
+- [What a laptop remembered outlasted a takedown](memory-outlasted-a-takedown.md)
 - [Memory that no budget counted](memory-that-no-budget-counted.md)
 - [Settings saved as `config.toml.txt` were passed over](misnamed-settings-were-passed-over.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
+- [New labs wait for their turn beside full stores (open)](new-labs-wait-their-turn-beside-full-stores.md)
 - [Behind the guide's nginx, broken downloads passed for whole](nginx-hid-broken-downloads.md)
 - [Notes were relayed to keepers that had them](notes-were-relayed-to-keepers-that-had-them.md)
 - [`ok-to-stop` outran a revocation](ok-to-stop-outran-a-revocation.md)
@@ -479,14 +540,17 @@
 - [Takedowns halved the stores](takedowns-halved-the-stores.md)
 - [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
 - [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
+- [Tests that had been loosened](tests-that-had-been-loosened.md)
 - [The advice on restores let the only copies go](the-advice-on-restores-lost-blobs.md)
 - [The API dropped what it did not understand](the-api-dropped-what-it-did-not-understand.md)
 - [Where a witness's proof runs out](the-bounds-of-a-witness.md)
+- [The bucket `s3` read another course](the-bucket-s3-read-another-course.md)
 - [The cache took the inodes that the store needed](the-cache-took-the-stores-inodes.md)
 - [A founder's death left a doubt on some seeds](the-founder-alone-off-a-campus.md)
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
 - [The hand-over filled the labs that stay on, and stopped puts for the night](the-hand-over-filled-the-labs-that-stay-on.md)
 - [Each evening's hand-over refused a few puts](the-hand-over-refused-puts.md)
+- [The storms' judge excused the freeing of wanted blobs](the-judge-excused-the-freeing-of-wanted-blobs.md)
 - [The judge gave a clone its original's vote](the-judge-gave-a-clone-its-originals-vote.md)
 - [The storms' judge missed a list that an old disk had brought back](the-judge-missed-a-list-from-an-old-disk.md)
 - [`ok-to-stop` judged only the last of two campuses](the-last-of-two-campuses.md)
@@ -494,6 +558,9 @@
 - [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
 - [The link to allow scripts lost its TLS](the-link-to-consent-lost-its-tls.md)
 - [The meter of upkeep missed bytes](the-meter-missed-bytes.md)
+- [The migration opened an exam](the-migration-opened-an-exam.md)
+- [The operator's lists and sizes were misread](the-operators-lists-and-sizes-were-misread.md)
+- [The other publisher's key came from the last envelope](the-other-publishers-key-came-from-an-envelope.md)
 - [The package's unit had three lines of a template](the-packages-unit-was-still-a-template.md)
 - [The page let in a name of another case](the-page-let-in-another-case.md)
 - [The page missed a line that was added to the ignore file after the choice](the-page-missed-an-edited-ignore-file.md)
@@ -507,6 +574,7 @@
 - [Thirteen holders never agreed on what they share](thirteen-holders-never-agreed.md)
 - [Three larger disks took more than the rest could mend](three-larger-disks-took-too-much.md)
 - [Three limits of a history are bugs (two are open)](three-limits-of-a-history.md)
+- [Time-outs confirmed a forged history](time-outs-confirmed-a-forged-history.md)
 - [Trimming undid a yes to wipe](trimming-undid-a-yes-to-wipe.md)
 - [Two closing labs stopped all puts](two-closing-labs-stopped-all-puts.md)
 - [Two crashes at night stop all puts and 404s](two-crashes-at-night-stop-puts.md)
@@ -515,12 +583,13 @@
 - [Two fetches into one folder left a mix of editions](two-fetches-left-a-mixed-folder.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
 - [Two homes asked each other without end](two-homes-asked-each-other.md)
-- [Two labs refuse each other for ever](two-labs-refuse-each-other-for-ever.md)
+- [Two labs refused each other for ever](two-labs-refuse-each-other-for-ever.md)
 - [Two machines with one credential undid each other's edition](two-machines-undid-each-others-edition.md)
 - [Two more ways led to a bare mount point](two-more-ways-to-a-bare-mount-point.md)
 - [Two orders left something out, and exited 0](two-orders-left-something-out-and-exited-0.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [Two mounts within seconds left copies beneath](two-quick-mounts-left-copies-beneath.md)
+- [Two refusals that mends brought](two-refusals-that-mends-brought.md)
 - [Two labs that were revoked together advised a write-off](two-revoked-labs-advised-a-write-off.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [Two labs on slow links held up the others (open beyond 3.5 s)](two-slow-labs-held-up-the-others.md)
@@ -529,6 +598,7 @@
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
 - [Two tests of key records that were themselves wrong](two-tests-that-were-wrong-about-records.md)
 - [Two ways round a reader's share](two-ways-round-a-readers-share.md)
+- [Two writers shared `memory.json.tmp`](two-writers-of-one-temporary-file.md)
 - [Unmounted stores passed for lost](unmounted-stores-passed-for-lost.md)
 - [Bytes that were out of reach passed for changed, or absent](unread-bytes-passed-for-changed-or-absent.md)
 - [Unread S3 listings lay outside the bound on memory](unread-s3-listings-lay-outside-the-bound.md)
@@ -559,6 +629,7 @@
 - [W9: `fetch` and `ls` said *not found* while in doubt](w9-commands-deny-a-path.md)
 - [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
 - [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
+- [Waiting students kept an exam shut](waiting-students-kept-an-exam-shut.md)
 - [`ok-to-stop --waves` planned on a fleet that was not yet back](waves-planned-too-soon.md)
 - [wget joined two editions of a zip](wget-joined-two-editions-of-a-zip.md)
 - [What a new deal of the seeds showed (open)](what-a-new-deal-of-seeds-showed.md)
@@ -566,5 +637,7 @@
 - [Three faults where the fixes for names and for reboots met](where-the-fixes-met.md)
 - [Why the founder stopped](why-the-founder-stopped.md)
 - [`ok-to-stop --for-good` approved wiping the last sound copy](wipes-approved-on-unread-copies.md)
+- [Withdrawals took too much, or too little](withdrawals-took-too-much-or-too-little.md)
+- [Withdrawn solutions stayed open in another envelope](withdrawn-solutions-stayed-in-another-envelope.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
 - [A blob whose holders were written off was only "out of reach"](written-off-holders-left-a-blob-out-of-reach.md)

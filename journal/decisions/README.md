@@ -40,6 +40,7 @@
 - [Door keys, and a new key for an old id](door-keys.md)
 - [Downloads by name that join no two editions](downloads-by-name.md)
 - [Names that tell the truth](editions.md)
+- [When a node has heard enough witnesses](enough-witnesses.md)
 - [Fetch keeps receipts, outside the copy](fetch-keeps-receipts.md)
 - [A leader fetches the history that it lacks](fetching-a-history.md)
 - [Who shakes hands, and what makes it cheaper](few-handshakes.md)
@@ -47,6 +48,7 @@
 - [Only the start of a change waits for the budget](finishing.md)
 - [A new node's first get and put](first-calls.md)
 - [The first nodes of a boom](first-nodes-of-a-boom.md)
+- [Silent labs keep their seats, up to five](five-seats.md)
 - [Tests that failed by luck](flakes.md)
 - [Following a course](following-a-course.md)
 - [A follow gives way to whoever waits, and may keep part of a course](follows-yield.md)
@@ -54,6 +56,7 @@
 - [Dropping the names of arcs that a keeper has left](forgetting.md)
 - [Founding once, and naming the gone](founding.md)
 - [Fourth copies while labs are dying](fourth-copies-while-labs-die.md)
+- [Freeing by proof](freeing-by-proof.md)
 - [Freeing: the keepers' side](freeing.md)
 - [The front door: who may call the API](front-door.md)
 - [Keeping four copies when the holders are full](full-stores.md)
@@ -98,6 +101,7 @@
 - [The protocols are assembled once](one-core.md)
 - [Old data formats in one place](one-migration.md)
 - [One table of peers](one-table-of-peers.md)
+- [One way to the disk](one-way-to-the-disk.md)
 - [One window for all of a node's transfers](one-window.md)
 - [Expelling a member and taking a blob down, with no server](orders.md)
 - [A simulator that can show overload](overload-simulator.md)
@@ -157,6 +161,7 @@
 - [A manual for a stranger, which a test follows](the-manual.md)
 - [The model of freeing, and what it changed](the-model-of-freeing.md)
 - [The pace of a patch night](the-pace-of-a-patch-night.md)
+- [A course's record says who reads it](the-record-says-who-reads.md)
 - [A restarted process goes on as the same run](the-run-note.md)
 - [The tail of a get, once campuses had homes](the-tail-of-a-get.md)
 - [Bodies by TCP where UDP is throttled or narrow](throttled-udp.md)

@@ -6,6 +6,7 @@
 - [An independent check of the changed tests, and of proving each block](a-check-of-the-changed-tests.md)
 - [A check of the changes to upkeep and speed](a-check-of-the-changes-to-upkeep-and-speed.md)
 - [An independent reading of restricted courses, changed tests and risky changes](a-reading-of-restricted-courses-and-risky-changes.md)
+- [A reading of the restored judges](a-reading-of-the-restored-judges.md)
 - [A restart and two floods among 2,400 processes](a-restart-and-two-floods.md)
 - [A review of the replaced tests and the judge's excuses](a-review-of-replaced-tests-and-excuses.md)
 - [A student's and a lecturer's day: each promise, run](a-students-and-a-lecturers-day.md)
@@ -50,6 +51,7 @@
 - [The consortium's cases after listings moved to `@editions/`](listings-at-editions.md)
 - [The public port and S3, measured](public-and-s3.md)
 - [Publish and fetch, before and after the second reading and the receipts](publish-and-fetch-before-and-after.md)
+- [Random terms of a restricted course](random-terms-of-a-restricted-course.md)
 - [The rule for reboots on real processes](reboots-on-real-processes.md)
 - [Repair's shares and TCP's, with the shared window](repair-and-tcp-beside-one-window.md)
 - [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)

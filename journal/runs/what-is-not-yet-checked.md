@@ -3,6 +3,18 @@
 [The half-way check](the-half-way-check.md) ran the cases and most of the promises on 854f7b1f. [An independent reader](changed-tests-and-risky-code-since-854f7b1f.md) judged the tests and the riskiest code up to 13ab0fc3.
 [The cases and the promises ran again](cases-and-promises-with-freeing.md) with blocks, tags and turns. **Their list lacks freeing, logins and restricted courses.** This page lists what is still owed.
 
+## Since ff820281
+
+- **Freeing is off.** [Its new rule](../decisions/freeing-by-proof.md#what-is-next) has the wants, and a patch for their hand-off that must go in before format 8 is released.
+- **Two mends [brought refusals](../bugs/two-refusals-that-mends-brought.md),** and [eleven judges or tests are wider](a-reading-of-the-restored-judges.md) than they were.
+- **Many rows of the known issues have no marked test.** They say so.
+- **The mends of what independent tests found in the first mends** have mostly had no such test themselves.
+- **The cases ran once, before the wants, on a machine with a load of 100 to 350.** So they say little about time. Those that sign a wait cannot run.
+- **Not run:** `make soak`, 3,000 storms, the checks of the promises on the new code, a lab's peak at full weight, twenty runs of the tests on the real clock, and an exam among thousands.
+- **Two tests that once failed are not traced:** `TestANodeWithoutUDPReachesMembersByTCP` passed 30 runs beside a load, and `TestAStudentSignsInReadsLapsesSignsInAgainAndIsRevoked` ten. In the latter's failure a revoked node reported that it was refused for two seconds, and then nothing. 24 plain revocations did not show that.
+
+What follows is of ff820281.
+
 ## Regressions
 
 | What | Was | Is | Where |
@@ -24,7 +36,6 @@
 ## Runs
 
 - **6,000 real nodes** [do not pass](six-thousand.md#the-answer). The last run was the worst under churn, probably from starved hosts.
-- **A livelock between two labs** has [a patch](../bugs/two-labs-refuse-each-other-for-ever.md) that owes the stories and trials.
 - **A lab of v0.3.1 that joins later** makes `health` [count freed blobs as lost](deleting-what-is-live.md). It has no marked test.
 - **P12 broke once,** [probably by the judge's fault](cases-and-promises-with-freeing.md). `everything-at-once.py` has not run since 854f7b1f, when it missed the 99% of 404s in a calm on shared cores.
 - **A thousand storms** on one tree, and `make soak`.
@@ -48,7 +59,6 @@
 | `TestAChainOfFreshLaptopsAddsLittleToAFetch` | It is rated against 854f7b1f, and not the release. |
 | `TestABlobAtRiskHasItsShareOfALinkThatACrowdFills` | It keeps a baseline that it may no longer need. |
 | `TestTinyGetsStayInTimeBesideProofs` | Its baseline is from after the blocks. On 13 seeds, 5 missed before them and 7 after. |
-| `TestWatchingCostsAListingEveryTenMinutes…` | It fails about one run in 150, since its limit leaves out the hourly look at titles. |
 | `TestFullStoresAreAsPutsAndRepairLeaveThem` | Its labs now close at night, since others no longer send a fourth copy off the list. Nobody else has checked that. |
 | `TestStrandedBlobsHaveATenthOfAnOverloadedProcessor`, and two stories of freeing | They were loosened on the day that they were written. The first passes without its mend. |
 | Changes after 13ab0fc3 | Only [some since b0df8154](a-reading-of-restricted-courses-and-risky-changes.md) have had an independent reading. It leaves a doubt about call-ups, and names weaker tests. |

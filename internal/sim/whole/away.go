@@ -92,7 +92,7 @@ func (w *World) countedAway(holder *Machine, b *Blob, since time.Duration) (coun
 }
 
 // hasRoomForStranded reports whether a copy fits the twentieth of a store that such copies may take, outside its reserve and short of overfull.
-// A copy that came for a stranded blob may since have become an ordinary one, so the node's own figure counts if it is the lower.
+// A copy that came for a stranded blob may since have become an ordinary one, so the node's own figure counts if it is the lower. So does its reserve.
 func (m *Machine) hasRoomForStranded(b *Blob) bool {
 	var taken int64
 	for key := range m.disk.stranded {
@@ -102,7 +102,8 @@ func (m *Machine) hasRoomForStranded(b *Blob) bool {
 	}
 	taken = min(taken, m.Process.Storage.Inventory.ExtraRoom())
 	room, limit := placement.Footprint(b.Size), m.storeLimit()
-	return taken+room <= limit/20 && float64(m.disk.used+room) < placement.Overfull*float64(limit) && m.disk.used+room <= limit-m.reserve()
+	reserve := min(m.reserve(), m.Process.Storage.Health.Reserve())
+	return taken+room <= limit/20 && float64(m.disk.used+room) < placement.Overfull*float64(limit) && m.disk.used+room <= limit-reserve
 }
 
 // reserve is the most that the manual has a store keep free: a twentieth, or what it shares with two other machines.
